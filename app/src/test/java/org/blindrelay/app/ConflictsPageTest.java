@@ -1,5 +1,7 @@
 package org.blindrelay.app;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
@@ -209,5 +211,28 @@ class ConflictsPageTest extends OpenSurvey {
     browser.doubleTap(".option");
     typeAndAwait();
     assertThat(ship.ours(SURVEY).conflicts()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {820, 2400})
+  void aCardThatArrivesMovesNoRatingAndTappingTheOneThatShowsSettlesIt(int height) {
+    browser.resize(1180, height);
+    ship.theirs(SURVEY).edit(edit -> edit.set("/hull/plating", "defect"));
+    browser.rate("Shell plating", "good");
+    eventually(() -> assertThat(ship.ours(SURVEY).json()).contains("good"));
+    WebElement next = browser.find("[aria-label='Ballast tanks'] label.good");
+    int top = next.getLocation().y;
+    ship.meet();
+    browser.awaitText(".toolbar", "1 to decide");
+    assertThat(next.getLocation().y).isBetween(top - 1, top + 1);
+
+    String shown = stored("/hull/plating");
+    eventually(
+        () -> {
+          browser.rate("Shell plating", shown); // Too soon, it is half of a double tap.
+          assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
+        });
+    assertThat(stored("/hull/plating")).isEqualTo(shown);
+    assertThat(next.getLocation().y).isBetween(top - 1, top + 1);
   }
 }

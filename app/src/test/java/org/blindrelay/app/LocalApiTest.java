@@ -1,5 +1,6 @@
 package org.blindrelay.app;
 
+import org.blindrelay.client.Document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonElement;
@@ -146,6 +147,26 @@ class LocalApiTest {
     api.fails(410, "GET", DOCS + "bin", "", "restore");
     api.ok("POST", DOCS + "bin/restore", "");
     assertThat(ship.ours("bin").json()).isEqualTo("{\"n\":1}");
+  }
+
+  @Test
+  void aRefusedUndoAndAnUnconfirmedGoingBackSayWhy() {
+    Document ours = ship.ours("plate");
+    ours.put("{\"notes\": \"Plate 12 mm.\"}");
+    ship.meet();
+    ours.edit(edit -> edit.splice("/notes", 6, 2, "8"));
+    ship.theirs("plate").edit(edit -> edit.splice("/notes", 6, 2, "9"));
+    ship.meet();
+    String mixed = ours.json();
+    assertThat(api.send("POST", DOCS + "plate/undo", "").body())
+        .contains("\"undo_refused\"", "has a conflict");
+    String back = "{'back_to': " + api.get(DOCS + "plate").get("heads");
+    ours.resolve(ours.conflicts().get(0).id(), 1);
+    assertThat(api.send("POST", DOCS + "plate/edits", back + "}").body())
+        .contains("\"unconfirmed\"");
+    assertThat(ours.json()).isNotEqualTo(mixed);
+    api.ok("POST", DOCS + "plate/edits", back + ", 'confirmed': true}");
+    assertThat(ours.json()).isEqualTo(mixed);
   }
 
   @Test

@@ -19,14 +19,15 @@ class LostAnswersTest extends OpenSurvey {
   }
 
   @Test
-  void aChoiceWhoseAnswerWasLostCanBeUndone() {
+  void aChoiceWhoseAnswerWasLostIsStillTheLatestStep() {
     disagree();
     String shown = stored("/vessel");
     loseTheNextAnswerTo("/resolve");
     browser.find(".option:last-child").click();
     eventually(() -> assertThat(stored("/vessel")).isNotEqualTo(shown));
     browser.press("Undo");
-    eventually(() -> assertThat(stored("/vessel")).isEqualTo(shown));
+    browser.awaitText(".unsent-list", "where there was a conflict");
+    assertThat(stored("/vessel")).isNotEqualTo(shown);
     assertThat(browser.driver.getPageSource()).doesNotContain("Your choice was not made");
   }
 

@@ -59,7 +59,10 @@ class SlipsTest extends OpenSurvey {
     ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/0"));
     ship.meet();
     browser.awaitText(".unsent-list", "has been removed");
-    assertThat(browser.driver.switchTo().activeElement().getTagName()).isEqualTo("body");
+    new Actions(browser.driver).sendKeys("er").perform();
+    eventually(
+        () -> assertThat(ship.ours(SURVEY).conflicts().toString()).contains("Rust is deeper"));
+    assertThat(stored("/findings/0" + member)).isEqualTo("Rail");
   }
 
   @Test
@@ -346,15 +349,11 @@ class SlipsTest extends OpenSurvey {
   }
 
   @Test
-  void settlingATextAgainAfterAnUndoLeavesAShipmatesTypingElsewhere() {
+  void settlingATextLeavesAShipmatesTypingElsewhere() {
     ship.ours(SURVEY).edit(edit -> edit.splice("/notes", 4, 5, "bent"));
     ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 4, 5, "rusty"));
     ship.meet();
-    browser.press("by admin");
-    eventually(() -> assertThat(stored("/notes")).isEqualTo("Bow rusty. Stern dry."));
-    browser.press("Undo");
     browser.awaitText(".conflict", "bent");
-    ship.meet();
     ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", edit.length("/notes") - 4, 3, "wet"));
     browser.find(".conflict .option").click();
     eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());

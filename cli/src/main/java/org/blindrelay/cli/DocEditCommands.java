@@ -27,7 +27,7 @@ final class DocEditCommands {
     }
   }
 
-  @Command(name = "undo", description = "Take back this device's last edit, and no one else's.")
+  @Command(name = "undo", description = "Take back this device's last edit, or say why not.")
   static final class Undo implements Runnable {
     @ParentCommand DocCommand parent;
     @Mixin DocCommand.Target target;

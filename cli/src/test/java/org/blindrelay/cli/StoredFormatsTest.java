@@ -1,5 +1,8 @@
 package org.blindrelay.cli;
 
+import com.google.gson.JsonObject;
+import org.blindrelay.merge.UndoRefusedException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -49,6 +52,27 @@ class StoredFormatsTest {
           .isEqualTo("{\"unsaved\":true}");
     } finally {
       cluster.down();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  void aReleasesUndosAreCarriedOnExactlyOrRefused(String release) throws IOException {
+    unpack("undos-" + release, 0);
+    try (Device ada = open("ada")) {
+      Document survey = ada.space("aurora").document("survey");
+      JsonObject expected = survey.read();
+      assertThat(survey.json()).contains("\"hours\":5,", "Bow sound.", "wet");
+      survey.redo();
+      assertThat(survey.json()).contains("\"Bow bent.\"");
+      assertThat(survey.canRedo()).isFalse();
+      survey.undo();
+      assertThat(survey.read()).isEqualTo(expected);
+      survey.undo();
+      // The next edit was of a row that is now a copy, and no release kept a link to it.
+      assertThatThrownBy(survey::undo).isInstanceOf(UndoRefusedException.class);
+      expected.addProperty("hours", 0);
+      assertThat(survey.read()).isEqualTo(expected);
     }
   }
 

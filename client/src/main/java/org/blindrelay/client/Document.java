@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import org.blindrelay.merge.ConflictedVersionException;
 import org.blindrelay.merge.UndoRefusedException;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -209,8 +210,14 @@ public interface Document {
   /**
    * An edit, for {@link #edit} or {@link #editAt}, that makes the value and the attachments what
    * they were with these changes. Like {@link #put}, it writes only what differs.
+   *
+   * <p>If it would write text that was in conflict then, and so may be a mix that nobody wrote, it
+   * is refused with {@link ConflictedVersionException}.
    */
   Consumer<Transaction> backTo(List<Hash> changes);
+
+  /** The same once the user has confirmed it. Such text is written as it read, with no conflict. */
+  Consumer<Transaction> backToDespiteConflicts(List<Hash> changes);
 
   /**
    * Writes the whole history with its signatures, for {@link VerifiedHistory#read}. Whoever has the

@@ -1,5 +1,8 @@
 package org.blindrelay.app.api;
 
+import org.blindrelay.merge.ConflictedVersionException;
+import org.blindrelay.merge.UndoRefusedException;
+import java.util.function.Supplier;
 import static org.blindrelay.app.api.Targets.DOCUMENT;
 
 import com.google.gson.JsonElement;
@@ -67,7 +70,7 @@ final class DocumentRoutes {
     routes.add("POST", DOCUMENT + "/resolve", this::resolve);
     routes.addBare(DOCUMENT + "/admit", this::admit);
     routes.add("POST", DOCUMENT + "/undo", this::undo);
-    routes.addBare(DOCUMENT + "/redo", call -> new Written(targets.document(call).redo()));
+    routes.addBare(DOCUMENT + "/redo", call -> takeBack(targets.document(call)::redo));
   }
 
   /** Each read takes the device's lock anew, so a change may land between two of them. */
@@ -155,7 +158,16 @@ final class DocumentRoutes {
 
   private Written edit(Call call) throws IOException {
     Document document = targets.document(call);
-    Fields body = call.fields("patch", "back_to", "deleted", "detach", "seen", "id", "repeat");
+    Fields body =
+        call.fields("patch", "back_to", "confirmed", "deleted", "detach", "seen", "id", "repeat");
+    try {
+      return edit(document, body);
+    } catch (ConflictedVersionException e) {
+      throw new HttpError(Code.UNCONFIRMED, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Written edit(Document document, Fields body) {
     Consumer<Transaction> edit = editOf(document, body);
     Optional<List<Hash>> seen = body.texts("seen").map(Targets::changes);
     Optional<String> id = body.text("id");
@@ -193,7 +205,8 @@ final class DocumentRoutes {
     }
     Optional<List<Hash>> version = body.texts("back_to").map(Targets::changes);
     if (version.isPresent()) {
-      return document.backTo(version.get());
+      return body.flag("confirmed")
+ ? document.backToDespiteConflicts(version.get()) : document.backTo(version.get());
     }
     JsonElement patch = body.required("patch");
     return transaction -> transaction.patch(patch);
@@ -232,8 +245,16 @@ final class DocumentRoutes {
     if (id.isPresent()) {
       List<Hash> named =
           changes.orElseThrow(() -> HttpError.badRequest("\"id\" needs \"changes\"; add them"));
-      return new Written(document.undo(named, id.get()));
+      return takeBack(() -> document.undo(named, id.get()));
     }
-    return new Written(changes.isEmpty() ? document.undo() : document.undo(changes.get()));
+    return takeBack(() -> changes.isEmpty() ? document.undo() : document.undo(changes.get()));
+  }
+
+  private static Written takeBack(Supplier<Hash> undo) {
+    try {
+      return new Written(undo.get());
+    } catch (UndoRefusedException e) {
+      throw new HttpError(Code.UNDO_REFUSED, String.valueOf(e.getMessage()));
+    }
   }
 }

@@ -14,6 +14,8 @@ public final class HttpError extends BlindrelayException {
     NOT_FOUND(404),
     WRONG_METHOD(405),
     REFUSED(409),
+    UNDO_REFUSED(409),
+    UNCONFIRMED(409),
     DELETED(410),
     TOO_LARGE(413),
     BUG(500),

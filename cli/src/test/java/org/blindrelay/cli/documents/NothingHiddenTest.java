@@ -1,5 +1,7 @@
 package org.blindrelay.cli.documents;
 
+import org.blindrelay.merge.UndoRefusedException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,15 +75,17 @@ class NothingHiddenTest extends WithPort {
     for (Conflict.Value file : conflict.values().subList(0, 2)) {
       assertThat(read(bo, file.value().getAsString())).isEqualTo(file.author());
     }
-    List<String> both = files(ada);
 
     ada.resolve(conflict.id(), 1);
     Port.meet(pair);
     assertThat(files(bo)).containsExactly(conflict.values().get(1).author());
     assertThat(bo.attachments()).containsExactly(PHOTO);
 
-    ada.undo();
+    assertThatThrownBy(ada::undo).isInstanceOf(UndoRefusedException.class);
+    ada.attach(PHOTO, "port side".getBytes(UTF_8));
+    bo.attach(PHOTO, "starboard".getBytes(UTF_8));
     Port.meet(pair);
+    List<String> both = files(ada);
     bo.resolve(bo.conflicts().get(0).id(), 2);
     Port.meet(pair);
     assertThat(files(ada)).hasSize(2).isEqualTo(both);
@@ -120,16 +124,16 @@ class NothingHiddenTest extends WithPort {
   }
 
   @Test
-  void aWriteAfterAnIncrementRacedAStringIsUndone() {
+  void aWriteAfterAnIncrementRacedAStringSettledThatForGood() {
     share("hours", "{\"hours\": 5}");
     ada.edit(edit -> edit.increment("/hours", 1));
     bo.edit(edit -> edit.set("/hours", "see log"));
     Port.meet(crew);
     ada.edit(edit -> edit.set("/hours", 7));
-    ada.undo();
+    assertThatThrownBy(ada::undo).isInstanceOf(UndoRefusedException.class);
     Port.meet(crew);
-    assertThat(bo.json()).isEqualTo("{\"hours\":\"see log\"}");
-    assertThat(bo.conflicts()).hasSize(1);
+    assertThat(bo.json()).isEqualTo("{\"hours\":7}");
+    assertThat(bo.conflicts()).isEmpty();
   }
 
   @Test

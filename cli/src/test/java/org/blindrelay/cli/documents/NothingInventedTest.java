@@ -1,5 +1,6 @@
 package org.blindrelay.cli.documents;
 
+import org.blindrelay.merge.UndoRefusedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,13 +102,13 @@ class NothingInventedTest extends WithPort {
   }
 
   @Test
-  void undoingTheRemovalBringsTheEditBackAndEndsTheConflict() {
+  void undoingTheRemovalIsLeftToTheConflictWhichBringsTheEditBack() {
     share("{'findings':[{'severity':1}]}");
     ada.edit(edit -> edit.remove("/findings/0"));
     bo.edit(edit -> edit.set("/findings/0/severity", 4));
     agreed();
-    only();
-    ada.undo();
+    assertThatThrownBy(ada::undo).isInstanceOf(UndoRefusedException.class);
+    ada.resolve(only().id(), 1);
     assertThat(agreed()).isEqualTo(json("{'findings':[{'severity':4}]}"));
     assertThat(bo.conflicts()).isEmpty();
   }

@@ -400,11 +400,21 @@ final class StoredDocument implements Document {
 
   @Override
   public Consumer<Transaction> backTo(List<Hash> changes) {
-    if (changes.isEmpty()) {
+    History history = historyFor(changes);
+    List<Hash> heads = headsOf(changes);
+    return new Rollback(history.at(heads, spelling()::equals), history.upTo(heads)::forEach);
+  }
+
+  @Override
+  public Consumer<Transaction> backToDespiteConflicts(List<Hash> changes) {
+    return Rollback.confirmed(historyFor(changes).at(headsOf(changes), spelling()::equals));
+  }
+
+  private History historyFor(List<Hash> version) {
+    if (version.isEmpty()) {
       throw new BlindrelayException("no version was named; take a change from the history");
     }
-    return new Rollback(
-        locked(() -> History.of(withHistory())).at(headsOf(changes), spelling()::equals));
+    return locked(() -> History.of(withHistory()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.merge.UndoRefusedException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -154,13 +156,13 @@ class LargeImportTest {
   }
 
   @Test
-  void onceItsLastChangeIsUndoneItsOthersJoinNoLaterEdit() {
+  void namingItsLastChangeUndoesAllOfIt() {
+    laptop.report().put("{\"title\": \"old\"}");
     load(laptop, report(300, "x".repeat(1000)));
     laptop.report().undo(laptop.report().heads());
-    String rest = laptop.report().json();
     laptop.report().edit(edit -> edit.set("/title", "new"));
     laptop.report().undo();
-    assertThat(laptop.report().json()).isEqualTo(rest);
+    assertThat(laptop.report().json()).isEqualTo("{\"title\":\"old\"}");
   }
 
   @ParameterizedTest
@@ -188,9 +190,7 @@ class LargeImportTest {
     assertThat(laptop.report().json()).isEqualTo(edited);
     assertThat(laptop.report().conflicts()).isEmpty();
     if (!isChosenTwice) {
-      tablet.report().undo();
-      assertThat(tablet.report().json()).isEqualTo("{}");
-      assertThat(tablet.report().conflicts()).hasSize(1);
+      assertThatThrownBy(tablet.report()::undo).isInstanceOf(UndoRefusedException.class);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.client.Conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -15,7 +16,7 @@ import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
 import org.junit.jupiter.api.Test;
 
-/** Undos beside held work, across snapshots, and after corrections. */
+/** Undos beside held work, across snapshots, and beside each other. */
 class UndoBesideOtherWorkTest {
   private final Office office = new Office(1);
   private final Tablet ada = Tablet.join(office, "ada");
@@ -43,6 +44,20 @@ class UndoBesideOtherWorkTest {
     }
   }
 
+  private void removeOneOfTwoCopies() {
+    meet();
+    Conflict twice = ada.report().conflicts().get(0);
+    int removal = twice.values().stream().map(Conflict.Value::removed).toList().indexOf(true);
+    ada.report().resolve(twice.id(), removal);
+  }
+
+  private static List<String> offered(Tablet tablet) {
+    return tablet.report().conflicts().stream()
+        .flatMap(conflict -> conflict.values().stream())
+        .map(outcome -> Json.print(outcome.value()).replace('"', '\''))
+        .toList();
+  }
+
   private void hold(Consumer<Transaction> work) {
     cy.report().edit(work);
     office.admin.remove(office.space, "cy");
@@ -67,11 +82,12 @@ class UndoBesideOtherWorkTest {
     List.of(ada, bo).forEach(each -> each.report().edit(edit -> edit.remove("/l/2")));
     meet();
     List.of(ada, bo).forEach(each -> each.report().undo());
+    removeOneOfTwoCopies();
     assertBothShow("{'l':['dent','rust','crack']}");
   }
 
   @Test
-  void typingBesideASettledClashOutlivesTheUndoOfAnotherField() {
+  void typingInAConflictOutlivesTheUndoOfAnotherField() {
     start("{'notes':'Depth 8 aft','port':'Oslo'}");
     ada.report().edit(edit -> edit.splice("/notes", 7, 0, "0"));
     meet();
@@ -80,21 +96,25 @@ class UndoBesideOtherWorkTest {
     meet();
     bo.report().edit(edit -> edit.splice("/notes", 7, 0, ".5 at frame 1"));
     meet();
+    List<String> offered = offered(bo);
     ada.report().edit(edit -> edit.set("/port", "Bergen"));
     ada.report().undo();
-    assertBothShow("{'notes':'Depth 1.5 at frame 18 aft','port':'Oslo'}");
+    meet();
+    assertThat(bo.report().json())
+        .isEqualTo("{\"notes\":\"Depth 1.5 at frame 18 aft\",\"port\":\"Oslo\"}");
+    assertThat(offered(bo)).isEqualTo(offered);
   }
 
   @Test
-  void undosThatLieInSnapshotsAreCompleted() {
+  void undosThatLieInSnapshotsMergeLikeAnyEdits() {
     start("{'l':['dent','crack'],'mm':12,'n':0}");
     ada.report().edit(edit -> edit.patch(Json.parse(removeAndSet(11))));
     bo.report().edit(edit -> edit.patch(Json.parse(removeAndSet(10))));
-    meet();
     for (Tablet each : List.of(ada, bo)) {
       each.report().undo();
       each.count(1100);
     }
+    removeOneOfTwoCopies();
     assertBothShow("{'l':['dent','crack'],'mm':12,'n':2200}");
   }
 
@@ -103,17 +123,13 @@ class UndoBesideOtherWorkTest {
         .replace('\'', '"');
   }
 
-  private void crossUndos() {
+  @Test
+  void undosThatCrossGiveTheFirstValueAndNoSyncWritesAnything() {
     start("{'mm':12}");
     ada.report().edit(edit -> edit.set("/mm", 11));
     bo.report().edit(edit -> edit.set("/mm", 10));
     meet();
     List.of(ada, bo).forEach(each -> each.report().undo());
-  }
-
-  @Test
-  void aSyncSendsTheCorrectionThatItCalledFor() {
-    crossUndos();
     try (Housekeeper housekeeper = new Housekeeper(ada.core, () -> fail("it needs no link"))) {
       SyncResult result =
           housekeeper.sync(
@@ -125,25 +141,15 @@ class UndoBesideOtherWorkTest {
                 return new SyncResult(
                     now, 0, now, 1, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
               });
-      assertThat(result.changesSent()).isEqualTo(2);
+      assertThat(result.changesSent()).isOne();
     }
+    assertThat(ada.report().history()).hasSize(5);
     assertThat(cy.report().get("/mm").orElseThrow().getAsInt()).isEqualTo(12);
     assertThat(cy.report().conflicts()).isEmpty();
   }
 
   @Test
-  void whoeverEditsACrossedDocumentCompletesIt() {
-    crossUndos();
-    List.of(ada, bo).forEach(cy::pullFrom);
-    assertThat(cy.report().conflicts().get(0).values())
-        .anyMatch(outcome -> outcome.value().getAsInt() == 12);
-    cy.report().edit(edit -> edit.set("/port", "Oslo"));
-    cy.keepUp();
-    assertThat(cy.report().get("/mm").orElseThrow().getAsInt()).isEqualTo(12);
-  }
-
-  @Test
-  void anItemThatBothBroughtBackIsOneWithTheEditsOfBoth() {
+  void anItemThatBothBroughtBackIsAConflictWithTheEditsOfBoth() {
     start("{'l':[{'mm':1}]}");
     ada.report().edit(edit -> edit.remove("/l/0"));
     bo.report().edit(edit -> edit.set("/l/0/mm", 5));
@@ -153,11 +159,12 @@ class UndoBesideOtherWorkTest {
       each.report().edit(edit -> edit.set(each.equals(ada) ? "/l/0/a" : "/l/0/b", true));
       each.restart();
     }
-    assertBothShow("{'l':[{'a':true,'b':true,'mm':5}]}");
+    meet();
+    assertThat(offered(ada)).contains("{'a':true,'mm':5}", "{'b':true,'mm':5}");
   }
 
   @Test
-  void anAdmissionCompletesAnUndo() {
+  void aWordThatAnAdmittedUndoAlsoBroughtBackIsOfferedOnce() {
     start("{'notes':'Bow sound'}");
     cy.report().edit(edit -> edit.splice("/notes", 4, 5, ""));
     cy.report().undo();
@@ -166,17 +173,19 @@ class UndoBesideOtherWorkTest {
     hold(edit -> edit.set("/mm", 9));
     office.carry(ada.core, office.admin);
     office.admitAll(office.admin);
-    assertBothShow("{'mm':9,'notes':'Bow sound'}");
+    meet();
+    assertThat(offered(bo)).contains("'Bow sound'");
   }
 
   @Test
-  void aValueThatAnUndoBroughtBackGoesWhenItsEditIsHeld() {
+  void anUndoBringsBackNoValueThatIsHeldByThen() {
     start("{'mm':12}");
     cy.report().edit(edit -> edit.set("/mm", 9));
     ada.pullFrom(cy);
     ada.report().edit(edit -> edit.set("/mm", 11));
-    ada.report().undo();
     office.admin.remove(office.space, "cy");
+    meet();
+    ada.report().undo();
     assertBothShow("{'mm':12}");
   }
 }

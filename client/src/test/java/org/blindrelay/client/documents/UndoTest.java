@@ -1,5 +1,11 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.format.Encoder;
+import java.util.function.IntFunction;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.blindrelay.merge.UndoRefusedException.Reason;
+import org.blindrelay.merge.UndoRefusedException;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,72 +63,97 @@ class UndoTest {
     assertThat(mate.report().json()).isEqualTo(me.report().json());
   }
 
-  @Test
-  void typingIsTakenOutFromBetweenAShipmatesWords() {
-    start();
-    List<Hash> keys = new ArrayList<>();
-    for (int i = 0; i < 4; i++) {
-      int at = 9 + i;
-      String key = "not ".substring(i, i + 1);
-      keys.add(me.report().edit(edit -> edit.splice("/text", at, 0, key)));
+  /** The refusal must write nothing. */
+  private void assertRefused(Reason reason, Runnable undo) {
+    List<Hash> heads = me.report().heads();
+    assertThatExceptionOfType(UndoRefusedException.class)
+        .isThrownBy(undo::run)
+        .extracting(UndoRefusedException::reason)
+        .isEqualTo(reason);
+    assertThat(me.report().heads()).isEqualTo(heads);
+  }
+
+  private List<Hash> type(int at, String keys, Runnable afterEach) {
+    List<Hash> changes = new ArrayList<>();
+    for (char key : keys.toCharArray()) {
+      changes.add(me.report().edit(edit -> edit.splice("/text", at + changes.size(), 0, "" + key)));
+      afterEach.run();
     }
-    me.report().edit(edit -> edit.splice("/text", 0, 4, ""));
-    meet();
-    mate.report().edit(edit -> edit.splice("/text", 7, 0, "W"));
-    assertBothShow("/text", "'🚢 is noWt sound'");
-    me.report().undo(keys);
-    assertBothShow("/text", "'🚢 is Wsound'");
-    me.report().undo();
-    assertBothShow("/text", "'the 🚢 is Wsound'");
-    me.report().redo();
-    me.report().redo();
-    assertBothShow("/text", "'🚢 is noWt sound'");
+    return changes;
   }
 
   @Test
-  void aShipmatesLaterWriteStaysAndAConcurrentOneWins() {
+  void aBurstOfKeysIsOneStepThoughAShipmateTypedBetweenThem() {
     start();
+    mate.report().edit(edit -> edit.splice("/text", 14, 0, ". Keel "));
+    meet();
+    List<Hash> keys =
+        type(
+            9,
+            "not ",
+            () -> {
+              mate.report().edit(edit -> edit.splice("/text", edit.length("/text"), 0, "x"));
+              meet();
+            });
+    me.report().undo(keys);
+    assertBothShow("/text", "'the 🚢 is sound. Keel xxxx'");
+    assertThat(me.report().canUndo()).isFalse();
+    me.report().redo();
+    assertBothShow("/text", "'the 🚢 is not sound. Keel xxxx'");
+    assertThat(me.report().conflicts()).isEmpty();
+  }
+
+  @Test
+  void typingIsNotTakenOutOfASentenceThatAShipmateHasChanged() {
+    start();
+    List<Hash> keys = type(9, "not ", () -> {});
+    meet();
+    mate.report().edit(edit -> edit.splice("/text", 11, 0, "W"));
+    meet();
+    assertRefused(Reason.CHANGED, () -> me.report().undo(keys));
+    assertBothShow("/text", "'the 🚢 is noWt sound'");
+  }
+
+  @Test
+  void aRefusedStepIsDroppedForGoodAndTheNextUndoTakesTheOneBefore() {
+    start();
+    me.report().edit(edit -> edit.set("/n", 6));
     me.report().edit(edit -> edit.set("/map/x", "mine"));
     meet();
     mate.report().edit(edit -> edit.set("/map/x", "later"));
     meet();
+    assertRefused(Reason.CHANGED, me.report()::undo);
+    me.crash();
+    assertThat(me.report().canRedo()).isFalse();
     me.report().undo();
+    assertBothShow("/n", "5");
     assertBothShow("/map/x", "'later'");
-    for (int i = 0; i < 6; i++) {
-      String theirs = "theirs " + i;
-      me.report().edit(edit -> edit.set("/map/x", "mine"));
-      mate.report().edit(edit -> edit.set("/map/x", theirs));
-      meet();
-      me.report().undo();
-      assertBothShow("/map/x", "'" + theirs + "'");
-      assertThat(me.report().conflicts()).isEmpty();
-    }
   }
 
   @Test
-  void aWriteOverAStringThatRacedAnIncrementIsUndone() {
+  void aRefusedRedoLeavesItsEditUndone() {
     start();
-    me.report().edit(edit -> edit.increment("/n", 1));
-    mate.report().edit(edit -> edit.set("/n", "see log"));
-    meet();
-    me.report().edit(edit -> edit.set("/n", 7));
+    me.report().edit(edit -> edit.set("/n", 6));
     me.report().undo();
-    assertBothShow("/n", "'see log'");
+    meet();
+    mate.report().edit(edit -> edit.set("/n", 7));
+    meet();
+    assertRefused(Reason.CHANGED, me.report()::redo);
+    assertThat(me.report().canRedo()).isFalse();
+    assertThat(me.report().canUndo()).isFalse();
   }
 
   @ParameterizedTest
-  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
-  void whenBothAuthorsUndoTheFirstValueReturns(boolean writeAtOnce, boolean undoAtOnce) {
+  @ValueSource(booleans = {true, false})
+  void whenBothRivalsUndoTheFirstValueReturns(boolean undoAtOnce) {
     start();
     me.report().edit(edit -> edit.set("/n", 11));
-    if (!writeAtOnce) {
-      meet();
-    }
     mate.report().edit(edit -> edit.set("/n", 10));
     meet();
     me.report().undo();
     if (!undoAtOnce) {
-      assertBothShow("/n", "10");
+      meet();
+      assertThat(rivals(mate)).containsExactlyInAnyOrder("5 by me", "10 by mate");
     }
     mate.report().undo();
     office.carry(mate.core, me.core);
@@ -130,8 +161,6 @@ class UndoTest {
     assertBothShow("/n", "5");
     assertThat(me.report().conflicts()).isEmpty();
     assertThat(me.report().canUndo()).isFalse();
-    me.report().redo();
-    assertBothShow("/n", "11");
   }
 
   @Test
@@ -145,27 +174,26 @@ class UndoTest {
     third.report().edit(edit -> edit.set("/n", 3));
     me.pullFrom(third);
     meet();
-    List<Conflict.Value> others = me.report().conflicts().get(0).values().subList(1, 3);
     me.report().undo();
-    assertBothShow("/n", others.get(0).value().toString());
-    assertThat(mate.report().conflicts().get(0).values()).hasSize(2).contains(others.get(1));
+    meet();
+    assertThat(rivals(mate)).containsExactlyInAnyOrder("5 by me", "2 by mate", "3 by third");
   }
 
   @Test
-  void undoingAWriteThatSettledAConflictBringsBothValuesBack() {
+  void aWriteThatSettledAConflictIsNotUndone() {
     start();
     me.report().edit(edit -> edit.set("/n", 11));
     mate.report().edit(edit -> edit.set("/n", 10));
     meet();
-    List<JsonElement> rivals = rivals(me);
-    me.report().edit(edit -> edit.set("/n", rivals.get(0)));
-    me.report().undo();
-    assertBothShow("/n", rivals.get(0).toString());
-    assertThat(rivals(mate)).hasToString(rivals.toString());
+    me.report().edit(edit -> edit.set("/n", 7));
+    assertRefused(Reason.MADE_IN_CONFLICT, me.report()::undo);
+    assertBothShow("/n", "7");
   }
 
-  private static List<JsonElement> rivals(Tablet tablet) {
-    return tablet.report().conflicts().get(0).values().stream().map(Conflict.Value::value).toList();
+  private static List<String> rivals(Tablet tablet) {
+    return tablet.report().conflicts().get(0).values().stream()
+        .map(rival -> rival.value() + " by " + rival.author())
+        .toList();
   }
 
   @Test
@@ -174,6 +202,7 @@ class UndoTest {
     me.report().edit(edit -> edit.set("/list/0/k", "mine"));
     me.report().edit(edit -> edit.remove("/list/0"));
     me.report().undo();
+    me.crash();
     meet();
     mate.report().edit(edit -> edit.set("/list/0/note", "theirs"));
     meet();
@@ -182,17 +211,32 @@ class UndoTest {
   }
 
   @Test
-  void anUndoIsStillKnownForOneWithoutItsPrivateRow() {
+  void anUndoIsStillKnownForOneAfterItsSpaceIsFreed() {
     start();
     me.report().edit(edit -> edit.set("/n", 1));
     me.report().edit(edit -> edit.set("/n", 2));
     me.report().undo();
-    Batch batch = new Batch();
-    batch.deleteAll(me.disk, PRIVATE, Rows.REVERSAL.key().toBytes());
-    me.disk.write(batch);
-    me.restart();
+    meet();
+    me.core.run(() -> me.core.documents().free(office.space));
     me.report().undo();
     assertBothShow("/n", "5");
+  }
+
+  @Test
+  void onlyTheLatestUndosKeepTheirLinks() {
+    start();
+    Address report = new Address(office.space, me.bundles().get(0).topics().iterator().next());
+    DocumentSource source = new DocumentSource(me.core.documents().shared, report);
+    IntFunction<Hash> undo = number -> new Encoder().varint(number).hash();
+    for (int i = 0; i <= UndoLinks.MAX_UNDOS; i++) {
+      Hash id = undo.apply(i);
+      me.core.run(() -> new UndoLinks(source).add(id, new byte[10]));
+    }
+    assertThat(Rows.documents(me.disk, Rows.UNDO_LINKS.key())).hasSize(UndoLinks.MAX_UNDOS);
+    assertThat(new UndoLinks(source).of(undo.apply(0))).isNull();
+    assertThat(new UndoLinks(source).of(undo.apply(1))).hasSize(10);
+    me.core.run(() -> new UndoLinks(source).add(Hash.ZERO, new byte[1 << 20]));
+    assertThat(Rows.documents(me.disk, Rows.UNDO_LINKS.key())).hasSize(1);
   }
 
   @Test
@@ -207,7 +251,7 @@ class UndoTest {
   }
 
   @Test
-  void aMoveGoesBackWithAShipmatesEditAndARemovalReturnsWithOne() {
+  void aMoveGoesBackWithAShipmatesEditAndARemovalBesideOneIsLeftToItsConflict() {
     start();
     me.report().edit(edit -> edit.remove("/list/1"));
     mate.report().edit(edit -> edit.set("/list/1/k", "B"));
@@ -216,25 +260,27 @@ class UndoTest {
     me.report().undo();
     mate.report().edit(edit -> edit.set("/list/1/k", "A"));
     assertBothShow("/list", "[{'k':'A'},{'k':'c'}]");
-    me.report().undo();
-    assertBothShow("/list", "[{'k':'A'},{'k':'B'},{'k':'c'}]");
+    assertRefused(Reason.IN_CONFLICT, me.report()::undo);
+    me.report().resolve(me.report().conflicts().get(0).id(), 1);
+    assertThat(me.report().read().getAsJsonArray("list"))
+        .containsExactlyInAnyOrder(json("{'k':'A'}"), json("{'k':'B'}"), json("{'k':'c'}"));
   }
 
   @Test
-  void whatAShipmateBuiltOnKeepsTheirPart() {
+  void whatAShipmateBuiltOnStaysWhole() {
     start();
     me.report().edit(edit -> edit.set("/text", "replaced"));
     me.report().edit(edit -> edit.set("/new", json("{'mine':1}")));
     me.report().edit(edit -> edit.insert("/list", 3, json("{'mine':1}")));
+    me.report().attach("photo", new byte[1]);
     meet();
     mate.report().edit(edit -> edit.splice("/text", 8, 0, "!"));
     mate.report().edit(edit -> edit.set("/new/theirs", "2"));
     mate.report().edit(edit -> edit.set("/list/3/theirs", "3"));
+    mate.report().attach("photo", new byte[2]);
     meet();
-    IntStream.range(0, 3).forEach(i -> me.report().undo());
-    assertBothShow("/list/3", "{'theirs':'3'}");
-    assertBothShow("/new", "{'theirs':'2'}");
-    assertBothShow("/text", "'replaced!'");
+    IntStream.range(0, 4).forEach(i -> assertRefused(Reason.CHANGED, me.report()::undo));
+    assertThat(me.report().canUndo()).isFalse();
   }
 
   @Test
@@ -311,6 +357,46 @@ class UndoTest {
     assertBothShow("/text", "'the 🚢 is sound'");
   }
 
+  @Test
+  void anEditJustBeforeASnapshotIsUndoneFromTheSnapshotBeforeThat() {
+    start();
+    mate.count(5000);
+    meet();
+    me.report().read();
+    me.report().edit(edit -> edit.set("/map/x", "slip"));
+    meet();
+    mate.count(1100);
+    meet();
+    me.report().read();
+    me.restart();
+    me.report().read();
+    long before = me.decrypted();
+    assertThat(me.report().canUndo()).isTrue();
+    assertThat(me.decrypted() - before).isLessThan(10);
+    me.report().undo();
+    assertThat(me.decrypted() - before).isLessThan(1200);
+    assertBothShow("/map/x", "1");
+  }
+
+  @Test
+  void anUndoBesideAnUnrelatedEditMakesNobodyReadTheHistory() {
+    Tablet third = Tablet.join(office, "third");
+    start();
+    me.count(3000);
+    meet();
+    third.pullFrom(me);
+    third.report().read();
+    me.report().edit(edit -> edit.set("/map/x", "slip"));
+    me.report().undo();
+    mate.report().edit(edit -> edit.set("/map/y", "other"));
+    List.of(me, mate).forEach(third::pullFrom);
+    third.restart();
+    assertThat(third.report().get("/map")).contains(json("{'x':1,'y':'other'}"));
+    assertThat(third.report().warnings()).isEmpty();
+    assertThat(third.report().conflicts()).isEmpty();
+    assertThat(third.decrypted()).isLessThan(10);
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("undo.seeds", 25));
   }
@@ -337,13 +423,9 @@ class UndoTest {
       String now = withoutMarks(report);
       int choice = random.nextInt(10);
       if (choice < 3 && !before.isEmpty()) {
-        asWithoutSnapshots(Document::undo);
-        undone.push(now);
-        assertThat(withoutMarks(report)).isEqualTo(before.pop());
+        retrace(Document::undo, before, undone, marks > 0);
       } else if (choice < 5 && !undone.isEmpty()) {
-        asWithoutSnapshots(Document::redo);
-        before.push(now);
-        assertThat(withoutMarks(report)).isEqualTo(undone.pop());
+        retrace(Document::redo, undone, before, marks > 0);
       } else if (choice == 5 && seed % 2 == 0) {
         meet();
         mate.report()
@@ -361,15 +443,26 @@ class UndoTest {
     }
   }
 
-  private void asWithoutSnapshots(Consumer<Document> step) {
+  /** After a refusal, the states on that stack can no longer be reached. */
+  private void retrace(
+      Consumer<Document> step, Deque<String> from, Deque<String> to, boolean mayRefuse) {
     Tablet copy = me.backup();
-    copy.report().read();
+    String now = withoutMarks(copy.report());
     Batch batch = new Batch();
     batch.deleteAll(copy.disk, PRIVATE, Rows.SNAPSHOT.key().toBytes());
     copy.disk.write(batch);
-    step.accept(copy.report());
+    try {
+      step.accept(copy.report());
+    } catch (UndoRefusedException refusal) {
+      assertThat(mayRefuse).as(refusal.getMessage()).isTrue();
+      assertRefused(refusal.reason(), () -> step.accept(me.report()));
+      from.clear();
+      return;
+    }
     step.accept(me.report());
     assertThat(me.report().json()).isEqualTo(copy.report().json());
+    assertThat(withoutMarks(me.report())).isEqualTo(from.pop());
+    to.push(now);
   }
 
   private static String withoutMarks(Document report) {

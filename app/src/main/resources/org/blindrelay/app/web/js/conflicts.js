@@ -24,11 +24,11 @@ const KINDS = {
       after.length > CONTEXT ? `${after.slice(0, CONTEXT).join('')}…` : end,
     ];
     return {
-      title: `${labelOf(pointer, editor.value)}: the same words were changed`,
+      title: `${labelOf(pointer, editor.value)}: the same sentence was changed`,
       isMixed: true,
       options: values.map((entry, i) =>
         i === 0
-          ? option(excerpt(parts[i]), 'mixed, as it reads now')
+          ? option(excerpt(parts[i]), 'merged, as it reads now')
           : signed(excerpt(parts[i]), entry),
       ),
     };
@@ -73,7 +73,7 @@ function findingInWords(finding) {
   return [...facts, closed === true && 'Rectified'].filter(Boolean).join(' · ');
 }
 
-export function conflictsSection(editor) {
+function conflictCards(editor) {
   const element = h('div.conflicts', { 'aria-live': 'polite' });
   const card = (conflict) => {
     const { title, options, isMixed } = KINDS[conflict.kind](conflict, editor);
@@ -89,10 +89,40 @@ export function conflictsSection(editor) {
       h('div.options', {}, isMixed ? [...others, shown] : [shown, ...others]),
     );
   };
-  return {
-    element,
-    update: () => redraw(element, editor.conflicts, () => editor.conflicts.map(card)),
+  let places = [];
+  const update = () => {
+    // A new card goes on top, so that it comes between no two things on the screen.
+    const cards = editor.conflicts.toSorted(
+      (a, b) => places.indexOf(a.pointer) - places.indexOf(b.pointer),
+    );
+    places = cards.map(({ pointer }) => pointer);
+    redraw(element, cards, () => cards.map(card));
   };
+  return { element, update };
+}
+
+/** The cards above the form. As they come and go, the page scrolls so that the form stays put. */
+export function conflictsSection(editor) {
+  const { element, update: draw } = conflictCards(editor);
+  let wasShown = false;
+  const update = () => {
+    const scroller = wasShown && element.closest('.scroll');
+    wasShown = editor.loaded && !editor.absence;
+    if (scroller) keepInPlace(element.nextElementSibling, scroller, draw);
+    else draw();
+  };
+  return { element, update };
+}
+
+function keepInPlace(element, scroller, change) {
+  const { top } = element.getBoundingClientRect();
+  change();
+  const moved = element.getBoundingClientRect().top - top;
+  if (moved === 0) return;
+  const scrollTop = Math.max(scroller.scrollTop + moved, 0);
+  // A report that is shorter than the screen has no room to scroll otherwise.
+  scroller.firstElementChild.style.minHeight = `calc(100% + ${scrollTop}px)`;
+  scroller.scrollTop = scrollTop;
 }
 
 /** The toolbar's count of conflicts. It opens them over the report, which stays where it is. */
@@ -102,7 +132,7 @@ export function conflictsButton(editor) {
   let [section, dialog] = [null, null];
 
   function open() {
-    section = conflictsSection(editor);
+    section = conflictCards(editor);
     cards.replaceChildren(section.element);
     section.update();
     dialog = sheet('To decide', cards);

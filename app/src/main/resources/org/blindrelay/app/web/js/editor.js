@@ -17,6 +17,9 @@ const MAX_SPLICE_CODE_POINTS = 8000;
 const MAX_BATCH_CHARACTERS = 32_000;
 const UNDO_PATIENCE_MS = 2000;
 const NOT_UNDONE = 'Nothing was undone, since this text is in conflict. Leave the field first.';
+const ROW_REMOVED =
+  'The finding that you were typing in has been removed. You can type on, and then bring it ' +
+  'back under “to decide”. The report shows no other changes until you leave the finding.';
 
 function splices(pointer, before, text, caret) {
   let { at, delete: erase, insert } = spliceFromField(before, text, caret);
@@ -60,6 +63,10 @@ export class Editor extends EventTarget {
   movedSelection = null;
   /** Gives the pointer of the row that is being typed in, or null. */
   row = () => null;
+  /** Whether a value, in which that row has this index or none, takes away what is typed in. */
+  losesRow = () => false;
+  /** Whether the version on the screen is kept for the sake of that row. */
+  isKeepingRow = false;
   /** Until the list has shown it, the index that this row has moved to, or null if it is gone. */
   movedRow = undefined;
   /** While an undo is on its way to the screen, the keys that wait for it. */
@@ -371,9 +378,22 @@ export class Editor extends EventTarget {
       const hasMoved =
         JSON.stringify(selection) !== JSON.stringify(this.selection()) || row !== this.row();
       if (edits !== this.#edits || !this.#isQuiet || hasMoved) this.#stale = true;
+      else if (this.#wouldEndTyping(answer)) this.#keepRow(answer);
       else this.#take(answer, selection, row);
     }
     this.#reading = false;
+  }
+
+  #wouldEndTyping({ value, index }) {
+    return value !== undefined && !this.#isUndoing && this.losesRow(value, index ?? null);
+  }
+
+  /** Further keys then go beside the row's removal, and its conflict offers them. */
+  #keepRow({ status }) {
+    if (!this.isKeepingRow) this.remark(ROW_REMOVED);
+    this.isKeepingRow = true;
+    this.status = status;
+    this.#announce();
   }
 
   /** Only the device knows whose letter is whose, so it says where the caret has gone. */
@@ -402,6 +422,7 @@ export class Editor extends EventTarget {
       this.#base = { seen: answer.heads };
       this.#asides.clear();
       this.#isUndoing = false;
+      this.isKeepingRow = false;
       this.movedRow = row ? (answer.index ?? null) : undefined;
       this.loaded = true;
       this.absence = null;

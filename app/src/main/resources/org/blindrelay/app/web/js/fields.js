@@ -124,8 +124,11 @@ export function dateField(editor, pointer, label) {
 
 export function choiceField(editor, place, label, choices) {
   const name = `choice-${groups++}`;
+  const choose = (value) => {
+    if (editor.get(place()) !== value || editor.conflictAt(place())) editor.set(place(), value);
+  };
   const inputs = Object.keys(choices).map((value) =>
-    h('input', { type: 'radio', name, value, onchange: () => editor.set(place(), value) }),
+    h('input', { type: 'radio', name, value, onclick: () => choose(value) }),
   );
   const options = inputs.map((input) =>
     h(`label.${input.value}`, {}, input, h('span', {}, choices[input.value])),

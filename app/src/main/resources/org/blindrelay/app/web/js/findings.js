@@ -5,8 +5,6 @@ import { checkField, choiceField, lineField, textField } from './fields.js';
 import { SEVERITIES, asText, findingsOf } from './layout.js';
 import { isObject } from './patch.js';
 
-const REMOVED = 'The finding that you were typing in has been removed. The history still has it.';
-
 export function findingsSection(editor) {
   const list = h('div.findings');
   const show = keyed(list, (key) => (key.startsWith('plain') ? plainFinding : finding)(editor));
@@ -14,17 +12,25 @@ export function findingsSection(editor) {
   const focusedRow = () =>
     [...list.children].findIndex((each) => each.contains(document.activeElement));
   const row = () => (focusedRow() < 0 ? null : `/findings/${focusedRow()}`);
-  list.addEventListener('focusin', () => (editor.row = row));
   const starts = new Map();
+  /** The key that the row with the focus has among these findings, where the device found it. */
+  const successor = (findings, index) => {
+    const [key, all] = [keys[focusedRow()], keysOf(findings, starts)];
+    return all[index]?.kind === key.kind ? all[index] : soleLike(key, keys, all);
+  };
+  const isTyping = () => document.activeElement.matches('textarea, input:not([type])');
+  const losesRow = (value, index) =>
+    row() !== null && (isTyping() || editor.isKeepingRow) && !successor(findingsOf(value), index);
+  list.addEventListener('focusin', () => Object.assign(editor, { row, losesRow }));
+  list.addEventListener('focusout', () => {
+    if (editor.isKeepingRow) setTimeout(() => editor.refresh());
+  });
   const update = () => {
-    const field = list.querySelector('textarea:focus, input:not([type]):focus');
     const findings = findingsOf(editor.value);
     const key = keys[focusedRow()];
     if (key && editor.movedRow !== undefined) {
       // Renumbers its like, so that the row keeps its name, or no other gets it.
-      const all = keysOf(findings, starts);
-      const moved = all[editor.movedRow];
-      const now = moved?.kind === key.kind ? moved : soleLike(key, keys, all);
+      const now = successor(findings, editor.movedRow);
       const shift = now ? key.number - now.number : keys.length;
       starts.set(key.kind, (starts.get(key.kind) ?? 0) + shift);
     }
@@ -32,7 +38,6 @@ export function findingsSection(editor) {
     keys = keysOf(findings, starts);
     const names = keys.map(({ kind, number }) => `${kind} ${number}`);
     show(names).forEach((view, index) => view.update(index));
-    if (field && !field.isConnected && !editor.keysAfterUndo) editor.remark(REMOVED);
   };
   const add = () => {
     if (!Array.isArray(editor.value.findings)) editor.set('/findings', []);

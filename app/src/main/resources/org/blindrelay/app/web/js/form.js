@@ -14,8 +14,8 @@ export function reportForm(editor, { above = [], below = [] } = {}) {
     return group('section.card.checklist', Object.entries(items).map(rating), title);
   });
   return group('fieldset.form', [
-    line('title', 'Title', { hint: 'Untitled report', classes: '.title' }),
     ...above,
+    line('title', 'Title', { hint: 'Untitled report', classes: '.title' }),
     group('section.card.details', [...details, dateField(editor, '/date', 'Date')]),
     group('section.card', [
       textField(editor, () => '/notes', 'Notes', {

@@ -36,8 +36,10 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   };
   const isElsewhere = () => document.activeElement?.matches('[type=search]');
   const onkeydown = (event) => {
-    if ((event.ctrlKey || event.metaKey) && event.key.toLowerCase() === 'z' && !isElsewhere())
-      reverse(event, event.shiftKey);
+    if (!(event.ctrlKey || event.metaKey) || event.altKey || isElsewhere()) return;
+    const key = event.key.toLowerCase();
+    if (key === 'z') reverse(event, event.shiftKey);
+    else if (key === 'y' && event.ctrlKey) reverse(event, true);
   };
   addEventListener('keydown', onkeydown);
   const onbeforeinput = (event) => {

@@ -42,4 +42,11 @@ export class Steps {
     this.#typingIn = null;
     return step;
   }
+
+  /** Forgets a step that the device would not take back. */
+  drop(step) {
+    step.changes = [];
+    this.undo = this.undo.filter((other) => other !== step);
+    this.redo = this.redo.filter((other) => other !== step);
+  }
 }

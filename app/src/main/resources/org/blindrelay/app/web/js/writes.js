@@ -10,9 +10,14 @@
 // A write is `doubtful` if it may have been made already. The device knows it by its `id`.
 
 import { call } from './api.js';
+import { sentence } from './dom.js';
 import { contentOf } from './drafts.js';
 import { captionOf } from './layout.js';
 import { mayBeMade } from './outbox.js';
+
+const GO_BACK_ANYWAY =
+  'That version had a conflict, so its text may be a mix that nobody wrote. ' +
+  'Going back writes it as your own, with nothing left to decide. Go back anyway?';
 
 /**
  * A command that is an edit of whatever version is there when its turn comes, as `headsAt` tells.
@@ -24,14 +29,36 @@ export function pinned(body, headsAt) {
 
 /** Throws if the write must wait. If it is given up, this resolves to why. */
 export async function send(editor, write) {
+  if (write.edit?.back_to) return sendGoingBack(editor, write);
   if (write.edit) return sendEdit(editor, write);
   if (write.photo) return sendPhoto(editor, write);
   if (write.command) return sendCommand(editor, write.command, write);
-  const { changes } = write.step;
-  const { id } = write;
-  const undo = { method: 'POST', target: ['undo'], body: { changes, id } };
+  return write.step.changes.length > 0 ? sendUndo(editor, write) : undefined;
+}
+
+async function sendUndo(editor, write) {
+  const { step, id } = write;
+  const undo = { method: 'POST', target: ['undo'], body: { changes: step.changes, id } };
   if (!id) undo.ifDone = 'refused';
-  return changes.length > 0 ? sendCommand(editor, undo, write) : undefined;
+  try {
+    return await sendCommand(editor, undo, write);
+  } catch (error) {
+    if (error.code !== 'undo_refused') throw error;
+    editor.steps.drop(step);
+    return sentence(error.message);
+  }
+}
+
+async function sendGoingBack(editor, write) {
+  try {
+    await sendEdit(editor, write);
+  } catch (error) {
+    if (error.code !== 'unconfirmed') throw error;
+    if (!confirm(GO_BACK_ANYWAY)) return;
+    write.edit = { ...write.edit, confirmed: true };
+    await editor.redraft();
+    await sendEdit(editor, write);
+  }
 }
 
 async function sendEdit(editor, { edit, base, step, id, doubtful, isAside }) {
