@@ -57,6 +57,7 @@ final class Reader {
     try {
       if (isMember(run, place.space()) && open(run, place).exists()) {
         shown = new Shown(open(run, place).read(), offers(run, place));
+        shown.value().remove(Writer.SLIP);
       }
     } catch (StoreException e) {
       throw e;

@@ -1,5 +1,8 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.simulation.machine.Violation;
+import org.blindrelay.merge.UndoRefusedException;
+import com.google.gson.JsonObject;
 import static org.blindrelay.simulation.check.Shown.MARKS;
 import static org.blindrelay.simulation.check.Shown.TRAIL;
 
@@ -18,6 +21,11 @@ final class Writer {
   /** An edit creates a group that it does not see, and so covers one that has only held work. */
   private static final int GROUPS = 7;
 
+  private static final int EDITS_PER_SLIP = 11;
+
+  /** Written and undone with no mark, so a device may have the one change without the other. */
+  static final String SLIP = "slip";
+
   static final String ATTACHMENT = "photo";
 
   private Writer() {}
@@ -32,6 +40,24 @@ final class Writer {
     world.edits.made(edit, document.edit(transaction -> write(transaction, edit.mark(), where)));
     run.image.ownEdits().add(edit);
     world.note("edit", run.tablet() + " " + edit.mark() + " in " + place.space().brief());
+    if (where % EDITS_PER_SLIP == 0) {
+      slip(run, document, edit.mark());
+    }
+  }
+
+  /** Makes an edit and takes it back. Whether that is refused or not, nothing else may change. */
+  private static void slip(Tablet.Run run, Document document, String mark) {
+    JsonObject expected = document.read();
+    document.edit(transaction -> transaction.set("/" + SLIP, mark));
+    try {
+      document.undo();
+      run.tablet().world.note("undo", run.tablet());
+    } catch (UndoRefusedException e) {
+      expected.addProperty(SLIP, mark);
+    }
+    if (!document.read().equals(expected)) {
+      throw new Violation("undo: " + run.tablet() + " shows " + document.read() + ", not " + expected);
+    }
   }
 
   /** An attachment changes no value, so it needs no mark. Its parts are checked on the disks. */

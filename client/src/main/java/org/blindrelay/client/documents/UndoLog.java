@@ -38,8 +38,8 @@ final class UndoLog {
   private final Map<Hash, List<Hash>> reversals = new HashMap<>();
   private final Set<Hash> reversed = new HashSet<>();
 
-  /** The reversals by earlier releases that have a mark and no row, as after a salvage. */
-  private final List<Change> marked = new ArrayList<>();
+  /** What was taken back by reversals of earlier releases that have a mark, and lost their row. */
+  private final List<Predicate<Hash>> marks = new ArrayList<>();
 
   UndoLog(DocumentSource source) {
     this.source = source;
@@ -107,7 +107,7 @@ final class UndoLog {
       if (isReversal(change.id())) {
         return change;
       } else if (UndoMark.isIn(change.plaintext())) {
-        marked.add(change);
+        marks.add(UndoMark.names(change.plaintext()));
       } else if (!ChangeSummary.isEmpty(change.plaintext()) && !PieceMark.isIn(change)) {
         return change;
       }
@@ -130,9 +130,8 @@ final class UndoLog {
   }
 
   private boolean isOnAStack(Hash change) {
-    List<Hash> only = List.of(change);
     return !reversed.contains(change)
-        && marked.stream().noneMatch(undo -> only.equals(UndoMark.takenBack(undo, only)))
+        && marks.stream().noneMatch(names -> names.test(change))
         && engine.getUnlessDamaged(PRIVATE, key(Rows.REFUSED_UNDO, change)) == null;
   }
 

@@ -23,14 +23,16 @@ const KINDS = {
       h('mark', {}, part),
       after.length > CONTEXT ? `${after.slice(0, CONTEXT).join('')}…` : end,
     ];
+    const letters = (i) => parts[i].replace(/\n/g, '');
+    const origin = ({ author }, i) => {
+      if (i === 0) return 'merged, as it reads now';
+      const isBoth = i > 2 && i === values.length - 1 && letters(i) === letters(0);
+      return isBoth ? 'both, kept apart' : `by ${author}`;
+    };
     return {
       title: `${labelOf(pointer, editor.value)}: the same sentence was changed`,
       isMixed: true,
-      options: values.map((entry, i) =>
-        i === 0
-          ? option(excerpt(parts[i]), 'merged, as it reads now')
-          : signed(excerpt(parts[i]), entry),
-      ),
+      options: values.map((entry, i) => option(excerpt(parts[i]), origin(entry, i))),
     };
   },
 
