@@ -1,6 +1,7 @@
 package org.blindrelay.access;
 
 import java.util.List;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ public sealed interface Action {
   /**
    * Founds a space, with its first epoch and members.
    *
-   * @param earlier whether a release before 0.3.0 did, so that the space needs an {@link Upgrade}
+   * @param version the founder's rules. Under later ones, the space needs an {@link Upgrade}.
    */
   record Found(
       byte[] credential,
@@ -45,7 +46,7 @@ public sealed interface Action {
       byte[] sealedName,
       List<Grant> grants,
       byte[] sealedNames,
-      boolean earlier)
+      FormatVersion version)
       implements StartsEpoch, GivesRoles {
     public Found(
         byte[] credential,
@@ -53,15 +54,15 @@ public sealed interface Action {
         byte[] sealedName,
         List<Grant> grants,
         byte[] sealedNames) {
-      this(credential, commitment, sealedName, grants, sealedNames, false);
+      this(credential, commitment, sealedName, grants, sealedNames, FormatVersion.CURRENT);
     }
   }
 
   /**
-   * Says that a member reads the space by the rules of 0.3.0. It changes nothing, but an earlier
-   * release cannot store it, and so asks for an upgrade instead of showing something else.
+   * Says that a member reads the space by later rules than its founder. It changes nothing, but an
+   * earlier release cannot store it, and so asks for an upgrade instead of showing something else.
    */
-  record Upgrade() implements Action {
+  record Upgrade(FormatVersion version) implements Action {
     @Override
     public Role requires() {
       return Role.READER;

@@ -18,13 +18,14 @@ import org.blindrelay.access.Action.Witness;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.NewerFormatException;
 import org.blindrelay.format.PublicKey;
 
 /** An action's one encoding: a tag, then its fields in order. */
 final class ActionCodec {
-  private static final int FOUND_EARLIER = 1;
+  private static final int FOUND_V0_1 = 1;
   private static final int ADD = 2;
   private static final int REMOVE = 3;
   private static final int ROTATE = 4;
@@ -33,18 +34,21 @@ final class ActionCodec {
   private static final int ADMIT = 7;
   private static final int NOTE = 8;
   private static final int ROTATE_WITHHELD = 16;
-  private static final int FOUND = 17;
-  private static final int UPGRADE = 18;
+  private static final int FOUND_V0_3 = 17;
+  private static final int UPGRADE_V0_3 = 18;
 
   private static final int REMOVE_REVOKED = 20;
   private static final int DATING = 21;
   private static final int WITNESS = 22;
 
+  private static final int FOUND = 32;
+  private static final int UPGRADE = 33;
+
   private ActionCodec() {}
 
   static void encode(Action action, Encoder out) {
     if (action instanceof Found found) {
-      out.u8(found.earlier() ? FOUND_EARLIER : FOUND);
+      out.u8(foundingTag(found.version()));
       out.bytes(found.credential()).id(found.commitment()).bytes(found.sealedName());
       encode(found.grants(), out).bytes(found.sealedNames());
     } else if (action instanceof Add add) {
@@ -66,8 +70,8 @@ final class ActionCodec {
       out.u8(ADMIT).ids(admit.bundles());
     } else if (action instanceof Note note) {
       out.u8(NOTE).ids(note.epochs()).bytes(note.sealedEntries());
-    } else if (action instanceof Upgrade) {
-      out.u8(UPGRADE);
+    } else if (action instanceof Upgrade upgrade) {
+      out.u8(upgradeTag(upgrade.version()));
     } else if (action instanceof Dating dating) {
       out.u8(DATING).id(dating.device()).id(dating.decision()).varint(dating.cutoffs().size());
       dating.cutoffs().forEach(out::bytes);
@@ -79,10 +83,11 @@ final class ActionCodec {
 
   static Action decode(Decoder in) {
     return switch (in.u8()) {
-      case FOUND -> new Found(in.bytes(), in.hash(), in.bytes(), grants(in), in.bytes());
-      case FOUND_EARLIER ->
-          new Found(in.bytes(), in.hash(), in.bytes(), grants(in), in.bytes(), true);
-      case UPGRADE -> new Upgrade();
+      case FOUND -> founding(in, FormatVersion.V0_4);
+      case FOUND_V0_3 -> founding(in, FormatVersion.V0_3);
+      case FOUND_V0_1 -> founding(in, FormatVersion.V0_1);
+      case UPGRADE -> new Upgrade(FormatVersion.V0_4);
+      case UPGRADE_V0_3 -> new Upgrade(FormatVersion.V0_3);
       case ADD -> new Add(epochs(in), grants(in), in.bytes());
       case REMOVE -> removal(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
       case REMOVE_REVOKED ->
@@ -98,6 +103,26 @@ final class ActionCodec {
           new Witness(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.varint(1) == 1);
       default -> throw new NewerFormatException("an access record");
     };
+  }
+
+  private static int foundingTag(FormatVersion version) {
+    return switch (version) {
+      case V0_1 -> FOUND_V0_1;
+      case V0_3 -> FOUND_V0_3;
+      case V0_4 -> FOUND;
+    };
+  }
+
+  private static int upgradeTag(FormatVersion version) {
+    return switch (version) {
+      case V0_1 -> throw new IllegalArgumentException("nothing is upgraded to the first rules");
+      case V0_3 -> UPGRADE_V0_3;
+      case V0_4 -> UPGRADE;
+    };
+  }
+
+  private static Found founding(Decoder in, FormatVersion version) {
+    return new Found(in.bytes(), in.hash(), in.bytes(), grants(in), in.bytes(), version);
   }
 
   private static Encoder encode(List<Grant> grants, Encoder out) {

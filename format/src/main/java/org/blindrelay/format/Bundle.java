@@ -10,14 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes that one device released together in one space, under one signature. */
 public final class Bundle implements Item {
-  static final byte TAG = 5;
-
-  /**
-   * What releases before 0.3.0 wrote, in the same layout. They merge by other rules, so they must
-   * not be able to store what is written under these.
-   */
-  static final byte EARLIER_TAG = 1;
-
   private final BundleHeader header;
   private final byte[] changeIds;
   private final List<Topic> documents;
@@ -59,7 +51,7 @@ public final class Bundle implements Item {
 
   /** Whether a stored item is a bundle, without parsing it. */
   public static boolean isBundle(byte[] encoded) {
-    return encoded.length > 0 && (encoded[0] == TAG || encoded[0] == EARLIER_TAG);
+    return encoded.length > 0 && FormatVersion.ofBundleKind(encoded[0]) != null;
   }
 
   public BundleHeader header() {

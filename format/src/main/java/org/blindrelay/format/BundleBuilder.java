@@ -61,11 +61,11 @@ public final class BundleBuilder {
 
   /** Signs the changes added so far, of which there must be at least one. */
   public Bundle seal(Signer author) {
-    return seal(author, /* earlier= */ false);
+    return seal(author, FormatVersion.CURRENT);
   }
 
-  /** The same, of the kind that says whether a release before 0.3.0 made the changes. */
-  public Bundle seal(Signer author, boolean earlier) {
+  /** The same, of the kind that says under which rules the changes were made. */
+  public Bundle seal(Signer author, FormatVersion version) {
     if (changeCount() == 0 || !author.publicKey().equals(context.author())) {
       throw new IllegalStateException("a bundle needs a change, and its author's key");
     }
@@ -74,7 +74,7 @@ public final class BundleBuilder {
     }
     BundleHeader header =
         new BundleHeader(
-            earlier, context, previous, List.copyOf(sources), List.copyOf(parts), changeCount());
+            version, context, previous, List.copyOf(sources), List.copyOf(parts), changeCount());
     byte[] ids = changeIds.toBytes();
     Hash id = header.id(ChangeTree.root(ids));
     byte[] encoded =

@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a bundle's signature covers, besides the Merkle root of its changes.
  *
- * @param earlier whether a release before 0.3.0 made its changes
+ * @param version the rules under which its changes were made
  * @param previous the author's previous bundle in the space
  * @param sources the other bundles that hold the changes' direct dependencies, in ascending order
  * @param parts the attachments' parts, in ascending order
  */
 public record BundleHeader(
-    boolean earlier,
+    FormatVersion version,
     ChangeContext context,
     @Nullable Hash previous,
     List<Hash> sources,
@@ -28,16 +28,14 @@ public record BundleHeader(
   }
 
   static BundleHeader decode(Hash space, Decoder in) {
-    int tag = in.u8();
-    check(tag == Bundle.TAG || tag == Bundle.EARLIER_TAG, "not a bundle");
+    FormatVersion version = FormatVersion.decode(in);
     ChangeContext context = ChangeContext.of(space, in.publicKey(), in.hash(), in.hash());
     Hash previous = in.varint(1) == 1 ? in.hash() : null;
     List<Hash> sources = in.sortedHashes();
     List<Hash> parts = in.sortedHashes();
     int changeCount = in.varint(Item.MAX_BYTES);
     check(changeCount > 0, "a bundle has no changes");
-    return new BundleHeader(
-        tag == Bundle.EARLIER_TAG, context, previous, sources, parts, changeCount);
+    return new BundleHeader(version, context, previous, sources, parts, changeCount);
   }
 
   /** The previous bundle, if any, and then the sources. */
@@ -50,7 +48,7 @@ public record BundleHeader(
   }
 
   Encoder encode(Encoder out) {
-    return out.u8(earlier ? Bundle.EARLIER_TAG : Bundle.TAG)
+    return out.u8(version.bundleKind())
         .id(context.author())
         .id(context.grant())
         .id(context.epoch())

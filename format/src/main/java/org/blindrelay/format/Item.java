@@ -39,8 +39,10 @@ public sealed interface Item permits Bundle, Statement, Notice {
   static Item parseStored(Hash space, byte[] encoded) {
     FormatException.check(encoded.length > 0, "an item is empty");
     FormatException.check(encoded.length <= MAX_BYTES, "an item is larger than 256 KiB");
+    if (Bundle.isBundle(encoded)) {
+      return new BundleParser(space, encoded, null).bundle();
+    }
     return switch (encoded[0]) {
-      case Bundle.TAG, Bundle.EARLIER_TAG -> new BundleParser(space, encoded, null).bundle();
       case Statement.ACCESS_TAG, Statement.SNAPSHOT_TAG -> Statement.decode(space, encoded);
       case Notice.TAG -> Notice.decode(space, encoded);
       default -> throw new NewerFormatException("an item");

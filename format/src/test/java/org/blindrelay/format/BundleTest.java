@@ -56,6 +56,21 @@ class BundleTest {
     return builder.seal(author);
   }
 
+  @Test
+  void aBundleKeepsTheKindOfTheRulesThatMadeItsChanges() {
+    BundleBuilder builder = new BundleBuilder(context, null);
+    assertThat(builder.add(changes(1, 1, 40).get(0), List.of(), List.of())).isTrue();
+    Map<FormatVersion, Integer> kinds =
+        Map.of(FormatVersion.V0_1, 1, FormatVersion.V0_3, 5, FormatVersion.V0_4, 8);
+
+    for (FormatVersion version : FormatVersion.values()) {
+      Bundle sealed = builder.seal(author, version);
+      assertThat((int) sealed.encoded()[0]).isEqualTo(kinds.get(version));
+      assertThat(BundleHeader.ofStored(space, sealed.encoded()).version()).isEqualTo(version);
+      assertThat(Item.parseStored(space, sealed.encoded()).id()).isEqualTo(sealed.id());
+    }
+  }
+
   private static List<Hash> ids(List<Change> changes) {
     return changes.stream().map(Change::id).toList();
   }

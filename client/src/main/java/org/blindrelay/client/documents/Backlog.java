@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Signer;
@@ -44,8 +45,9 @@ final class Backlog {
     return open(space).changes();
   }
 
+  /** Whether a release before 0.3.0 made them. */
   boolean isEarlier(Hash space) {
-    return open(space).isEarlier();
+    return open(space).version() == FormatVersion.V0_1;
   }
 
   List<Hash> roots(Hash space) {

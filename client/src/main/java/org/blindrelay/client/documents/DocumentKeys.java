@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
@@ -54,12 +55,13 @@ public final class DocumentKeys {
   }
 
   boolean assumesMarks(Slice slice) {
-    return slice.header().earlier() && !missed.apply(slice.header().context()).isEmpty();
+    return slice.header().version() == FormatVersion.V0_1
+        && !missed.apply(slice.header().context()).isEmpty();
   }
 
   /** Gives a bundle's decrypted changes the marks that its release did not write. */
   UnaryOperator<Change> marksOf(Slice slice) {
-    return slice.header().earlier()
+    return slice.header().version() == FormatVersion.V0_1
         ? marksOfEarlier(slice.header().context())
         : UnaryOperator.identity();
   }

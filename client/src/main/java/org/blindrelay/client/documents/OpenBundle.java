@@ -15,6 +15,7 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
@@ -41,7 +42,7 @@ final class OpenBundle {
   private final List<Change> changes = new ArrayList<>();
   private final Encoder page = new Encoder();
   private final Set<Hash> roots = new LinkedHashSet<>();
-  private final boolean isEarlier;
+  private final FormatVersion version;
   private int pageCount;
   private @Nullable BundleBuilder builder;
 
@@ -50,7 +51,7 @@ final class OpenBundle {
     this.space = space;
     this.signer = signer;
     byte[] head = engine.get(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
-    isEarlier = head != null && head.length == 2 * Hash.BYTES;
+    version = head == null ? FormatVersion.CURRENT : versionOf(head);
     if (head != null) {
       Decoder in = new Decoder(head);
       ChangeContext context = ChangeContext.of(space, signer.publicKey(), in.hash(), in.hash());
@@ -77,6 +78,17 @@ final class OpenBundle {
     return in.remaining() > 0 ? in.varint(Integer.MAX_VALUE) : 1;
   }
 
+  /** Since 0.3.0 a head counts the pages, and since 0.4.0 it then names the bundle's kind. */
+  private static FormatVersion versionOf(byte[] head) {
+    Decoder in = new Decoder(head);
+    in.skip(2 * Hash.BYTES);
+    if (in.remaining() == 0) {
+      return FormatVersion.V0_1;
+    }
+    in.varint();
+    return in.remaining() == 0 ? FormatVersion.V0_3 : FormatVersion.decode(in);
+  }
+
   /** The latest bundle that this device is known to have made in a space. */
   static @Nullable Hash lastSealed(Engine engine, Hash space) {
     byte[] row = engine.get(PRIVATE, Rows.LAST_BUNDLE.key(space).toBytes());
@@ -88,9 +100,9 @@ final class OpenBundle {
     return batch.put(PRIVATE, key, bundle.id().toBytes());
   }
 
-  /** Whether a release before 0.3.0 left it. It then takes no more, and is sealed as that would. */
-  boolean isEarlier() {
-    return isEarlier;
+  /** If an earlier release left it, it takes no more, and is sealed as that release would. */
+  FormatVersion version() {
+    return version;
   }
 
   int changeCount() {
@@ -109,7 +121,7 @@ final class OpenBundle {
 
   /** Commits a change, unless it does not fit with those already here. */
   boolean append(Change change, List<Hash> sources, List<Hash> parts) {
-    if (isEarlier || !add(change, sources, parts)) {
+    if (version != FormatVersion.CURRENT || !add(change, sources, parts)) {
       return false;
     }
     Batch batch = new Batch();
@@ -117,7 +129,8 @@ final class OpenBundle {
       pageCount++;
       page.truncate(0);
       Encoder head = new Encoder().id(change.context().grant()).id(change.context().epoch());
-      batch.put(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes(), head.varint(pageCount).toBytes());
+      head.varint(pageCount).u8(version.bundleKind());
+      batch.put(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes(), head.toBytes());
     }
     page.id(change.document()).ids(change.dependencies());
     page.raw(change.nonce()).bytes(change.ciphertext()).ids(sources).ids(parts);
@@ -128,7 +141,7 @@ final class OpenBundle {
   /** Signs and publishes the changes, if there are any. This object is then spent. */
   void seal(Outbox outbox) {
     if (builder != null) {
-      Bundle bundle = builder.seal(signer, isEarlier);
+      Bundle bundle = builder.seal(signer, version);
       Batch batch = new Batch().delete(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
       for (int i = 0; i < pageCount; i++) {
         batch.delete(PRIVATE, pageKey(i));

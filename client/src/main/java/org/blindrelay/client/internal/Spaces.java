@@ -32,8 +32,8 @@ public final class Spaces {
   private static final byte[] FEED_POSITION = Rows.config("feed");
   static final byte[] REVOCATIONS_SEEN = Rows.config("revocations");
 
-  /** Goes up when the same records may give other rights. */
-  private static final int RULES_VERSION = 2;
+  /** Goes up when the same records may give other rights, or call for an upgrade. */
+  private static final int RULES_VERSION = 3;
 
   private static final int FEED_PAGE_ENTRIES = 256;
 

@@ -3,6 +3,7 @@ package org.blindrelay.client.internal;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 
@@ -16,8 +17,10 @@ final class Upgrades {
 
   static boolean isDue(SpaceAccess access) {
     for (AccessRecord record : access.records()) {
-      if (record.action() instanceof Action.Upgrade
-          || (record.action() instanceof Action.Found found && !found.earlier())) {
+      if ((record.action() instanceof Action.Upgrade upgrade
+              && upgrade.version() == FormatVersion.CURRENT)
+          || (record.action() instanceof Action.Found found
+              && found.version() == FormatVersion.CURRENT)) {
         return false;
       }
     }
@@ -33,7 +36,8 @@ final class Upgrades {
     if (state == null || !state.awaitsUpgrade() || workspace.holdings.isAccessDamaged(space)) {
       return false;
     }
-    workspace.recorder.record(space, new Action.Upgrade(), Wrapping.NONE, new Batch());
+    workspace.recorder.record(
+        space, new Action.Upgrade(FormatVersion.CURRENT), Wrapping.NONE, new Batch());
     return true;
   }
 }

@@ -8,6 +8,7 @@ import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Document;
 import org.blindrelay.secrets.ChangeCipher;
@@ -49,7 +50,8 @@ class UnmarkedEditsTest {
           DocumentKey key = Objects.requireNonNull(source.keys.key(context.epoch()));
           Change edit =
               new ChangeCipher(scene.random).encrypt(key, context, scene.report, heads, plaintext);
-          BundleHeader header = new BundleHeader(isOld, context, null, List.of(), List.of(), 1);
+          FormatVersion version = isOld ? FormatVersion.V0_1 : FormatVersion.CURRENT;
+          BundleHeader header = new BundleHeader(version, context, null, List.of(), List.of(), 1);
           replay.add(new Slice(scene.anyId(), header, List.of(edit)), false);
         });
 

@@ -19,7 +19,9 @@ enum Family {
   /** One {@link LogPosition}. Version 0.1 refuses a family that it does not know, and names it. */
   POSITION("this-store-needs-a-newer-blindrelay"),
   /** Empty. It keeps out version 0.2, which would take the newer kinds of item for damage. */
-  GUARD("this-store-needs-blindrelay-0.3");
+  GUARD("this-store-needs-blindrelay-0.3"),
+  /** The same, for version 0.3. */
+  GUARD_V0_4("this-store-needs-blindrelay-0.4");
 
   private final String stored;
 

@@ -138,7 +138,7 @@ class RocksUpkeepTest {
 
     assertThat(Family.in(data))
         .isEqualTo(Family.in(dir.resolve("copy")))
-        .doesNotContain(Family.GUARD);
+        .doesNotContain(Family.GUARD_V0_4);
     try (RocksEngine engine = RocksEngine.open(dir.resolve("copy"))) {
       assertThat(bodies(engine)).isEqualTo(range(0, 10));
     }
