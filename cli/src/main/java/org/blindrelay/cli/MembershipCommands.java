@@ -151,7 +151,8 @@ final class MembershipCommands {
             nodes.numbers().size() > 1
                 ? nodes
                     + " cannot all be spared: some partition would be left without a quorum that can ack. Ask about fewer, and see 'cluster status'."
-                : (nodes + " is needed for a quorum, since another cannot ack. Syncs")
+                : (nodes
+                        + " is needed for a quorum, since another is not ready or cannot ack. Syncs")
                     + " would wait until it is back and, if it is rebooted, until the other is too."
                     + " See 'cluster status'.");
       }

@@ -20,6 +20,7 @@ public final class Census {
   private final Map<Integer, Hindrance> hindrances = new HashMap<>();
   private final Map<Integer, List<Integer>> unreachable = new HashMap<>();
   private final Set<Integer> restored = new HashSet<>();
+  private final Set<Integer> unready = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
   private final Set<Integer> otherKeys = new HashSet<>();
 
@@ -54,6 +55,15 @@ public final class Census {
   /** Whether the node answers that it came from a backup, and nobody has vouched for it yet. */
   boolean isRestored(int node) {
     return answers(node) && restored.contains(node);
+  }
+
+  public void setUnready(int node, boolean startsOrStops) {
+    set(unready, node, startsOrStops);
+  }
+
+  /** Whether the node votes everywhere, has fetched what it missed, and is not stopping. */
+  public boolean isReady(int node) {
+    return answers(node) && !unready.contains(node);
   }
 
   public void setHindrance(int node, Hindrance hindrance) {

@@ -179,17 +179,15 @@ public final class Administration {
     operator.order(order);
   }
 
-  /** Waits until no move or departure is left, every active node serves, and no partition waits. */
+  /**
+   * Waits until the cluster {@link ClusterStatus#isSettled is settled}, and no departure is left.
+   */
   public void awaitSettled() {
     await(
         status ->
-            status.movesLeft() == 0
-                && status.waiting() == 0
+            status.isSettled()
                 && operator.charter().departures().stream()
-                    .noneMatch(each -> each.isDue(operator.charter().map()))
-                && status.nodes().stream()
-                    .filter(node -> node.standing() == ClusterMap.State.ACTIVE)
-                    .allMatch(node -> node.state() == LocalCluster.State.SERVING));
+                    .noneMatch(each -> each.isDue(operator.charter().map())));
   }
 
   /** The same, and throws if the cluster has settled by giving up on any of these nodes. */

@@ -53,7 +53,8 @@ public record ClusterStatus(
    * @param copies how many it has data of, those arriving and leaving included
    * @param needed whether it is drained, is handing over no copies, and may have the only one of
    *     something
-   * @param mayStop whether every partition that it is in has a quorum of other nodes that can ack
+   * @param mayStop whether every partition that it is in has a quorum of other nodes that are ready
+   *     and can ack
    * @param lagMs the longest time since one of its replicas had all that a peer had
    */
   public record Member(
@@ -119,7 +120,8 @@ public record ClusterStatus(
       State state =
           pid == 0 && !reply.hasCondition() && !frozen.contains(node) ? State.DOWN : State.SILENT;
       if (census.answers(node)) {
-        state = voting[node] == held[node] ? State.SERVING : State.CATCHING_UP;
+        state =
+            voting[node] == held[node] && census.isReady(node) ? State.SERVING : State.CATCHING_UP;
       } else if (census.isIncompatible(node)) {
         state = State.INCOMPATIBLE;
       } else if (census.hasOtherKeys(node) && !map.isGone(node)) {
@@ -179,7 +181,7 @@ public record ClusterStatus(
         && versions.stream().allMatch(version -> version < asked || version > charter.version());
   }
 
-  /** Whether every partition that any of them is in has a quorum of other nodes that can ack. */
+  /** Whether every partition that any of them is in has a quorum of ready others that can ack. */
   static boolean mayStop(List<Integer> nodes, ClusterMap map, Census census) {
     return IntStream.range(0, map.partitions().size())
         .allMatch(
@@ -188,7 +190,8 @@ public record ClusterStatus(
               List<Integer> members = quorums.members();
               List<Integer> others =
                   members.stream().filter(other -> !nodes.contains(other)).toList();
-              List<Integer> able = census.acking(others, partition, map);
+              List<Integer> able =
+                  census.acking(others.stream().filter(census::isReady).toList(), partition, map);
               return others.size() == members.size()
                   || quorums.canForm(slot -> able.contains(members.get(slot)));
             });
@@ -204,6 +207,19 @@ public record ClusterStatus(
   /** Throws if there never was such a node. */
   public Member node(int number) {
     return nodes.get(ClusterLayout.checked(number, nodes.size()));
+  }
+
+  /**
+   * Whether no move is left, no partition waits, every active node serves, and every voter that
+   * runs could sit.
+   */
+  boolean isSettled() {
+    return movesLeft == 0
+        && waiting == 0
+        && votersReady >= voters.stream().filter(voter -> node(voter).answers()).count()
+        && nodes.stream()
+            .filter(node -> node.standing == ClusterMap.State.ACTIVE)
+            .allMatch(node -> node.state == State.SERVING);
   }
 
   /** Whether a majority of the voters that are not lost is ready. */

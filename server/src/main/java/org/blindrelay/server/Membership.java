@@ -134,6 +134,7 @@ final class Membership implements Steward.Host, AutoCloseable {
         .setHindrance(supervisor.node().map(hindrances::of).orElse(Condition.Hindrance.UNHINDERED))
         .addAllUnreachable(supervisor.node().map(Node::unreachable).orElse(List.of()))
         .setAwaitsAdministrator(supervisor.node().map(Node::awaitsAdministrator).orElse(false))
+        .setUnready(!supervisor.isServing())
         .setRelease(Build.VERSION)
         .setDiskFreeBytes(disk.getUsableSpace())
         .setDiskTotalBytes(disk.getTotalSpace());

@@ -101,6 +101,7 @@ public final class Watch {
     if (reply.getCondition().getStoreOpen()) {
       census.heard(node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
       census.setRestored(node, reply.getCondition().getRestored());
+      census.setUnready(node, reply.getCondition().getUnready());
       census.setHindrance(node, reply.getCondition().getHindrance());
       census.setUnreachable(node, reply.getCondition().getUnreachableList());
     } else {
