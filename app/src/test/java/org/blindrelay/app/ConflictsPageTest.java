@@ -1,7 +1,5 @@
 package org.blindrelay.app;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
@@ -14,6 +12,8 @@ import java.util.List;
 import javax.imageio.ImageIO;
 import org.blindrelay.access.Role;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;

@@ -1,6 +1,5 @@
 package org.blindrelay.app;
 
-import org.blindrelay.client.Document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonElement;
@@ -17,6 +16,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.app.http.Call;
+import org.blindrelay.client.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

@@ -1,10 +1,9 @@
 package org.blindrelay.cli;
 
-import com.google.gson.JsonObject;
-import org.blindrelay.merge.UndoRefusedException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.gson.JsonObject;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +18,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

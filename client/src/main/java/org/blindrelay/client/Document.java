@@ -1,7 +1,5 @@
 package org.blindrelay.client;
 
-import org.blindrelay.merge.ConflictedVersionException;
-import org.blindrelay.merge.UndoRefusedException;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
@@ -15,8 +13,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.ConflictedVersionException;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.secrets.ChangeCipher;
 
 /**

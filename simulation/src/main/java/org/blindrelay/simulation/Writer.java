@@ -1,18 +1,18 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.simulation.machine.Violation;
-import org.blindrelay.merge.UndoRefusedException;
-import com.google.gson.JsonObject;
 import static org.blindrelay.simulation.check.Shown.MARKS;
 import static org.blindrelay.simulation.check.Shown.TRAIL;
 
 import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import org.blindrelay.client.Document;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Shown;
 import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.simulation.machine.Violation;
 
 /** Makes marked edits whose result depends on how concurrent ones are merged. */
 final class Writer {
@@ -56,7 +56,8 @@ final class Writer {
       expected.addProperty(SLIP, mark);
     }
     if (!document.read().equals(expected)) {
-      throw new Violation("undo: " + run.tablet() + " shows " + document.read() + ", not " + expected);
+      throw new Violation(
+          "undo: " + run.tablet() + " shows " + document.read() + ", not " + expected);
     }
   }
 

@@ -1,8 +1,5 @@
 package org.blindrelay.app.api;
 
-import org.blindrelay.merge.ConflictedVersionException;
-import org.blindrelay.merge.UndoRefusedException;
-import java.util.function.Supplier;
 import static org.blindrelay.app.api.Targets.DOCUMENT;
 
 import com.google.gson.JsonElement;
@@ -13,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.app.api.Targets.Written;
 import org.blindrelay.app.http.Call;
@@ -25,8 +23,10 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.ConflictedVersionException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.UndoRefusedException;
 import org.jspecify.annotations.Nullable;
 
 /** Reading and writing one document. */
@@ -206,7 +206,8 @@ final class DocumentRoutes {
     Optional<List<Hash>> version = body.texts("back_to").map(Targets::changes);
     if (version.isPresent()) {
       return body.flag("confirmed")
- ? document.backToDespiteConflicts(version.get()) : document.backTo(version.get());
+          ? document.backToDespiteConflicts(version.get())
+          : document.backTo(version.get());
     }
     JsonElement patch = body.required("patch");
     return transaction -> transaction.patch(patch);

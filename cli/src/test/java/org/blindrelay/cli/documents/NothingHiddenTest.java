@@ -1,9 +1,8 @@
 package org.blindrelay.cli.documents;
 
-import org.blindrelay.merge.UndoRefusedException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Space;
+import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package org.blindrelay.cli.documents;
 
-import org.blindrelay.merge.UndoRefusedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import org.blindrelay.client.Filter;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

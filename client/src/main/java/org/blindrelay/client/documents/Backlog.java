@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.format.PublicKey;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.blindrelay.format.Change;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.store.Batch;

@@ -168,8 +168,7 @@ final class Committer {
     List<Supplier<Hash>> writes = new ArrayList<>();
     for (Request request : requests) {
       boolean isLast = writes.size() == requests.size() - 1;
-      Consumer<Transaction> steps =
-          request.edit().andThen(edit -> mark(edit, null, held));
+      Consumer<Transaction> steps = request.edit().andThen(edit -> mark(edit, null, held));
       Draft draft = merged.edit(isLast ? steps : steps.andThen(PieceMark::add));
       Edit edit = encrypt(draft, context, document);
       if (!isLast) {
@@ -217,8 +216,7 @@ final class Committer {
     return edit.id();
   }
 
-  private static void mark(
-      Transaction edit, @Nullable String tag, Set<Hash> held) {
+  private static void mark(Transaction edit, @Nullable String tag, Set<Hash> held) {
     if (tag != null) {
       WriteMark.add(edit, tag);
     }

@@ -22,7 +22,6 @@ import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
-import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.sync.Lookups;
 import org.blindrelay.transport.Daemons;
 

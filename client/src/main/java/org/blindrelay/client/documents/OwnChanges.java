@@ -58,7 +58,8 @@ final class OwnChanges {
     while (unread.isEmpty()) {
       if (positions == null) {
         positions =
-            new ArrayDeque<>(source.store().positions(source.address.topic(), 0, Integer.MAX_VALUE));
+            new ArrayDeque<>(
+                source.store().positions(source.address.topic(), 0, Integer.MAX_VALUE));
       }
       if (positions.isEmpty()) {
         return false;

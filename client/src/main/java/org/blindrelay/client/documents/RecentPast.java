@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param changes each after its dependencies, and none of them in the snapshot
  */
 record RecentPast(SnapshotShelf shelf, List<Change> changes) {
-  /** Returns null without that snapshot, or if the log's order does not lead from it to the heads. */
+  /**
+   * Returns null without that snapshot, or if the log's order does not lead from it to the heads.
+   */
   static @Nullable RecentPast of(DocumentSource source, SnapshotShelf.Use use, List<Hash> heads) {
     SnapshotShelf shelf = new SnapshotShelf(source, use);
     SnapshotShelf.Saved saved = shelf.load();

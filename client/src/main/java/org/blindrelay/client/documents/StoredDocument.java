@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.merge.UndoRefusedException;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -43,6 +42,7 @@ import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.merge.WriteMark;
 import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;

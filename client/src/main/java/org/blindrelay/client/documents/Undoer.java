@@ -1,11 +1,10 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.format.BlindrelayException;
-import java.util.function.Function;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.blindrelay.client.documents.SnapshotShelf.Use;
 import org.blindrelay.client.lines.Pieces;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Draft;

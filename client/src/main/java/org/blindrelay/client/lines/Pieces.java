@@ -1,6 +1,5 @@
 package org.blindrelay.client.lines;
 
-import org.blindrelay.merge.Undo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonArray;
@@ -24,6 +23,7 @@ import org.blindrelay.merge.Pointer;
 import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.Undo;
 
 /**
  * Splits what differs between a document and a value into edits that each fit in a change. A

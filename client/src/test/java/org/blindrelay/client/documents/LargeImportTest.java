@@ -1,9 +1,8 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.merge.UndoRefusedException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
@@ -20,6 +19,7 @@ import org.blindrelay.client.lines.Importer;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.client.Conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -8,6 +7,7 @@ import com.google.gson.JsonPrimitive;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
+import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;

@@ -167,7 +167,9 @@ class UndoModelTest {
       story.add("    refused: " + refusal.reason());
       assertThat(one.report().heads()).isEqualTo(heads);
       if (heads.equals(List.of(edit.change))) {
-        assertThat(refusal.reason()).as(this::story).isNotEqualTo(UndoRefusedException.Reason.CHANGED);
+        assertThat(refusal.reason())
+            .as(this::story)
+            .isNotEqualTo(UndoRefusedException.Reason.CHANGED);
       }
     }
   }

@@ -1,13 +1,8 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.format.Encoder;
-import java.util.function.IntFunction;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.blindrelay.merge.UndoRefusedException.Reason;
-import org.blindrelay.merge.UndoRefusedException;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
@@ -20,18 +15,21 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Office;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.UndoRefusedException;
+import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Undo and redo. {@code -Dundo.seeds=N} runs more seeds. */
 class UndoTest {
