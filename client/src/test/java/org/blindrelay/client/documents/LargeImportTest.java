@@ -187,6 +187,11 @@ class LargeImportTest {
       tablet.pullFrom(laptop);
       tablet.keepUp();
     }
+    // Two choices bring back each row twice, as a conflict.
+    assertThat(laptop.report().conflicts().isEmpty()).isEqualTo(!isChosenTwice);
+    for (int row = 0; isChosenTwice && row < 300; row++) {
+      laptop.report().resolve(laptop.report().conflicts().get(0).id(), 1);
+    }
     assertThat(laptop.report().json()).isEqualTo(edited);
     assertThat(laptop.report().conflicts()).isEmpty();
     if (!isChosenTwice) {

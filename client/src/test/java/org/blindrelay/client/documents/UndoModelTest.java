@@ -87,9 +87,9 @@ class UndoModelTest {
 
   private void run(Random random, List<String> places, List<String> values) {
     String start = "{'a':'W900','text':'W901. W902. ','list':['W903','W904']}";
-    Hash first = crew.get(0).report().put(start.replace('\'', '"'));
-    places.forEach(place -> facts.add(new Fact(first, place, List.of(), seen(crew.get(0), place))));
+    Hash first = office.report(office.admin).put(start.replace('\'', '"'));
     syncAll();
+    places.forEach(place -> facts.add(new Fact(first, place, List.of(), seen(crew.get(0), place))));
     for (int step = 0; step < STEPS; step++) {
       Inspector one = crew.get(random.nextInt(crew.size()));
       int choice = random.nextInt(10);
