@@ -75,7 +75,7 @@ class LocalApiTest {
     String id = column(view, "conflicts", "id").get(0);
     api.ok("POST", DOCS + "race/resolve", "{'conflict': '" + id + "', 'choice': 1}");
     JsonObject settled = api.get(DOCS + "race");
-    assertThat(settled.getAsJsonArray("conflicts")).isEmpty();
+    assertThat(column(settled, "conflicts", "pointer")).containsExactly("/notes");
     assertThat(settled.get("value")).isNotEqualTo(view.get("value"));
   }
 

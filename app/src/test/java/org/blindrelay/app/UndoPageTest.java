@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
 import java.util.List;
+import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
@@ -50,15 +51,19 @@ class UndoPageTest extends OpenSurvey {
   /** Taps the option that gives these notes, which must leave nothing to decide. */
   private void choose(String notes) {
     browser.find(".conflict");
-    List<String> offered =
-        ship.ours(SURVEY).conflicts().get(0).values().stream()
-            .map(outcome -> outcome.value().getAsString())
-            .toList();
-    assertThat(offered).contains(notes);
-    int mergeLast = Math.floorMod(offered.indexOf(notes) - 1, offered.size());
-    browser.driver.findElements(By.cssSelector(".option")).get(mergeLast).click();
+    Conflict conflict = ship.ours(SURVEY).conflicts().get(0);
+    int mergeIsLast = conflict.kind() == Conflict.Kind.TEXT ? 1 : 0;
+    int option = Math.floorMod(indexOf(notes, conflict) - mergeIsLast, conflict.values().size());
+    browser.driver.findElements(By.cssSelector(".option")).get(option).click();
     eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
     awaitNotes(notes);
+  }
+
+  private static int indexOf(String notes, Conflict conflict) {
+    List<String> offered =
+        conflict.values().stream().map(outcome -> outcome.value().getAsString()).toList();
+    assertThat(offered).contains(notes);
+    return offered.indexOf(notes);
   }
 
   @Test
@@ -113,13 +118,8 @@ class UndoPageTest extends OpenSurvey {
     theirs().edit(edit -> edit.splice("/notes", 6, 2, "9"));
     correctTo("8");
     ship.meet();
-    var conflict = theirs().conflicts().get(0);
-    int ours =
-        conflict.values().stream()
-            .map(outcome -> outcome.value().getAsString())
-            .toList()
-            .indexOf("Plate 8 mm.");
-    theirs().resolve(conflict.id(), ours);
+    Conflict conflict = theirs().conflicts().get(0);
+    theirs().resolve(conflict.id(), indexOf("Plate 8 mm.", conflict));
     ship.meet();
     awaitNotes("Plate 8 mm.");
     browser.press("Undo");

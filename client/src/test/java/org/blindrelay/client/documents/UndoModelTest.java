@@ -8,8 +8,10 @@ import com.google.gson.JsonPrimitive;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -59,6 +61,9 @@ class UndoModelTest {
   private final List<Fact> facts = new ArrayList<>();
   private final List<String> story = new ArrayList<>();
 
+  /** What each edit took out of the value, even if a conflict went on offering it. */
+  private final Map<Hash, List<String>> erased = new HashMap<>();
+
   private Inspector inspector(String name) {
     return new Inspector(name, Tablet.join(office, name), new ArrayDeque<>(), new ArrayDeque<>());
   }
@@ -105,7 +110,10 @@ class UndoModelTest {
       } else {
         String place = places.get(random.nextInt(places.size()));
         Consumer<Transaction> edit = edit(one, place, "W" + step, values, random);
-        one.done.push(write(one, place, () -> one.report().edit(edit)));
+        List<String> shown = shown(one, place);
+        Fact fact = write(one, place, () -> one.report().edit(edit));
+        erased.put(fact.change, without(shown, shown(one, place)));
+        one.done.push(fact);
         one.undone.clear();
       }
       story.add("    " + one.report().json());
@@ -184,6 +192,7 @@ class UndoModelTest {
       if (fact.place.equals(place) && known.contains(fact.change)) {
         written.addAll(fact.added());
         removed.addAll(fact.removed());
+        removed.addAll(erased.getOrDefault(fact.change, List.of()));
       }
     }
     List<String> kept = without(List.copyOf(written), removed);
