@@ -62,6 +62,7 @@ public final class Differ {
   }
 
   void update(Location root, JsonElement wanted) {
+    Json.checkStructure(wanted);
     update(root, "", wanted);
   }
 

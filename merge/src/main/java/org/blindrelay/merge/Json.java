@@ -85,18 +85,28 @@ public final class Json {
     }
   }
 
-  /** Refuses an object that nests too deep to be a document. */
-  public static void checkNesting(JsonObject document) {
-    checkNesting(document, 1);
+  /** Refuses a value that nests too deep to be a document, or has a reserved key. */
+  public static void checkStructure(JsonElement value) {
+    checkStructure(value, 1);
   }
 
-  private static void checkNesting(JsonElement value, int depth) {
+  /** A change's marks are removals of members whose keys start with NUL. */
+  static void checkKey(String key) {
+    if (key.startsWith("\0")) {
+      throw new FormatException(
+          ("the key " + COMPACT.toJson(abbreviate(key)))
+              + " starts with U+0000, which is reserved; rename it");
+    }
+  }
+
+  private static void checkStructure(JsonElement value, int depth) {
     if (value instanceof JsonObject object) {
       checkDepth(depth);
-      object.asMap().values().forEach(child -> checkNesting(child, depth + 1));
+      object.keySet().forEach(Json::checkKey);
+      object.asMap().values().forEach(child -> checkStructure(child, depth + 1));
     } else if (value instanceof JsonArray array) {
       checkDepth(depth);
-      array.forEach(item -> checkNesting(item, depth + 1));
+      array.forEach(item -> checkStructure(item, depth + 1));
     }
   }
 

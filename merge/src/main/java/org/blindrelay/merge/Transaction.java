@@ -81,6 +81,8 @@ public final class Transaction {
    */
   public void set(String pointer, JsonElement value) {
     List<String> tokens = Pointer.tokens(pointer);
+    tokens.forEach(Json::checkKey);
+    Json.checkStructure(value);
     editor.atomically(
         () -> {
           if (tokens.isEmpty()) {
@@ -103,6 +105,7 @@ public final class Transaction {
   public void insert(String listPointer, int index, JsonElement value) {
     Location list = list(listPointer);
     checkRange(listPointer, index, 0, list.length());
+    Json.checkStructure(value);
     editor.atomically(() -> editor.insert(list, index, value));
   }
 

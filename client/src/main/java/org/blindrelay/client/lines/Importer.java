@@ -139,7 +139,7 @@ public final class Importer {
     FormatException.check(
         first == 0, "line " + first + " has the name '" + form.name() + "' too; keep one");
     int length = lines.length();
-    Json.checkNesting(form.value());
+    Json.checkStructure(form.value());
     Target target = targetFor(form.name(), number);
     WholeDocument document = target.document;
     JsonObject present = document.value();
