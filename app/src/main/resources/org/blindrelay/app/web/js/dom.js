@@ -119,6 +119,7 @@ const SHAPES = {
   close: 'M6 6l12 12M18 6 6 18',
   lock: 'M5.5 11h13v9h-13zM8.5 11V8a3.5 3.5 0 0 1 7 0v3',
   plus: 'M12 5v14M5 12h14',
+  printer: 'M7 9V4h10v5M7 17H4V9h16v8h-3M7 14h10v6H7z',
   redo: 'M15 5l5 5-5 5M20 10H9a5 5 0 0 0 0 10h3',
   search: 'M10.5 4a6.5 6.5 0 1 0 0 13 6.5 6.5 0 0 0 0-13M15.5 15.5 20 20',
   tablet: 'M6 3h12v18H6zM11 17.5h2',

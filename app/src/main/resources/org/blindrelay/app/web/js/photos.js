@@ -28,8 +28,9 @@ export function photosSection(editor) {
   });
   const adder = button('add', 'Add photo', () => picker.click(), 'camera');
   const progress = h('p.muted', { role: 'status' });
+  let tiles = [];
   const update = () => {
-    show(editor.attachments.map((attachment) => JSON.stringify(attachment)));
+    tiles = show(editor.attachments.map((attachment) => JSON.stringify(attachment)));
     const waiting = editor.outbox.writes.filter((write) => write.photo).length;
     progress.hidden = waiting === 0;
     progress.textContent = `Storing ${count(waiting, 'photo')}…`;
@@ -37,6 +38,7 @@ export function photosSection(editor) {
   return {
     element: h('section.card', {}, h('h2', {}, 'Photos'), grid, problem, adder, progress, picker),
     update,
+    loadAll: () => tiles.reduce((before, each) => before.then(each.load), Promise.resolve()),
     dispose: () => show([]),
   };
 }
@@ -65,7 +67,8 @@ export function preview(editor, name) {
 function tile(editor, name) {
   const caption = captionOf(name);
   const target = editor.path('attachments', name);
-  const image = h('img', { alt: '', hidden: true, onload: () => (image.hidden = false) });
+  const reveal = () => (image.hidden = false);
+  const image = h('img', { alt: '', hidden: true, onload: reveal });
   const element = h(
     'button.photo',
     { type: 'button', onclick: open },
@@ -73,12 +76,14 @@ function tile(editor, name) {
     image,
     h('span', {}, caption),
   );
-  const watcher = new IntersectionObserver(async (entries) => {
-    if (image.src || !PICTURE.test(name) || !entries.at(-1).isIntersecting) return;
+  const load = async () => {
+    if (!PICTURE.test(name)) return;
     // On failure the tile stays plain. It tries again when it next comes into view.
-    const bytes = await download(target).catch(() => null);
+    const bytes = !image.src && (await download(target).catch(() => null));
     if (bytes && element.isConnected && !image.src) image.src = URL.createObjectURL(bytes);
-  });
+    await image.decode().then(reveal, () => {});
+  };
+  const watcher = new IntersectionObserver((entries) => entries.at(-1).isIntersecting && load());
   watcher.observe(element);
 
   function open() {
@@ -115,5 +120,5 @@ function tile(editor, name) {
     watcher.disconnect();
     URL.revokeObjectURL(image.src);
   };
-  return { element, dispose };
+  return { element, load, dispose };
 }

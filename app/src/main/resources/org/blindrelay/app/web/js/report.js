@@ -10,9 +10,10 @@ import { badge } from './status.js';
 import { aboutReport } from './warnings.js';
 
 export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
+  const photos = photosSection(editor);
   const form = reportForm(editor, {
     above: [conflictsSection(editor)],
-    below: [photosSection(editor)],
+    below: [photos],
   });
   const state = h('span.state', { role: 'status' });
   const notes = h('div.report-notes');
@@ -23,6 +24,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     () => confirm('Delete this report for everyone?') && editor.delete(),
     'trash',
   );
+  const printer = button('plain', 'Print', () => photos.loadAll().then(() => print()), 'printer');
   const back = button('back', 'Reports', onBack, 'back');
   const past = iconButton('History', 'clock', () => showHistory(editor, canWrite()));
   const undo = iconButton('Undo', 'undo', () => editor.reverse('undo'));
@@ -47,7 +49,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     'article.report',
     { onbeforeinput },
     h('header.toolbar', {}, back, state, toDecide.element, undo, redo, past),
-    h('div.scroll', {}, h('div.page', {}, held.element, notes, form.element, remove)),
+    h('div.scroll', {}, h('div.page', {}, held.element, notes, form.element, printer, remove)),
   );
 
   function update() {
@@ -55,7 +57,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     const status = statusOf(editor.name) ?? editor.status;
     const shown = editor.loaded && !absence;
     redraw(state, [shown, status], () => [shown && badge(status)]);
-    form.element.hidden = !shown;
+    form.element.hidden = printer.hidden = !shown;
     form.element.disabled = !canWrite() || editor.isLocked;
     undo.disabled = form.element.disabled || editor.steps.undo.length === 0;
     redo.disabled = form.element.disabled || editor.steps.redo.length === 0;

@@ -1,0 +1,35 @@
+// What goes on paper: a copy of the report on the screen, with plain text for its controls.
+// A browser prints only as much of a control as shows, and does not break one between pages.
+
+import { h } from './dom.js';
+
+const BLANK = '—';
+
+/** Also for the browser's own menu and Ctrl-P. A past version that is open is printed instead. */
+export function printReportsAsText() {
+  const clear = () => document.querySelector('.printout')?.remove();
+  addEventListener('afterprint', clear);
+  addEventListener('beforeprint', () => {
+    clear();
+    const past = document.querySelector('dialog[open] .form')?.closest('dialog');
+    const report = past ?? document.querySelector('.report');
+    if (report) document.body.prepend(printout(report));
+  });
+}
+
+function printout(report) {
+  const copy = h(
+    'div.printout',
+    {},
+    [...report.children].map((child) => child.cloneNode(true)),
+  );
+  const replace = (selector, words) =>
+    copy
+      .querySelectorAll(selector)
+      .forEach((control) => control.replaceWith(h('p.entry', {}, words(control) || BLANK)));
+  copy.querySelectorAll('[hidden]').forEach((element) => element.remove());
+  replace('.segments', (group) => group.querySelector(':checked + span')?.textContent);
+  replace('[type=checkbox]', (box) => (box.checked ? '☑' : '☐'));
+  replace('input, textarea', (field) => field.value);
+  return copy;
+}
