@@ -20,13 +20,20 @@ export const othersDrafts = new Map();
 
 /**
  * Gives each draft, also any that comes later, to a `newEditor(space, name)` as soon as no other
- * page owns it. It calls back when {@link othersDrafts} changes.
+ * page owns it. It calls back when {@link othersDrafts} changes, and returns once it has given
+ * those that nobody owns, so that no report is opened without its draft.
  */
 export async function resumeDrafts(newEditor, onChange) {
   news.onmessage = () => resumeDrafts(newEditor, onChange).catch(() => {});
-  for (const record of await askKeeper('ids')) {
+  const records = await askKeeper('ids');
+  const { held, pending } = await navigator.locks.query();
+  for (const record of records) {
     const [id] = record.split('/');
-    if (!claimed.has(id)) new Draft(id).resume(newEditor, onChange);
+    if (claimed.has(id)) continue;
+    const resumed = new Draft(id).resume(newEditor, onChange);
+    const isOwned = [...held, ...pending].some((lock) => lock.name === id);
+    // A page that opens at the same moment may still get it first.
+    if (!isOwned) await within(PATIENCE_MS, resumed).catch(() => {});
   }
 }
 

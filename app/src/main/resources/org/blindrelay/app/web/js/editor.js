@@ -75,6 +75,8 @@ export class Editor extends EventTarget {
   #composing = false;
   /** Whether an undo has yet to show. */
   #isUndoing = false;
+  /** Whether `value` is an earlier page's draft, which may lack its last keystrokes. */
+  #isResuming = false;
   #stale = false;
   #reading = false;
 
@@ -258,8 +260,9 @@ export class Editor extends EventTarget {
   }
 
   /** Takes over what an earlier page left in a draft. */
-  resume({ value, base, writes }, draft) {
-    Object.assign(this, { value, draft, loaded: true });
+  resume({ value, attachments = [], base, writes }, draft) {
+    Object.assign(this, { value, attachments, draft, loaded: true });
+    this.#isResuming = true;
     this.#base = base;
     writes.forEach((write) => this.#add({ ...write, doubtful: true }));
   }
@@ -284,8 +287,9 @@ export class Editor extends EventTarget {
     }
   }
 
-  /** Whether a further edit would be refused, or be kept by nothing but this page. */
+  /** Whether a further edit would be misplaced, refused, or kept by nothing but this page. */
   get isLocked() {
+    if (this.#isResuming) return true;
     return this.outbox.isRefused || Boolean(this.outbox.problem && this.draft?.hasFailed);
   }
 
@@ -404,6 +408,7 @@ export class Editor extends EventTarget {
       this.#isUndoing = false;
       this.movedRow = row ? (answer.index ?? null) : undefined;
       this.loaded = true;
+      this.#isResuming = false;
       this.absence = null;
     } else if (answer.code !== 'unreachable') {
       this.absence = answer;
@@ -423,9 +428,9 @@ export class Editor extends EventTarget {
     } else if (this.#drafted !== version) {
       this.#drafted = version;
       this.draft ??= new Draft();
-      const { space, name, value } = this;
+      const { space, name, value, attachments } = this;
       this.draft
-        .save({ space, name, value, base: this.#base, writes })
+        .save({ space, name, value, attachments, base: this.#base, writes })
         .then(() => this.#announce());
     }
   }
