@@ -19,7 +19,7 @@ since naming a later one would keep the held ones before it. For the same reason
 
 **Cost.** A demotion that is taken back at once now holds the device's unsent work, as it would have after a sync. It also takes a note, a closing and a new key.
 
-**Left.** From reading: an admin who lacks the space's documents, and revokes the device before any closing, names the replicas' heads, and so keeps the late edit.
+**Left.** From reading: an admin who lacks the space's documents, and revokes the device before any closing, names the replicas' heads, and so keeps the late edit. That became [hull-7](bug-hull-7-revoking-lets-a-held-edit-in.md), and is fixed.
 
 **Tests.** `DisputedGrantStoriesTest.givingARoleBack…` and `aDemotedAdminsLateGrant…`, all six cases of which I saw fail without the fix. `OpenCasePropertyTest` now gives the role back at some step,
 and `RemovalTest.aReversedDemotion…` covers what earlier releases stored.

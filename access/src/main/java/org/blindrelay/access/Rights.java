@@ -108,12 +108,7 @@ public final class Rights {
    * did under them stays in effect, and a concurrent one still gives it its role.
    */
   public List<AccessRecord> openDemotions(PublicKey device) {
-    List<AccessRecord> live = unendedGrants(device);
-    List<AccessRecord> open = currentGrants(device);
-    open.removeIf(
-        grant ->
-            live.stream().noneMatch(other -> lowers(grant, other, device))
-                || live.stream().anyMatch(other -> raises(other, grant, device)));
+    List<AccessRecord> open = demotionsAmong(currentGrants(device), device);
     List<AccessRecord> lowest = new ArrayList<>(open);
     lowest.removeIf(
         grant -> !open.stream().allMatch(other -> other.gives(device, grant.roleOf(device))));
@@ -135,6 +130,24 @@ public final class Rights {
                     .noneMatch(
                         other -> raises(other, grant, device) || lowers(other, grant, device)));
     return superseded;
+  }
+
+  /**
+   * The grants that have lowered a suspended device's role while a higher one is unended, and that
+   * no later grant has raised again. They are open demotions but for the suspension.
+   */
+  public List<AccessRecord> suspendedDemotions(PublicKey device) {
+    return demotionsAmong(suspension(device) == null ? List.of() : unendedGrants(device), device);
+  }
+
+  private List<AccessRecord> demotionsAmong(List<AccessRecord> grants, PublicKey device) {
+    List<AccessRecord> unended = unendedGrants(device);
+    List<AccessRecord> demotions = new ArrayList<>(grants);
+    demotions.removeIf(
+        grant ->
+            unended.stream().noneMatch(other -> lowers(grant, other, device))
+                || unended.stream().anyMatch(other -> raises(other, grant, device)));
+    return demotions;
   }
 
   /** The superseded demotions, and then the open ones. */

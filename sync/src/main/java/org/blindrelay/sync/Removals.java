@@ -39,6 +39,7 @@ public interface Removals {
    */
   void matchDirectory();
 
+  /** Revocations come last, since a removal makes lasting whatever the other cases hold. */
   List<Due> due();
 
   /** Whether a device's new items in a space have to be dated before they can be relied on. */

@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -112,8 +111,6 @@ final class RevocationRound {
       due = removals.due();
       read.forEach(round.host.outbox().saved()::knewAllDecisions);
       due.removeIf(mayAsk.negate());
-      // A removal makes lasting whatever the other cases hold, so those are dated first.
-      due.sort(Comparator.comparing(each -> each.record() == null));
       beforeRemovals = (int) due.stream().filter(each -> each.record() != null).count();
       askNext(
           () -> {

@@ -17,6 +17,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Outbox;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * What this device knows of each {@link OpenCase}: which of the items the replicas have called
  * late, from where on those that have come since it heard are yet to be dated, and which were saved
  * when it heard. That decides what it asks, warns of and records, but never what it shows.
+ *
+ * <p>A position is stored with the running hash of the log before it, and stands for nothing once
+ * the log has been renumbered, as by freeing, salvage or mending its order.
  */
 final class LateBundles {
   static final long NONE = Long.MAX_VALUE;
@@ -144,35 +148,29 @@ final class LateBundles {
     byte[] row = engine.get(PRIVATE, key(space, open));
     Hash record = open.record();
     if (row != null) {
-      return decode(row);
+      return decode(space, row);
     }
     return new Dating(
         record == null ? NONE : holdings.store().space(space).position(record) + 1, Set.of());
   }
 
-  /** For a log whose items are to move: a device with any undated bundle now has no dated one. */
-  void forgetPositions(Hash space) {
-    Batch batch = new Batch();
-    engine.scan(
-        PRIVATE,
-        Rows.LATE.key(space),
-        (key, row) -> {
-          Dating known = decode(row);
-          if (known.firstUndated != NONE) {
-            batch.put(PRIVATE, key, encode(new Dating(1, known.late)));
-          }
-          return true;
-        });
-    engine.write(batch);
+  private byte[] encode(Hash space, Dating dating) {
+    Encoder out = new Encoder().fixed(dating.firstUndated, Long.BYTES).ids(dating.late);
+    if (dating.firstUndated != NONE && dating.firstUndated > 1) {
+      holdings.store().space(space).entry(dating.firstUndated - 1).after().encode(out);
+    }
+    return out.toBytes();
   }
 
-  private static byte[] encode(Dating dating) {
-    return new Encoder().fixed(dating.firstUndated, Long.BYTES).ids(dating.late).toBytes();
-  }
-
-  private static Dating decode(byte[] row) {
+  /** Releases up to 0.3.0 stored no hash, so their positions cannot be trusted either. */
+  private Dating decode(Hash space, byte[] row) {
     Decoder in = new Decoder(row);
-    return new Dating(in.fixed(Long.BYTES), new TreeSet<>(in.hashes()));
+    long firstUndated = in.fixed(Long.BYTES);
+    Set<Hash> late = new TreeSet<>(in.hashes());
+    boolean stands =
+        firstUndated == NONE
+            || (in.remaining() > 0 && holdings.store().space(space).passes(Cursor.decode(in)));
+    return new Dating(stands ? firstUndated : 1, late);
   }
 
   boolean awaitsDating(Hash space, OpenCase open) {
@@ -215,7 +213,7 @@ final class LateBundles {
       Hash record = open.record();
       // A removal may have been here long before it failed.
       length = record == null ? length : Math.min(length, store.position(record));
-      batch.put(PRIVATE, key, encode(savedUpTo(store, length, new BitSet())));
+      batch.put(PRIVATE, key, encode(space, savedUpTo(store, length, new BitSet())));
     }
   }
 
@@ -228,7 +226,7 @@ final class LateBundles {
     if (engine.get(PRIVATE, key) == null) {
       SpaceStore store = holdings.store().space(space);
       BitSet unsaved = outbox.saved().unsavedPositions(space);
-      batch.put(PRIVATE, key, encode(savedUpTo(store, store.end().position(), unsaved)));
+      batch.put(PRIVATE, key, encode(space, savedUpTo(store, store.end().position(), unsaved)));
     }
   }
 
@@ -259,7 +257,7 @@ final class LateBundles {
 
   private Dating whenHeard(Hash space, OpenCase open) {
     byte[] row = engine.get(PRIVATE, savedKey(space, open));
-    return row == null ? new Dating(1, Set.of()) : decode(row);
+    return row == null ? new Dating(1, Set.of()) : decode(space, row);
   }
 
   /**
@@ -278,7 +276,7 @@ final class LateBundles {
           if (header.context().author().equals(open.device())
               && !isKnown.test(id)
               && !hasUnproved(space, open)) {
-            note(unprovedKey(space, open), Set.of());
+            note(space, unprovedKey(space, open), Set.of());
           }
         });
   }
@@ -289,7 +287,7 @@ final class LateBundles {
 
   /** For one item that matters although its author's case may be settled. */
   void noteDate(Hash space, OpenCase open, Hash item, boolean isLate) {
-    note(dateKey(space, open, item), isLate ? Set.of(item) : Set.of());
+    note(space, dateKey(space, open, item), isLate ? Set.of(item) : Set.of());
   }
 
   Date dateOf(Hash space, OpenCase open, Hash item) {
@@ -297,11 +295,11 @@ final class LateBundles {
     if (row == null) {
       return Date.UNKNOWN;
     }
-    return decode(row).late.isEmpty() ? Date.EARLY : Date.LATE;
+    return decode(space, row).late.isEmpty() ? Date.EARLY : Date.LATE;
   }
 
-  private void note(byte[] key, Set<Hash> ids) {
-    engine.write(new Batch().put(PRIVATE, key, encode(new Dating(NONE, ids))));
+  private void note(Hash space, byte[] key, Set<Hash> ids) {
+    engine.write(new Batch().put(PRIVATE, key, encode(space, new Dating(NONE, ids))));
   }
 
   private byte[] savedKey(Hash space, OpenCase open) {
@@ -325,7 +323,7 @@ final class LateBundles {
   }
 
   private void save(Hash space, OpenCase open, Dating dating) {
-    engine.write(new Batch().put(PRIVATE, key(space, open), encode(dating)));
+    engine.write(new Batch().put(PRIVATE, key(space, open), encode(space, dating)));
   }
 
   private byte[] key(Hash space, OpenCase open) {

@@ -67,7 +67,6 @@ final class LogMending {
   private void forgetPositions(Hash space) {
     workspace.documents.forgetPositions(space);
     workspace.outbox.saved().listPositions(space);
-    workspace.keyring.late().forgetPositions(space);
     Batch batch = new Batch();
     SpaceState state = workspace.spaces.stored(space);
     if (state != null) {

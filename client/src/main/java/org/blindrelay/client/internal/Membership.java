@@ -183,24 +183,22 @@ public final class Membership {
   private Function<List<Hash>, Action.Remove> closer(
       PublicKey device, AccessRecord grant, Holds.Doubts doubts) {
     List<Hash> late = new ArrayList<>(doubts.lateRecordsOf(device));
-    late.addAll(new LostWork(workspace, space).markFor(OpenCase.demoted(device, grant)));
+    OpenCase open = OpenCase.demoted(device, grant);
+    late.addAll(new LostWork(workspace, space).markFor(open));
     Action.Demotion demotion = new Action.Demotion(grant.id(), grant.roleOf(device));
-    return kept -> closing(device, kept, late, demotion);
+    return kept ->
+        Action.Remove.closing(
+            device, withSeen(kept, open), Chunks.last(late, MAX_LISTED_IDS / 2), demotion);
   }
 
-  /** It also keeps what the demotion's author had seen, which may not be here yet. */
-  private Action.Remove closing(
-      PublicKey device, List<Hash> own, List<Hash> late, Action.Demotion demotion) {
+  /** Adds the bundles that a decision's author had seen, which may not be here yet. */
+  private List<Hash> withSeen(List<Hash> own, OpenCase open) {
     Set<Hash> kept = new LinkedHashSet<>(own);
-    kept.addAll(
-        Chunks.last(
-            Demotions.seen(access(), access().record(demotion.grant()), device),
-            MAX_LISTED_IDS / 2));
+    kept.addAll(Chunks.last(open.kept(access()), MAX_LISTED_IDS / 2));
     if (own.isEmpty() && !kept.isEmpty()) {
       kept.add(space); // Or nothing would be held until one of those had come.
     }
-    return Action.Remove.closing(
-        device, new ArrayList<>(kept), Chunks.last(late, MAX_LISTED_IDS / 2), demotion);
+    return new ArrayList<>(kept);
   }
 
   private void recordGrants(List<Grantee> grantees) {
@@ -297,6 +295,24 @@ public final class Membership {
           });
       rotateIfAble();
     }
+  }
+
+  /**
+   * Settles a revoked device's demotion or suspension. It keeps the bundles that the replicas had
+   * before that decision, and those that its author had seen.
+   */
+  void settle(
+      Hash authority, OpenCase open, Collection<Hash> late, Collection<Hash> replicasHeads) {
+    List<Hash> kept = new KeptBundles(workspace, space).before(open.device(), late, replicasHeads);
+    Action.Remove removal;
+    if (open.kind() == OpenCase.Kind.DEMOTED) {
+      AccessRecord grant = access().record(requireNonNull(open.record()));
+      removal = closer(open.device(), grant, workspace.holds.doubts(access(), null)).apply(kept);
+    } else {
+      List<Hash> marks = new LostWork(workspace, space).markFor(OpenCase.revoked(open.device()));
+      removal = new Action.Remove(open.device(), withSeen(kept, open), marks, false);
+    }
+    workspace.recorder.record(space, authority, removal, Wrapping.NONE, new Batch());
   }
 
   /** Removes a revoked device, so that of all its items just the late ones lose effect. */

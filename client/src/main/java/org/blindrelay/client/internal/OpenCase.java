@@ -51,6 +51,8 @@ record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
         Demotions.carriedOver(access, rights, device)
             .forEach(grant -> cases.add(demoted(device, grant)));
         rights.openDemotions(device).forEach(grant -> cases.add(demoted(device, grant)));
+      } else {
+        rights.suspendedDemotions(device).forEach(grant -> cases.add(demoted(device, grant)));
       }
     }
     return cases;
@@ -62,6 +64,7 @@ record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
     Suspension suspension = rights.suspension(device);
     if (suspension != null) {
       cases.add(suspended(device, suspension.removal()));
+      rights.suspendedDemotions(device).forEach(grant -> cases.add(demoted(device, grant)));
     } else {
       rights.unclosedDemotions(device).forEach(grant -> cases.add(demoted(device, grant)));
     }

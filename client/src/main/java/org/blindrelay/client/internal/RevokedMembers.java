@@ -1,14 +1,18 @@
 package org.blindrelay.client.internal;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
@@ -33,7 +37,13 @@ import org.jspecify.annotations.Nullable;
  * have {@link Suspects} or other {@link OpenCases}.
  */
 final class RevokedMembers implements Removals {
+  /** What the replicas had of a device after a decision, and the heads of what they had before. */
+  private record Cutoff(List<Hash> late, Collection<Hash> heads) {}
+
   private final Workspace workspace;
+
+  /** Their answers on the other cases of a revoked device, until its removal in the same round. */
+  private final Map<Due, Cutoff> cutoffs = new HashMap<>();
 
   RevokedMembers(Workspace workspace) {
     this.workspace = workspace;
@@ -194,6 +204,11 @@ final class RevokedMembers implements Removals {
                 && !late().awaitsDating(each.space(), caseOf(each))
                 && !lacksProof(each)
                 && !isToOverrule(each));
+    for (Due each : new ArrayList<>(due)) {
+      if (isRemoval(each) || isToOverrule(each)) {
+        otherCases(each).stream().filter(other -> !due.contains(other)).forEach(due::add);
+      }
+    }
     for (Hash space : spacesUnderReview()) {
       new LapsedWords(workspace, space)
           .undated().stream()
@@ -201,7 +216,21 @@ final class RevokedMembers implements Removals {
               .filter(each -> !due.contains(each))
               .forEach(due::add);
     }
+    due.sort(Comparator.comparing(each -> each.record() == null));
     return due;
+  }
+
+  /** The demotions and suspensions that can hold a revoked device's bundles once it is removed. */
+  private List<Due> otherCases(Due revoked) {
+    SpaceAccess access = workspace.holdings.access(revoked.space());
+    Set<OpenCase> cases = new LinkedHashSet<>(workspace.holds.cases(access).all());
+    Set<Hash> late = late().of(revoked.space(), caseOf(revoked)).late();
+    cases.addAll(OpenCase.in(access, access.rightsWithout(late)));
+    return cases.stream()
+        .filter(open -> open.record() != null && open.device().equals(revoked.device()))
+        .filter(open -> open.concernsBundles(access))
+        .map(open -> new Due(revoked.space(), open.device(), open.record()))
+        .collect(toList());
   }
 
   /** The removals that this device is to record. */
@@ -226,6 +255,7 @@ final class RevokedMembers implements Removals {
     return !workspace.holdings.isAccessDamaged(due.space())
         && (late().isRipe(due.space(), caseOf(due), unsaved)
             || new LapsedWords(workspace, due.space()).isRipe(caseOf(due), unsaved)
+            || (isRemoval(due) && !otherCases(due).isEmpty())
             || isToOverrule(due));
   }
 
@@ -277,19 +307,43 @@ final class RevokedMembers implements Removals {
     BitSet unsaved = workspace.outbox.saved().unsavedPositions(due.space());
     late().dated(due.space(), caseOf(due), late, unsaved);
     new LapsedWords(workspace, due.space()).dated(caseOf(due), calledLate, unsaved);
-    Hash authority = null;
-    if (due.record() == null && dueIn(access).contains(due.device())) {
-      authority =
-          removesIn(access)
-              ? workspace.recorder.authority(access, Role.ADMIN)
-              : grantButFor(access, due.device());
-    }
-    if (authority != null) {
-      // A removal is for good, so it must not leave out work that is merely unconfirmed here.
-      late().dated(due.space(), caseOf(due), late, new BitSet());
-      workspace.membership(due.space()).removeRevoked(authority, due.device(), late, heads);
+    if (dueIn(access).contains(due.device())) {
+      if (due.record() == null) {
+        removeIfAble(due, new Cutoff(late, heads));
+      } else {
+        cutoffs.put(due, new Cutoff(late, heads));
+      }
     }
     new Witnessing(workspace, due.space()).dated(caseOf(due));
+  }
+
+  /**
+   * The heads as of the revocation would keep what an earlier decision holds. So each such decision
+   * is settled first, by a removal of its own.
+   */
+  private void removeIfAble(Due due, Cutoff cutoff) {
+    SpaceAccess access = workspace.holdings.access(due.space());
+    Map<Due, Cutoff> answered = new HashMap<>(cutoffs);
+    List<Due> others = otherCases(due);
+    cutoffs.keySet().removeIf(each -> due.equals(new Due(each.space(), each.device(), null)));
+    Hash authority =
+        removesIn(access)
+            ? workspace.recorder.authority(access, Role.ADMIN)
+            : grantButFor(access, due.device());
+    if (authority == null || !answered.keySet().containsAll(others)) {
+      return;
+    }
+    // A removal is for good, so it must not leave out work that is merely unconfirmed here.
+    late().dated(due.space(), caseOf(due), cutoff.late, new BitSet());
+    Membership membership = workspace.membership(due.space());
+    Set<Hash> leftOut = new HashSet<>(cutoff.late);
+    for (Due other : others) {
+      Cutoff earlier = requireNonNull(answered.get(other));
+      if (!leftOut.containsAll(earlier.late)) {
+        membership.settle(authority, caseOf(other), earlier.late, earlier.heads);
+      }
+    }
+    membership.removeRevoked(authority, due.device(), cutoff.late, cutoff.heads);
   }
 
   @Override

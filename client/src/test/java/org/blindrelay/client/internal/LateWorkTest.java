@@ -63,7 +63,7 @@ class LateWorkTest {
     revokeAndTellMate();
     Hash forged = write("forged");
     office.carry(lost, mate);
-    mate.run(() -> mate.keyring().late().forgetPositions(space));
+    mate.run(() -> new LogMending(mate.workspace()).startOver(space));
     assertThat(office.held(mate)).extracting(HeldEdits::bundle).containsExactly(forged);
 
     mate.run(() -> mate.outbox().saved().vouchForAll(space));
