@@ -16,6 +16,9 @@ final class Deletion {
   static SortedSet<Integer> unseenEdits(State state, History history, Steps past) {
     SortedSet<Integer> unseen = new TreeSet<>(history::compare);
     List<Integer> deleters = state.deleters();
+    if (state.reopened.places().contains(ReopenedPlaces.DELETION)) {
+      state.reopened.markers().forEach(unseen::add);
+    }
     if (deleters.isEmpty()
         || (state.blind.isEmpty()
             && history.heads().values().stream()
@@ -39,7 +42,7 @@ final class Deletion {
     return unseen;
   }
 
-  /** A correction only repeats edits, which count for themselves. */
+  /** A correction by an earlier release only repeats edits, which count for themselves. */
   private static boolean isEdit(List<Step> change) {
     UndoMark mark = UndoMark.read(List.of(change.get(change.size() - 1).operation()));
     boolean edits = change.stream().anyMatch(step -> !step.held() && isEdit(step.operation()));

@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.Comparator;
 import static org.blindrelay.format.FormatException.check;
 
 /**
@@ -84,6 +85,11 @@ final class Ids {
     check(code >= 0 && code <= 2L * SEED_LENGTH, "an offset is out of range");
     int offset = (int) (code - 1) / 2;
     return code == 0 ? node : block(node, code % 2 == 1 ? offset : SEED_OFFSET + offset);
+  }
+
+  /** An order of ids that is the same on every device. */
+  static Comparator<Long> order(History history) {
+    return Comparator.<Long, Integer>comparing(Ids::node, history::compare).thenComparingInt(Ids::code);
   }
 
   private static long block(int node, int offset) {

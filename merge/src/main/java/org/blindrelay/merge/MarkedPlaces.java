@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.stream.IntStream;
 import static org.blindrelay.format.FormatException.check;
 
 import java.nio.ByteBuffer;
@@ -28,6 +29,11 @@ class MarkedPlaces {
     Set<Path> places = new HashSet<>();
     entries.forEach(entry -> places.add(entry.place));
     return places;
+  }
+
+  /** The changes that marked them. */
+  IntStream markers() {
+    return entries.stream().mapToInt(Entry::node).distinct();
   }
 
   void add(Path place, Context context) {

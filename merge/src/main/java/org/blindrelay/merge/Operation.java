@@ -82,11 +82,8 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
   boolean isMark() {
     return UndoMark.is(this)
         || SeenMark.is(this)
-        || SettledMark.is(this)
-        || SettledMark.isForText(this)
+        || RetiredMark.isAny(this)
         || BeneathMark.placeOf(this) != null
-        || ChoiceMark.is(this)
-        || RestoreMark.is(this)
         || GuessMark.is(this)
         || Lineage.markedBy(this) != null
         || WriteMark.is(this)

@@ -1,0 +1,60 @@
+package org.blindrelay.merge;
+
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The places where an undo by release 0.2.0 or 0.3.0 brought back a conflict that its operations do
+ * not express. Its {@link UndoMark} names them, and {@link ReopenedWork} finds what to offer there.
+ *
+ * <p>A place stays until a change that saw its mark overwrites it, or says that it is settled.
+ */
+final class ReopenedPlaces extends MarkedPlaces {
+  /** Stands for whether the document is deleted. */
+  static final Path DELETION = Path.ROOT.key("\0deletion");
+
+  /** Its members stand for the attachments. */
+  static final Path FILES = Path.ROOT.key("\0files");
+
+  private @Nullable ReopenedWork work;
+
+  void apply(Operation operation, Context context) {
+    if (context.held || (isEmpty() && !UndoMark.is(operation))) {
+      return;
+    }
+    if (UndoMark.is(operation) || RetiredMark.SETTLED.is(operation)) {
+      forgetSeen(place -> true, context);
+      UndoMark mark = UndoMark.read(List.of(operation));
+      if (mark != null && !context.isTrial()) {
+        mark.reopened(context.node, context.history).forEach(place -> add(place, context));
+      }
+    }
+    context.settlesTexts |= RetiredMark.SETTLED_TEXT.is(operation);
+    Kind kind = operation.kind();
+    if (kind.writesFile()) {
+      settle(FILES.key(String.valueOf(operation.path().key)), context);
+    } else if (kind == Kind.DELETE || kind == Kind.UNDELETE) {
+      settle(DELETION, context);
+    } else if (Recall.isClearing(operation) || (context.settlesTexts && kind.editsText())) {
+      settle(operation.path(), context);
+    }
+    if (isEmpty()) {
+      work = null;
+    }
+  }
+
+  /** It is kept for next time, since no later change alters what the marks' authors had. */
+  ReopenedWork workAt(Set<Path> sites, History history, Steps past) {
+    Frontier marks = Frontier.of(markers(), history);
+    if (work == null || !work.covers(marks, sites)) {
+      work = new ReopenedWork(marks, sites, history, past);
+    }
+    return work;
+  }
+
+  long recallFootprint() {
+    return work == null ? 0 : work.footprint();
+  }
+}

@@ -1,0 +1,54 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonElement;
+import java.util.HashMap;
+import java.util.Map;
+import org.blindrelay.merge.SharedList.Item;
+import org.blindrelay.merge.Suspects.GoneItem;
+
+/** The rows of a list that seem to be copies of one another, by id. */
+final class RowCopies {
+  private final Location list;
+  private final Map<Long, long[]> others = new HashMap<>();
+
+  RowCopies(Location list, History history) {
+    this.list = list;
+    SharedList rows = list.slot().list();
+    rows.doubts(history)
+        .copies()
+        .forEach(
+            (row, copies) ->
+                others.put(
+                    rows.itemAt(row).id,
+                    copies.stream().mapToLong(copy -> rows.itemAt(copy).id).toArray()));
+  }
+
+  /**
+   * Marks the copies of a row that is about to be removed as chosen. A shipmate's concurrent
+   * removal of those is then a conflict, so that the row cannot go altogether.
+   */
+  void chooseOthers(long removed, Editor editor) {
+    for (long copy : others.getOrDefault(removed, new long[0])) {
+      if (list.slot().list().slot(copy) != null) {
+        GuessMark.addChoice(editor, list.path.item(copy));
+      }
+    }
+  }
+
+  /** Whether a row with the id or the lineage of a removed one shows another value than this. */
+  static boolean anyDiffers(GoneItem gone, JsonElement value, Recall recall, History history) {
+    Row row = Row.of(value);
+    long lineage = Lineage.ofRemoved(gone.path(), recall.at(gone.path()), history).tag();
+    for (Item item : gone.list().shownItems()) {
+      Lineage marked = item.origin.lineage();
+      boolean isCopy =
+          row.id == null
+              ? (marked != null && marked.tag() == lineage)
+              : Doubts.likenessOf(item).equals(row.likeness());
+      if (isCopy && !Json.equal(item.slot.toJson(), value)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,41 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonObject;
+import java.util.List;
+import org.blindrelay.merge.WordLedger.Act;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Runs random {@linkplain AtSeaStory stories}. {@code -Datsea.stories=N} and {@code
+ * -Datsea.first=SEED} choose them.
+ */
+class AtSeaTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "number"})
+  void nothingIsLostGarbledOrDoubledWithoutAConflict(String rowKey) {
+    Stories stories = new Stories((seed, account) -> new AtSeaStory(seed, rowKey, account));
+    assertThat(stories.failures("atsea", 1000)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'',lost", "'w2 w2 ',doubled", "'w2 2 ',garbled", "'w1 w2 ',returned"})
+  void theJudgeNoticesEachKindOfFault(String shown, String fault) {
+    WordLedger ledger = new WordLedger();
+    Device device = new Device("alone");
+    for (int i = 0; i < 2; i++) {
+      Act act = new Act(false);
+      WordLedger.View before = new WordLedger.View(device);
+      act.change = device.commit(null, edit -> edit.set("/notes", ledger.newWord(act, "/notes")));
+      ledger.add(act, device, before);
+    }
+    ledger.check(device.document.value(), List.of());
+    JsonObject wrong = new JsonObject();
+    wrong.addProperty("notes", shown);
+    assertThatThrownBy(() -> ledger.check(wrong, List.of())).hasMessageStartingWith(fault);
+  }
+}

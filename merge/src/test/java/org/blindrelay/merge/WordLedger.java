@@ -1,0 +1,149 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.blindrelay.format.Hash;
+
+/**
+ * Judges a document whose texts are made of words that were each written once. It knows no merge
+ * rule: only what each author could see before an act and after it.
+ */
+final class WordLedger {
+  static final Pattern WORD = Pattern.compile("w[0-9]+ ");
+
+  /** An edit, a choice or a going back. */
+  static final class Act {
+    /** Whether it is a choice or a going back, which write old words anew. */
+    final boolean rewrites;
+
+    Hash change;
+
+    /** False while it is undone. */
+    boolean stands = true;
+
+    /** What it overwrites or removes, and the text that it types in. Rows are named by number. */
+    String clears = "nothing";
+
+    String typesIn = "nothing";
+
+    /** The words that need not be shown or offered while it stands. */
+    final Set<String> replaced = new HashSet<>();
+
+    /** Those of them that it took out of the value, and that must not show again. */
+    private final Set<String> removed = new HashSet<>();
+
+    Act(boolean rewrites) {
+      this.rewrites = rewrites;
+    }
+  }
+
+  /** The words in a device's value, and those in its value or in an outcome of a conflict. */
+  record View(List<String> shown, List<String> offered) {
+    View(Device device) {
+      this(words(device.json()), words(device.view()));
+    }
+  }
+
+  private record Birth(Act act, String place) {}
+
+  final List<Act> acts = new ArrayList<>();
+  private final Map<String, Birth> births = new TreeMap<>();
+
+  /** Those that an undo, a choice or a going back wrote anew, which overrules a removal. */
+  private final Set<String> restored = new HashSet<>();
+
+  /** Those that someone saw twice, and chose or confirmed. */
+  private final Set<String> keptTwice = new HashSet<>();
+
+  static List<String> words(Object printable) {
+    return WORD.matcher(printable.toString()).results().map(MatchResult::group).toList();
+  }
+
+  String newWord(Act act, String place) {
+    String word = "w" + (births.size() + 1) + " ";
+    births.put(word, new Birth(act, place));
+    return word;
+  }
+
+  /** Call it once the act's change is made. */
+  void add(Act act, Device author, View before) {
+    View after = new View(author);
+    births.forEach(
+        (word, birth) -> {
+          boolean wasOffered = before.offered.contains(word);
+          // What was out of sight need not come back over later typing, or a later choice.
+          boolean isAimedAt =
+              (birth.place + "/").startsWith(act.clears + "/")
+                  || (!wasOffered && (act.rewrites || birth.place.equals(act.typesIn)));
+          if (!after.shown.contains(word)
+              && ((isAimedAt && author.log.containsKey(birth.act.change))
+                  || before.shown.contains(word)
+                  || (wasOffered && !after.offered.contains(word)))) {
+            act.replaced.add(word);
+          }
+          if (!act.rewrites && before.shown.contains(word) && !after.offered.contains(word)) {
+            act.removed.add(word);
+          }
+        });
+    acts.add(act);
+  }
+
+  /** Notes that someone asked for this value, or for these words in it. */
+  void restore(List<String> wanted) {
+    restored.addAll(wanted);
+  }
+
+  void keepDoubles(List<String> shown) {
+    shown.stream().filter(word -> Collections.frequency(shown, word) > 1).forEach(keptTwice::add);
+  }
+
+  /** Throws unless the document is right, given every act. */
+  void check(JsonObject value, List<Conflict> conflicts) {
+    List<String> offered = words(List.of(value, Device.offers(conflicts)));
+    List<String> calmTexts = new ArrayList<>();
+    addCalmTexts(value, "", conflicts.stream().map(Conflict::pointer).toList(), calmTexts);
+    calmTexts.forEach(text -> require(WORD.matcher(text).replaceAll("").isBlank(), "garbled", text));
+    List<String> calm = words(calmTexts);
+    List<Act> standing = acts.stream().filter(act -> act.stands).toList();
+    births.forEach(
+        (word, birth) -> {
+          boolean isDue = birth.act.stands && standing.stream().noneMatch(act -> act.replaced.contains(word));
+          boolean isGone = !birth.act.stands || standing.stream().anyMatch(act -> act.removed.contains(word));
+          require(!isDue || offered.contains(word), "lost", word);
+          require(Collections.frequency(calm, word) < 2 || keptTwice.contains(word), "doubled", word);
+          require(!isGone || !calm.contains(word) || restored.contains(word), "returned", word);
+        });
+  }
+
+  /** Collects the strings that lie in no conflict. */
+  private static void addCalmTexts(JsonElement value, String pointer, List<String> conflicts, List<String> texts) {
+    if (conflicts.contains(pointer)) {
+      return;
+    }
+    if (value instanceof JsonObject object) {
+      object.asMap().forEach((key, member) -> addCalmTexts(member, pointer + "/" + key, conflicts, texts));
+    } else if (value instanceof JsonArray rows) {
+      for (int i = 0; i < rows.size(); i++) {
+        addCalmTexts(rows.get(i), pointer + "/" + i, conflicts, texts);
+      }
+    } else if (Json.isString(value)) {
+      texts.add(value.getAsString());
+    }
+  }
+
+  static void require(boolean isRight, String fault, Object about) {
+    if (!isRight) {
+      throw new IllegalStateException(fault + ": " + about);
+    }
+  }
+}
