@@ -1,7 +1,8 @@
 package org.blindrelay.merge;
 
-import java.util.Comparator;
 import static org.blindrelay.format.FormatException.check;
+
+import java.util.Comparator;
 
 /**
  * Ids of characters and list positions: a node and an offset in one long, laid out so that runs
@@ -89,7 +90,8 @@ final class Ids {
 
   /** An order of ids that is the same on every device. */
   static Comparator<Long> order(History history) {
-    return Comparator.<Long, Integer>comparing(Ids::node, history::compare).thenComparingInt(Ids::code);
+    return Comparator.<Long, Integer>comparing(Ids::node, history::compare)
+        .thenComparingInt(Ids::code);
   }
 
   private static long block(int node, int offset) {

@@ -1,6 +1,5 @@
 package org.blindrelay.merge;
 
-import java.util.stream.IntStream;
 import static org.blindrelay.format.FormatException.check;
 
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.blindrelay.format.Encoder;
 
 /** Places that changes have marked, each until a change that saw its mark overwrites it. */

@@ -1,6 +1,5 @@
 package org.blindrelay.merge;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -9,11 +8,12 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.blindrelay.merge.Operation.Kind;
 import org.blindrelay.merge.Recall.Step;
 
-/** What the {@link UndoMark}s of a version say: which edits are undone, and which rows are copies. */
+/**
+ * What the {@link UndoMark}s of a version say: which edits are undone, and which rows are copies.
+ */
 final class MarkedUndos {
   private record Marked(UndoMark mark, List<Step> steps) {}
 
@@ -23,7 +23,6 @@ final class MarkedUndos {
   private final NavigableMap<Integer, Marked> undos;
 
   private final Set<String> undoneTags = new HashSet<>();
-
 
   MarkedUndos(IntPredicate version, History history, Steps past) {
     this.history = history;

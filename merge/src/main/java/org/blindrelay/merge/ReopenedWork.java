@@ -1,10 +1,9 @@
 package org.blindrelay.merge;
 
-import java.util.Collections;
-import org.blindrelay.merge.Operation.Kind;
 import com.google.gson.JsonElement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.blindrelay.merge.Operation.Kind;
 import org.blindrelay.merge.Recall.Step;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +47,12 @@ final class ReopenedWork {
         });
     Map<Path, List<Path>> copies = new HashMap<>();
     for (Path place : places) {
-      copies.put(place, families.withCopies(place).limit(MAX_VERSIONS).collect(Collectors.toList()));
+      copies.put(
+          place, families.withCopies(place).limit(MAX_VERSIONS).collect(Collectors.toList()));
     }
     Recall recall =
-        new Recall(copies.values().stream().flatMap(List::stream).collect(Collectors.toList()), past);
+        new Recall(
+            copies.values().stream().flatMap(List::stream).collect(Collectors.toList()), past);
     copies.forEach(
         (place, alike) -> {
           List<Conflict.Value> found = new ArrayList<>();
@@ -59,12 +61,14 @@ final class ReopenedWork {
         });
   }
 
-  private void addVersions(Path place, List<Step> steps, MarkedUndos undos, List<Conflict.Value> found) {
+  private void addVersions(
+      Path place, List<Step> steps, MarkedUndos undos, List<Conflict.Value> found) {
     lastEdits(steps, undos).descendingSet().stream()
         .limit(MAX_VERSIONS)
         .forEach(
             edit -> {
-              JsonElement value = Removed.valueIn(Frontier.of(edit, history), place, steps, history);
+              JsonElement value =
+                  Removed.valueIn(Frontier.of(edit, history), place, steps, history);
               if (value != null) {
                 found.add(new Outcomes(history).value(value, edit));
                 bytes += MarkedPlaces.ENTRY_BYTES + Footprint.of(value);
@@ -88,7 +92,9 @@ final class ReopenedWork {
         .distinct()
         .sorted(Collections.reverseOrder(history::compare))
         .limit(MAX_VERSIONS)
-        .map(later -> IntStream.of(standing).filter(edit -> edit != later && history.saw(later, edit)))
+        .map(
+            later ->
+                IntStream.of(standing).filter(edit -> edit != later && history.saw(later, edit)))
         .forEach(before -> ends.add(Frontier.of(before, history)));
     NavigableSet<Integer> last = new TreeSet<>(history::compare);
     ends.forEach(end -> end.heads().filter(undos::stands).forEach(last::add));
@@ -96,9 +102,7 @@ final class ReopenedWork {
   }
 
   private void noteFile(Step step, MarkedUndos undos) {
-    if (step.operation().kind() == Kind.ATTACH
-        && !step.held()
-        && undos.stands(step.node())) {
+    if (step.operation().kind() == Kind.ATTACH && !step.held() && undos.stands(step.node())) {
       String key = String.valueOf(step.target().key);
       String name = Attachments.listed(key);
       files.merge(

@@ -1,10 +1,7 @@
 package org.blindrelay.merge;
 
-import com.google.gson.JsonElement;
 import java.util.HashMap;
 import java.util.Map;
-import org.blindrelay.merge.SharedList.Item;
-import org.blindrelay.merge.Suspects.GoneItem;
 
 /** The rows of a list that seem to be copies of one another, by id. */
 final class RowCopies {
@@ -33,22 +30,5 @@ final class RowCopies {
         GuessMark.addChoice(editor, list.path.item(copy));
       }
     }
-  }
-
-  /** Whether a row with the id or the lineage of a removed one shows another value than this. */
-  static boolean anyDiffers(GoneItem gone, JsonElement value, Recall recall, History history) {
-    Row row = Row.of(value);
-    long lineage = Lineage.ofRemoved(gone.path(), recall.at(gone.path()), history).tag();
-    for (Item item : gone.list().shownItems()) {
-      Lineage marked = item.origin.lineage();
-      boolean isCopy =
-          row.id == null
-              ? (marked != null && marked.tag() == lineage)
-              : Doubts.likenessOf(item).equals(row.likeness());
-      if (isCopy && !Json.equal(item.slot.toJson(), value)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -32,7 +32,10 @@ final class RowFamilies {
         name(target, Lineage.of(target.item, Origin.NONE, history).tag());
       } else if (isInNewRow && marked != null) {
         name(row, marked.tag());
-      } else if (isInNewRow && operation.kind() == Kind.SET && "id".equals(target.key) && !operation.value().text().isEmpty()) {
+      } else if (isInNewRow
+          && operation.kind() == Kind.SET
+          && "id".equals(target.key)
+          && !operation.value().text().isEmpty()) {
         name(row, operation.value());
       }
     }
@@ -64,8 +67,8 @@ final class RowFamilies {
   }
 
   /**
-   * A place, and the same place in the relatives of the rows on its path. The place comes first, and
-   * the order is the same on every device.
+   * A place, and the same place in the relatives of the rows on its path. The place comes first,
+   * and the order is the same on every device.
    */
   Stream<Path> withCopies(Path place) {
     if (place.length == 0) {

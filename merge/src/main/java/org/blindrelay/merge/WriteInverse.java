@@ -27,7 +27,7 @@ record WriteInverse(@Nullable Excerpt before, @Nullable Excerpt after) implement
     return before;
   }
 
-  /** An object or a list cannot return beside a rival, since two of a kind would merge. */
+  /** Only plain values stay apart: two objects, lists or spliced texts would merge. */
   @Override
   public boolean standsBesideRivals(@Nullable Excerpt now, Predicate<Slot.Write> isOwn) {
     Excerpt left = after;
@@ -35,8 +35,8 @@ record WriteInverse(@Nullable Excerpt before, @Nullable Excerpt after) implement
         && left != null
         && now != null
         && now.writes().all().size() > 1
+        && now.writes().all().stream().allMatch(write -> write.value().isPlain())
         && now.writes().all().stream()
-            .filter(write -> write.value().isPlain())
             .filter(write -> Json.equal(write.value().toJson(), left.toJson()))
             .anyMatch(isOwn);
   }

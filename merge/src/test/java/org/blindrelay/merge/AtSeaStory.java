@@ -4,7 +4,6 @@ import static org.blindrelay.merge.WordLedger.require;
 import static org.blindrelay.merge.WordLedger.words;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -95,7 +94,8 @@ final class AtSeaStory implements Stories.Story {
   }
 
   private void goBack(Device device, Random random) {
-    List<Act> known = ledger.acts.stream().filter(act -> device.log.containsKey(act.change)).toList();
+    List<Act> known =
+        ledger.acts.stream().filter(act -> device.log.containsKey(act.change)).toList();
     Act target = known.get(random.nextBoolean() ? 0 : random.nextInt(known.size()));
     Document version = Device.replay(device.upTo(List.of(target.change)));
     Act act = new Act(true);
@@ -117,7 +117,8 @@ final class AtSeaStory implements Stories.Story {
     }
     Conflict conflict = conflicts.get(random.nextInt(conflicts.size()));
     int choice = random.nextInt(conflict.values().size());
-    List<List<String>> outcomes = conflict.values().stream().map(each -> words(each.value())).toList();
+    List<List<String>> outcomes =
+        conflict.values().stream().map(each -> words(each.value())).toList();
     Act act = new Act(true);
     String what = "chooses " + conflict.values().get(choice).value() + " at " + conflict.pointer();
     perform(device, act, what, new Resolution(conflict.id(), choice, device.log.values()::forEach));
@@ -137,7 +138,8 @@ final class AtSeaStory implements Stories.Story {
     tell(device, "[" + (ledger.acts.size() - 1) + "] " + what);
   }
 
-  private void takeBack(Device device, String verb, Map<Device, Deque<Done>> from, Map<Device, Deque<Done>> to) {
+  private void takeBack(
+      Device device, String verb, Map<Device, Deque<Done>> from, Map<Device, Deque<Done>> to) {
     Done top = from.get(device).poll();
     if (top == null) {
       return;
@@ -148,7 +150,11 @@ final class AtSeaStory implements Stories.Story {
       to.get(device).push(new Done(top.act, undo));
       ledger.restore(words(ChangeSummary.operations(device.log.get(undo).plaintext())));
     }
-    tell(device, undo == null ? "is refused: " + device.refusal : verb + " [" + ledger.acts.indexOf(top.act) + "]");
+    tell(
+        device,
+        undo == null
+            ? "is refused: " + device.refusal
+            : verb + " [" + ledger.acts.indexOf(top.act) + "]");
   }
 
   private void pull(Device device, Device from) {
@@ -161,7 +167,8 @@ final class AtSeaStory implements Stories.Story {
 
   private void tell(Device device, String what) {
     if (account != null) {
-      account.append("%s %s%n    %s%n".formatted(NAMES.get(crew.indexOf(device)), what, device.view()));
+      account.append(
+          "%s %s%n    %s%n".formatted(NAMES.get(crew.indexOf(device)), what, device.view()));
     }
   }
 }

@@ -1,10 +1,8 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Hash;
 

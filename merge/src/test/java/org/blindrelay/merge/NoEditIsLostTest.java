@@ -268,7 +268,8 @@ class NoEditIsLostTest {
     isRewritten = true;
     Hash version = any(List.copyOf(device.log.keySet()));
     View before = View.of(device);
-    Hash change = device.commit(null, Rollback.confirmed(Device.replay(device.upTo(List.of(version)))));
+    Hash change =
+        device.commit(null, Rollback.confirmed(Device.replay(device.upTo(List.of(version)))));
     View after = View.of(device);
     ledger.replaced(change, before.goneFrom(after));
     if (report != null) {

@@ -111,11 +111,13 @@ class RandomUndoTest {
           Device device = mix(random).get(0).device;
           List<Change> changes = new ArrayList<>(device.log.values());
           Collections.shuffle(changes, random);
-          Document other = Device.reload(Device.replay(changes.subList(0, changes.size() * 9 / 10)));
+          Document other =
+              Device.reload(Device.replay(changes.subList(0, changes.size() * 9 / 10)));
           changes.forEach(other::apply);
           assertThat(other.snapshot().root()).isEqualTo(device.document.snapshot().root());
           assertThat(other.conflicts(changes::forEach)).isEqualTo(device.conflicts());
-          assertThat(Device.reload(other).conflicts(changes::forEach)).isEqualTo(device.conflicts());
+          assertThat(Device.reload(other).conflicts(changes::forEach))
+              .isEqualTo(device.conflicts());
         });
   }
 

@@ -1,6 +1,5 @@
 package org.blindrelay.merge;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,7 +131,9 @@ class RestoredRowTest {
 
   /** Settles the conflict of the three copies by removing two. */
   private void keepOnly(Predicate<String> isWanted) {
-    assertThat(cy.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1", "/l/2");
+    assertThat(cy.conflicts())
+        .extracting(Conflict::pointer)
+        .containsExactly("/l/0", "/l/1", "/l/2");
     for (String row : List.of("/l/2", "/l/1", "/l/0")) {
       if (!isWanted.test(cy.document.get(row).orElseThrow().toString())) {
         cy.edit(edit -> edit.remove(row));

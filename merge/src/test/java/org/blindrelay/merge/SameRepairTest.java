@@ -1,17 +1,12 @@
 package org.blindrelay.merge;
 
-import org.blindrelay.merge.UndoRefusedException.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonPrimitive;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.blindrelay.format.Hash;
+import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

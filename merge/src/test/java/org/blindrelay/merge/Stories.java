@@ -40,7 +40,9 @@ final class Stories {
     BitSet skipped = new BitSet();
     for (int before = -1; before < skipped.cardinality(); ) {
       before = skipped.cardinality();
-      for (int step = skipped.nextClearBit(1); step <= length; step = skipped.nextClearBit(step + 1)) {
+      for (int step = skipped.nextClearBit(1);
+          step <= length;
+          step = skipped.nextClearBit(step + 1)) {
         skipped.set(step);
         skipped.set(step, failure(seed, skipped, null) != null);
       }

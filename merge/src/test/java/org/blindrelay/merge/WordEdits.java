@@ -26,7 +26,8 @@ final class WordEdits {
 
   String firstReport(Act act) {
     String notes = ledger.newWord(act, "/notes") + ledger.newWord(act, "/notes");
-    return "{'notes':'%s','tanks':[%s,%s]}".formatted(notes, newRow(act, "note", "state"), newRow(act, "note"));
+    return "{'notes':'%s','tanks':[%s,%s]}"
+        .formatted(notes, newRow(act, "note", "state"), newRow(act, "note"));
   }
 
   String next(JsonObject report, Act act, Random random) {
@@ -38,14 +39,16 @@ final class WordEdits {
   private String newRow(Act act, String... members) {
     StringBuilder row = new StringBuilder("{'" + rowKey + "':" + ++rows);
     for (String member : members) {
-      row.append(",'%s':'%s'".formatted(member, ledger.newWord(act, "/tanks/" + rows + "/" + member)));
+      row.append(
+          ",'%s':'%s'".formatted(member, ledger.newWord(act, "/tanks/" + rows + "/" + member)));
     }
     return row + "}";
   }
 
   private String editRows(JsonArray tanks, Act act, Random random) {
     if (tanks.isEmpty() || random.nextInt(12) == 0) {
-      return "{'op':'add','path':'/tanks/%s','value':%s}".formatted(random.nextInt(tanks.size() + 1), newRow(act, "note"));
+      return "{'op':'add','path':'/tanks/%s','value':%s}"
+          .formatted(random.nextInt(tanks.size() + 1), newRow(act, "note"));
     }
     int index = random.nextBoolean() ? 0 : random.nextInt(tanks.size());
     JsonObject row = tanks.get(index).getAsJsonObject();
@@ -55,7 +58,8 @@ final class WordEdits {
     if (kind < 3) {
       return remove(pointer, place, act);
     } else if (kind == 3) {
-      return "{'op':'move','from':'%s','path':'/tanks/%s'}".formatted(pointer, random.nextInt(tanks.size()));
+      return "{'op':'move','from':'%s','path':'/tanks/%s'}"
+          .formatted(pointer, random.nextInt(tanks.size()));
     }
     String member = random.nextInt(3) == 0 ? "state" : "note";
     return kind == 4 && row.has(member)
@@ -79,6 +83,10 @@ final class WordEdits {
     int at = word < words.size() ? words.get(word).start() : text.getAsString().length();
     boolean erases = word < words.size() && random.nextInt(3) == 0;
     return "{'op':'splice','path':'%s','at':%s,'delete':%s,'insert':'%s'}"
-        .formatted(pointer, at, erases ? words.get(word).end() - at : 0, erases ? "" : ledger.newWord(act, place));
+        .formatted(
+            pointer,
+            at,
+            erases ? words.get(word).end() - at : 0,
+            erases ? "" : ledger.newWord(act, place));
   }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
 
 /**
@@ -48,9 +49,14 @@ final class WordLedger {
   }
 
   /** The words in a device's value, and those in its value or in an outcome of a conflict. */
-  record View(List<String> shown, List<String> offered) {
+  record View(String json, List<String> shown, List<String> offered) {
     View(Device device) {
-      this(words(device.json()), words(device.view()));
+      this(device.json(), words(device.json()), words(device.view()));
+    }
+
+    /** More than one if the word's row shows twice. */
+    long textsWith(String word) {
+      return Stream.of(json.split("'")).filter(text -> text.contains(word)).count();
     }
   }
 
@@ -85,6 +91,10 @@ final class WordLedger {
           boolean isAimedAt =
               (birth.place + "/").startsWith(act.clears + "/")
                   || (!wasOffered && (act.rewrites || birth.place.equals(act.typesIn)));
+          if (List.of(act.clears, act.typesIn).contains(birth.place)
+              && after.textsWith(word) < before.textsWith(word)) {
+            act.replaced.add(word);
+          }
           if (!after.shown.contains(word)
               && ((isAimedAt && author.log.containsKey(birth.act.change))
                   || before.shown.contains(word)
@@ -112,26 +122,33 @@ final class WordLedger {
     List<String> offered = words(List.of(value, Device.offers(conflicts)));
     List<String> calmTexts = new ArrayList<>();
     addCalmTexts(value, "", conflicts.stream().map(Conflict::pointer).toList(), calmTexts);
-    calmTexts.forEach(text -> require(WORD.matcher(text).replaceAll("").isBlank(), "garbled", text));
+    calmTexts.forEach(
+        text -> require(WORD.matcher(text).replaceAll("").isBlank(), "garbled", text));
     List<String> calm = words(calmTexts);
     List<Act> standing = acts.stream().filter(act -> act.stands).toList();
     births.forEach(
         (word, birth) -> {
-          boolean isDue = birth.act.stands && standing.stream().noneMatch(act -> act.replaced.contains(word));
-          boolean isGone = !birth.act.stands || standing.stream().anyMatch(act -> act.removed.contains(word));
+          boolean isDue =
+              birth.act.stands && standing.stream().noneMatch(act -> act.replaced.contains(word));
+          boolean isGone =
+              !birth.act.stands || standing.stream().anyMatch(act -> act.removed.contains(word));
           require(!isDue || offered.contains(word), "lost", word);
-          require(Collections.frequency(calm, word) < 2 || keptTwice.contains(word), "doubled", word);
+          require(
+              Collections.frequency(calm, word) < 2 || keptTwice.contains(word), "doubled", word);
           require(!isGone || !calm.contains(word) || restored.contains(word), "returned", word);
         });
   }
 
   /** Collects the strings that lie in no conflict. */
-  private static void addCalmTexts(JsonElement value, String pointer, List<String> conflicts, List<String> texts) {
+  private static void addCalmTexts(
+      JsonElement value, String pointer, List<String> conflicts, List<String> texts) {
     if (conflicts.contains(pointer)) {
       return;
     }
     if (value instanceof JsonObject object) {
-      object.asMap().forEach((key, member) -> addCalmTexts(member, pointer + "/" + key, conflicts, texts));
+      object
+          .asMap()
+          .forEach((key, member) -> addCalmTexts(member, pointer + "/" + key, conflicts, texts));
     } else if (value instanceof JsonArray rows) {
       for (int i = 0; i < rows.size(); i++) {
         addCalmTexts(rows.get(i), pointer + "/" + i, conflicts, texts);

@@ -1,12 +1,12 @@
 package org.blindrelay.merge;
 
-import org.blindrelay.merge.UndoRefusedException.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,9 +69,7 @@ class WorkBesideUndoTest {
     Device.syncAll(devices);
 
     String kept = START.replace("crack", "40 cm").replace("sound.", "sound. Bent.");
-    assertThat(cy.json())
-        .isEqualTo(
-            choice == 0 ? kept : kept.replace("not ", ""));
+    assertThat(cy.json()).isEqualTo(choice == 0 ? kept : kept.replace("not ", ""));
     assertThat(cy.conflicts()).isEmpty();
   }
 
@@ -110,7 +108,8 @@ class WorkBesideUndoTest {
     bo.pull(ada);
     bo.choose(chosen);
     Device.syncAll(devices);
-    assertThat(cy.json()).isEqualTo(chosen.equals("deep") ? START.replace("is  mm", "deep") : START);
+    assertThat(cy.json())
+        .isEqualTo(chosen.equals("deep") ? START.replace("is  mm", "deep") : START);
     assertThat(cy.conflicts()).isEmpty();
   }
 
@@ -205,7 +204,8 @@ class WorkBesideUndoTest {
     assertThat(ada.refusal).isEqualTo(Reason.IN_CONFLICT);
     Device.syncAll(devices);
 
-    assertThat(Device.offers(ada.conflicts())).containsOnly("/n \"Sound.\"", "/n \"Unsafe. Very. \"");
+    assertThat(Device.offers(ada.conflicts()))
+        .containsOnly("/n \"Sound.\"", "/n \"Unsafe. Very. \"");
   }
 
   @Test

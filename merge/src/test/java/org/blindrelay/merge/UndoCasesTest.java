@@ -1,0 +1,383 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.UndoRefusedException.Reason;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Undo and going back beside a shipmate's work, as in the bugs that the comments name. */
+class UndoCasesTest extends TwoDevices {
+  private static final String PLATE = "{'t':'Plate 12 mm.'}";
+  private static final String TANK = "{'l':[{'id':1,'note':'Plate 125 mm'}]}";
+
+  private Hash first;
+
+  /** Runs a story several times, with other hashes each time, since those order the changes. */
+  private void inEachOrder(String json, Runnable story) {
+    for (int salt = 0; salt < 8; salt++) {
+      start(json);
+      for (int i = 0; i <= salt; i++) {
+        first = a.commit(null, nothing -> {});
+      }
+      merged();
+      story.run();
+    }
+  }
+
+  // note-1
+  @ParameterizedTest
+  @CsvSource({
+    "Plate 12 mm., Plate 10 mm., Plate 9 mm.",
+    "Plate 12 mm., Plate 11 mm., Plate 10 mm.",
+    "Hull sound., Hull pitted., Hull cracked.",
+    "Plate 12 mm., Plate  mm., Plate 12 mm.",
+    "Frame 4, Frame 4 is 12 mm, Frame 4 is 11 mm",
+    "Rudder bent., Keel bent., Keel plate bent.",
+    "Bow ok. Keel bent., Bow ok., Bow ok. Keel bent."
+  })
+  void undoingWhatAShipmateCorrectedIsRefusedOrAConflict(String old, String mine, String theirs) {
+    for (boolean hasTheirs : List.of(true, false)) {
+      inEachOrder(
+          "{'t':'" + old + "'}",
+          () -> {
+            Hash edit = retype(a, mine);
+            merged();
+            retype(b, theirs);
+            if (hasTheirs) {
+              merged();
+            }
+            a.undo(edit);
+            merged();
+            if (hasTheirs) {
+              assertThat(a.refusal).isEqualTo(Reason.CHANGED);
+              assertThat(a.view()).isEqualTo("{'t':'" + theirs + "'} []");
+            } else {
+              assertOffers(old, theirs);
+            }
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Plate 12. Bow ok., Plate 10. Bow ok., Plate 10. Bow bent., Plate 12. Bow bent.",
+    "Bow ok., Bow ok. Keel ok., Bow ok. Keel ok. Chain fine., Bow ok. Chain fine.",
+    "Plate 12, Plate 12., Plate 12. Keel ok.,",
+    "Bow ok., Bow ok.|Keel|, Bow ok.|Keel|12 mm,",
+    "Bow ok|Keel ok, Keel ok, Bow ok|Keel ok,"
+  })
+  void otherSentencesStayUnlessTheUndoWouldRunIntoThem(
+      String old, String mine, String theirs, String result) {
+    start("{'t':''}");
+    retype(a, old.replace('|', '\n'));
+    Hash edit = retype(a, mine.replace('|', '\n'));
+    merged();
+    retype(b, theirs.replace('|', '\n'));
+    merged();
+    a.undo(edit);
+    assertThat(a.refusal).isEqualTo(result == null ? Reason.CHANGED : null);
+    assertThat(a.string("/t").replace('\n', '|')).isEqualTo(result == null ? theirs : result);
+  }
+
+  @Test
+  void aConflictStopsTheUndoOfItsOwnSentenceOnly() {
+    start("{'t':'Plate 12 mm. Bow ok.'}");
+    Hash bow = retype(a, "Plate 12 mm. Bow bent.");
+    Hash plate = retype(a, "Plate 8 mm. Bow bent.");
+    retype(b, "Plate 9 mm. Bow ok.");
+    merged();
+    a.undo(plate);
+    assertThat(a.refusal).isEqualTo(Reason.IN_CONFLICT);
+    a.undo(bow);
+    assertOffers("Plate 8 mm. Bow ok.", "Plate 9 mm. Bow ok.");
+    a.undo(a.edit(edit -> edit.splice("/t", 5, 0, "s")));
+    assertThat(a.refusal).isEqualTo(Reason.MADE_IN_CONFLICT);
+  }
+
+  // note-3
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSentenceThatTwoBringBackIsOfferedOnce(boolean isRetyped) {
+    String whole = "Bow ok. Rudder sound. Anchor worn.";
+    inEachOrder(
+        "{'t':'" + whole + "'}",
+        () -> {
+          retype(a, "Bow ok. Anchor worn.");
+          merged();
+          a.goBackTo(first);
+          if (isRetyped) {
+            retype(b, whole);
+          } else {
+            retype(b, "Bow ok. Anchor worn. Chain fine.");
+            b.goBackTo(first);
+          }
+          assertOffers(whole);
+        });
+  }
+
+  // note-4
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoingAFigureThatAShipmateChoseGivesTheOldFigure(boolean hasTheChoice) {
+    inEachOrder(
+        PLATE,
+        () -> {
+          Hash eight = retype(a, "Plate 8 mm.");
+          retype(b, "Plate 9 mm.");
+          b.pull(a);
+          b.choose(" 8 ");
+          if (hasTheChoice) {
+            merged();
+          }
+          a.undo(eight);
+          assertThat(merged()).isEqualTo(PLATE);
+        });
+  }
+
+  // note-5
+  @Test
+  void typingInNotesThatWereClearedAndRestoredIsOfferedWhole() {
+    inEachOrder(
+        "{'t':'Bow ok.'}",
+        () -> {
+          retype(b, "Bow ok. Chain fine.");
+          retype(a, "");
+          a.goBackTo(first);
+          merged();
+          assertThat(a.view()).contains("'Bow ok. Chain fine.'");
+        });
+  }
+
+  // hull-1
+  @Test
+  void aChosenRowOutlivesTheRemovalOfAnotherCopy() {
+    inEachOrder(
+        TANK,
+        () -> {
+          a.edit(edit -> edit.remove("/l/0"));
+          b.edit(edit -> edit.set("/l/0/note", "LEAKING"));
+          b.pull(a);
+          b.choose("LEAKING");
+          a.goBackTo(first);
+          a.edit(edit -> edit.remove("/l/0"));
+          assertThat(merged()).isEqualTo("{'l':[{'id':1,'note':'LEAKING'}]}");
+        });
+  }
+
+  // hull-2
+  @Test
+  void aFigureThatWasTypedInARowThatAnUndoRestoredIsOfferedAsTyped() {
+    inEachOrder(
+        TANK,
+        () -> {
+          a.undo(a.edit(edit -> edit.remove("/l/0")));
+          b.undo(b.edit(edit -> edit.splice("/l/0/note", 6, 3, "")));
+          b.edit(edit -> edit.splice("/l/0/note", 6, 3, "9"));
+          assertThat(merged()).isEqualTo(TANK);
+          a.choose(" 9 ");
+          assertThat(a.view()).isEqualTo(TANK.replace("125", "9") + " []");
+        });
+  }
+
+  // hull-3
+  @Test
+  void aDigitThatARedoAndGoingBackBothRestoreIsAConflict() {
+    inEachOrder(
+        PLATE,
+        () -> {
+          Hash edit = retype(a, "Plate 120 mm.");
+          Hash undo = a.undo(edit);
+          merged();
+          a.undo(undo);
+          b.goBackTo(edit);
+          assertOffers("Plate 120 mm.");
+        });
+  }
+
+  // hull-4
+  @Test
+  void anUnrelatedUndoLeavesATextThatWasUndoneBesideTyping() {
+    inEachOrder(
+        "{'t':'Fit to sail'}",
+        () -> {
+          Change unsafe = a.edit(edit -> edit.set("/t", "Unsafe"));
+          merged();
+          a.undo(unsafe);
+          a.undo(retype(a, "Fit to sail now"));
+          retype(b, "Very Unsafe");
+          assertOffers("Fit to sail", "Very Unsafe");
+          retype(b, b.string("/t").replace("Very ", ""));
+          assertThatAnUnrelatedUndoChangesNothing();
+        });
+  }
+
+  // rows-7
+  @Test
+  void anUnrelatedUndoLeavesATextThatHasARival() {
+    inEachOrder(
+        "{'t':'None.'}",
+        () -> {
+          for (int lead = 0; lead < 6; lead++) {
+            a.commit(null, nothing -> {});
+          }
+          a.edit(edit -> edit.set("/t", "sound "));
+          b.edit(edit -> edit.set("/t", "bent "));
+          Hash typing = retype(b, "bent aft ");
+          b.undo(b.edit(edit -> edit.splice("/t", 0, 5, "")));
+          b.undo(typing);
+          assertOffers("sound ", "bent ");
+          retype(b, "Keel sound ");
+          assertThatAnUnrelatedUndoChangesNothing();
+          assertThat(a.string("/t")).isEqualTo("Keel sound ");
+        });
+  }
+
+  // seam-1
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void removingAMemberFromOneCopyOfARowLeavesItInTheOther(int copy) {
+    inEachOrder(
+        TANK,
+        () -> {
+          a.edit(edit -> edit.remove("/l/0"));
+          merged();
+          a.goBackTo(first);
+          b.goBackTo(first);
+          merged();
+          a.edit(edit -> edit.set("/l/" + copy + "/note", "LEAKING"));
+          a.edit(edit -> edit.remove("/l/" + (1 - copy) + "/note"));
+          assertThatAnUnrelatedUndoChangesNothing();
+          assertThat(b.string("/l/" + copy + "/note")).isEqualTo("LEAKING");
+        });
+  }
+
+  @Test
+  void anUndoInsideARowThatAShipmateRemovedAndRestoredIsOffered() {
+    inEachOrder(
+        "{'l':[{'id':1,'mm':13}]}",
+        () -> {
+          Change seven = b.edit(edit -> edit.set("/l/0/mm", 7));
+          a.edit(edit -> edit.remove("/l/0"));
+          a.pull(b);
+          a.goBackTo(seven.id());
+          b.undo(seven);
+          merged();
+          assertThat(a.view())
+              .isEqualTo("{'l':[{'id':1,'mm':7}]} [/l/- removed, /l/- {'id':1,'mm':13}]");
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "12,false,false",
+    "12,true,false",
+    "12,true,true",
+    "12,false,true",
+    "\"12\",true,true"
+  })
+  void whenBothUndoTheirRivalValuesTheOldOneIsBack(String old, boolean meetFirst, boolean inTurn) {
+    String json = "{'mm':" + old.replace('"', '\'') + "}";
+    inEachOrder(
+        json,
+        () -> {
+          Change eleven = a.put(json.replace("12", "11"));
+          Change ten = b.put(json.replace("12", "10"));
+          if (meetFirst) {
+            merged();
+          }
+          a.undo(a.edit(edit -> edit.set("/hours", 1)));
+          a.undo(eleven);
+          if (inTurn) {
+            merged();
+            assertThat(Device.offers(a.conflicts()))
+                .containsOnly("/mm " + old, "/mm " + old.replace("12", "10"));
+          }
+          b.undo(ten);
+          merged();
+          assertThat(a.view()).isEqualTo(json + " []");
+        });
+  }
+
+  @Test
+  void aListDoesNotReturnBesideARivalWithWhichItWouldMerge() {
+    start("{'l':[1]}");
+    Change edit = a.put("{'l':'none'}");
+    b.edit(made -> made.set("/l", Json.parse("[2]")));
+    merged();
+    a.undo(edit);
+    assertThat(a.refusal).isEqualTo(Reason.IN_CONFLICT);
+  }
+
+  @Test
+  void goingBackToAMergedTextThatWasInConflictNeedsConfirming() {
+    start(PLATE);
+    retype(a, "Plate 8 mm.");
+    retype(b, "Plate 9 mm.");
+    String mixed = merged();
+    Hash version = a.commit(null, nothing -> {});
+    a.edit(edit -> edit.set("/hours", 1));
+    a.goBackTo(version); // It leaves the text, and so the conflict, as they are.
+    a.choose(" 8 ");
+    assertThatThrownBy(() -> a.goBackTo(version))
+        .isInstanceOfSatisfying(
+            ConflictedVersionException.class, e -> assertThat(e.pointer()).isEqualTo("/t"));
+    assertThat(a.string("/t")).isEqualTo("Plate 8 mm.");
+    a.edit(Rollback.confirmed(Device.replay(a.upTo(List.of(version)))));
+    assertThat(a.json()).isEqualTo(mixed);
+  }
+
+  @Test
+  void soDoesGoingBackToADoubledRowButNotToOneOfTwoPlainValues() {
+    start("{'l':[{'id':1}],'mm':12}");
+    a.put("{'l':[{'id':1}],'mm':11}");
+    b.put("{'l':[{'id':1}],'mm':10}");
+    String shown = merged();
+    Hash rivals = a.commit(null, nothing -> {});
+    List.of(a, b).forEach(device -> device.undo(device.edit(edit -> edit.remove("/l/0"))));
+    merged();
+    Hash doubled = a.commit(null, nothing -> {});
+    a.put("{'l':[],'mm':9}");
+    assertThatThrownBy(() -> a.goBackTo(doubled)).isInstanceOf(ConflictedVersionException.class);
+    a.goBackTo(rivals);
+    assertThat(a.json()).isEqualTo(shown);
+  }
+
+  /** Changes only the characters that differ, as the app does. */
+  private static Hash retype(Device device, String text) {
+    String old = device.string("/t");
+    int shortest = Math.min(old.length(), text.length());
+    int start = 0;
+    while (start < shortest && old.charAt(start) == text.charAt(start)) {
+      start++;
+    }
+    int end = 0;
+    while (end < shortest - start && old.endsWith(text.substring(text.length() - end - 1))) {
+      end++;
+    }
+    RandomEdits.Edit splice =
+        new RandomEdits.Splice(
+            "/t", start, old.length() - start - end, text.substring(start, text.length() - end));
+    return device.commit(null, edit -> RandomEdits.perform(splice, edit));
+  }
+
+  private void assertOffers(String... texts) {
+    merged();
+    for (String text : texts) {
+      assertThat(Device.offers(a.conflicts())).contains("/t \"" + text + "\"");
+    }
+  }
+
+  private void assertThatAnUnrelatedUndoChangesNothing() {
+    merged();
+    String before = a.view();
+    a.undo(a.edit(edit -> edit.set("/hours", 1)));
+    merged();
+    assertThat(a.view()).isEqualTo(before);
+  }
+}
