@@ -54,10 +54,16 @@ sealed interface Excerpt {
     }
   }
 
-  /** A row. Its lineage is worked out only when needed, as that may read a page of a snapshot. */
-  record Item(long id, long position, Supplier<Lineage> lineage, Excerpt value) {
+  /**
+   * A row.
+   *
+   * @param isOwnPosition whether the undoing device was the last to insert or move it
+   * @param lineage is worked out only when needed, as that may read a page of a snapshot
+   */
+  record Item(
+      long id, long position, boolean isOwnPosition, Supplier<Lineage> lineage, Excerpt value) {
     Item with(Excerpt other) {
-      return new Item(id, position, lineage, other);
+      return new Item(id, position, isOwnPosition, lineage, other);
     }
   }
 

@@ -79,7 +79,8 @@ final class ExcerptReader {
       rows.add(
           new Item(
               row.item,
-              originals.of(row, item.position),
+              item.position,
+              isOwn(Ids.node(item.position)),
               () -> Lineage.of(id, origin, history),
               value(item.slot, row)));
     }

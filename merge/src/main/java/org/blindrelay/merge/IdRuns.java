@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** A list of {@link Ids}, which takes room only for each run of consecutive ones. */
 final class IdRuns {
   /** Consecutive ids, the first of which has this index in the list. */
-  record Range(int index, long first, int length) {
+  record IdRange(int index, long first, int length) {
     long end() {
       return first + length;
     }
   }
 
-  private final List<Range> ranges = new ArrayList<>(1);
-  private @Nullable NavigableMap<Long, Range> byId;
+  private final List<IdRange> ranges = new ArrayList<>(1);
+  private @Nullable NavigableMap<Long, IdRange> byId;
   private int size;
 
   static IdRuns of(long first, int length) {
@@ -34,11 +34,11 @@ final class IdRuns {
   }
 
   IdRuns add(long first, int length) {
-    Range last = ranges.isEmpty() ? null : ranges.get(ranges.size() - 1);
+    IdRange last = ranges.isEmpty() ? null : ranges.get(ranges.size() - 1);
     if (last != null && last.end() == first) {
-      ranges.set(ranges.size() - 1, new Range(last.index, last.first, last.length + length));
+      ranges.set(ranges.size() - 1, new IdRange(last.index, last.first, last.length + length));
     } else if (length > 0) {
-      ranges.add(new Range(size, first, length));
+      ranges.add(new IdRange(size, first, length));
     }
     size += length;
     byId = null;
@@ -54,18 +54,18 @@ final class IdRuns {
     return size;
   }
 
-  List<Range> ranges() {
+  List<IdRange> ranges() {
     return ranges;
   }
 
   long get(int index) {
-    Range range = ranges.get(rangeAt(index));
+    IdRange range = ranges.get(rangeAt(index));
     return range.first + index - range.index;
   }
 
   /** Returns -1 if it is absent. */
   int indexOf(long id) {
-    Map.Entry<Long, Range> floor = byId().floorEntry(id);
+    Map.Entry<Long, IdRange> floor = byId().floorEntry(id);
     return floor == null || id >= floor.getValue().end()
         ? -1
         : floor.getValue().index + (int) (id - floor.getKey());
@@ -81,7 +81,7 @@ final class IdRuns {
   IdRuns slice(int from, int to) {
     IdRuns part = new IdRuns();
     for (int i = rangeAt(from); i < ranges.size() && ranges.get(i).index < to; i++) {
-      Range range = ranges.get(i);
+      IdRange range = ranges.get(i);
       int start = Math.max(from - range.index, 0);
       part.add(range.first + start, Math.min(to - range.index, range.length) - start);
     }
@@ -93,9 +93,9 @@ final class IdRuns {
     List<Gap> gaps = new ArrayList<>();
     int oldAt = 0;
     int newAt = 0;
-    for (Range range : later.ranges) {
+    for (IdRange range : later.ranges) {
       Long floor = byId().floorKey(range.first);
-      for (Range old : byId().subMap(floor == null ? range.first : floor, range.end()).values()) {
+      for (IdRange old : byId().subMap(floor == null ? range.first : floor, range.end()).values()) {
         long first = Math.max(old.first, range.first);
         long shared = Math.min(old.end(), range.end()) - first;
         int oldIndex = old.index + (int) (first - old.first);
@@ -117,7 +117,7 @@ final class IdRuns {
    * document. Keystrokes in a line of changes need only the hash of the last.
    */
   void write(Encoder out, History history) {
-    for (Range range : ranges) {
+    for (IdRange range : ranges) {
       for (long first = range.first, end; first < range.end(); first = end) {
         end = Ids.isKeystroke(first) ? Math.min(lineEnd(first, history), range.end()) : range.end();
         out.varint(end - first).id(history.ids.id(Ids.node(end - 1))).varint(Ids.code(first));
@@ -157,9 +157,9 @@ final class IdRuns {
     return nodes;
   }
 
-  private NavigableMap<Long, Range> byId() {
+  private NavigableMap<Long, IdRange> byId() {
     if (byId == null) {
-      NavigableMap<Long, Range> index = new TreeMap<>();
+      NavigableMap<Long, IdRange> index = new TreeMap<>();
       ranges.forEach(range -> index.put(range.first, range));
       byId = index;
     }
@@ -170,7 +170,7 @@ final class IdRuns {
   private int rangeAt(int index) {
     int found =
         Collections.binarySearch(
-            ranges, new Range(index, 0, 0), Comparator.comparingInt(Range::index));
+            ranges, new IdRange(index, 0, 0), Comparator.comparingInt(IdRange::index));
     return found >= 0 ? found : Math.max(-found - 2, 0);
   }
 }

@@ -8,7 +8,7 @@ import org.blindrelay.merge.Excerpt.Item;
 import org.blindrelay.merge.Excerpt.Members;
 import org.blindrelay.merge.Excerpt.Rows;
 import org.blindrelay.merge.Excerpt.Text;
-import org.blindrelay.merge.IdRuns.Range;
+import org.blindrelay.merge.IdRuns.IdRange;
 
 /** Writes the {@link Originals} of what one undo made, by laying its result beside its plan. */
 final class LinkWriter {
@@ -68,7 +68,6 @@ final class LinkWriter {
   private void addRow(Encoder out, Item row, Item copy) {
     link(out, row.id(), copy.id());
     Encoder inside = entries(row.value(), copy.value());
-    link(inside, row.position(), copy.position());
     nest(out, name -> IdRuns.of(copy.id(), 1).write(name.varint(ROW), made), inside);
   }
 
@@ -88,7 +87,7 @@ final class LinkWriter {
   private void link(Encoder out, IdRuns plan, IdRuns result) {
     IdRuns copies = new IdRuns();
     IdRuns originals = new IdRuns();
-    for (Range range : result.ranges()) {
+    for (IdRange range : result.ranges()) {
       if (Ids.node(range.end() - 1) >= planned.size()) {
         // A run of keystrokes may start before the undo.
         int old = (int) Math.max(planned.size() - range.first(), 0);

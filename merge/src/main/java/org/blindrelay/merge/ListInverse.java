@@ -93,7 +93,9 @@ final class ListInverse implements Inverse {
       }
     }
     removed.keySet().forEach(id -> target.row(id, 0).requireNoConflict());
-    if (!removed.isEmpty() && isAnyBack(present)) {
+    boolean isMovedSince =
+        list.items().stream().anyMatch(row -> moved.containsKey(row.id()) && !row.isOwnPosition());
+    if (isMovedSince || (!removed.isEmpty() && isAnyBack(present))) {
       throw new UndoRefusedException(UndoRefusedException.Reason.CHANGED);
     }
   }

@@ -7,14 +7,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.blindrelay.format.Decoder;
-import org.blindrelay.merge.IdRuns.Range;
+import org.blindrelay.merge.IdRuns.IdRange;
 
 /**
  * Links the rows, characters and writes that a device's undos made to those that they are copies
  * of. So an edit can still be found, and undone, after a later edit of its place was undone.
  *
  * <p>A <i>route</i> is a {@link Path} that names each row by its original, so a copy has the route
- * of its original. A row's id is linked at its list's route, and its position at its own.
+ * of its original. A row's id is linked at its list's route.
  */
 final class Originals {
   /** By route and by the first of some consecutive copies. */
@@ -44,7 +44,7 @@ final class Originals {
   private void link(Path route, IdRuns copies, IdRuns sources) {
     check(copies.size() == sources.size(), "a copy has no original");
     IdRuns originals = of(route, sources);
-    for (Range range : copies.ranges()) {
+    for (IdRange range : copies.ranges()) {
       links
           .computeIfAbsent(route, unused -> new TreeMap<>())
           .put(range.first(), originals.slice(range.index(), range.index() + range.length()));
@@ -62,7 +62,7 @@ final class Originals {
       return ids;
     }
     IdRuns originals = new IdRuns();
-    for (Range range : ids.ranges()) {
+    for (IdRange range : ids.ranges()) {
       for (long id = range.first(); id < range.end(); ) {
         IdRuns next = startOf(id, (int) (range.end() - id), here);
         originals.addAll(next);

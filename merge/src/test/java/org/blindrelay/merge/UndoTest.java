@@ -64,7 +64,7 @@ class UndoTest extends TwoDevices {
 
   @Test
   void aFileIsAttachedReplacedAndDetachedAgain() {
-    start("{}");
+    start(START);
     Change attached = attach(a, 1);
     Change replaced = attach(a, 2);
     a.undo(a.edit(edit -> edit.detach("bow.jpg")));
@@ -79,7 +79,7 @@ class UndoTest extends TwoDevices {
 
   @Test
   void aShipmatesFileStopsIt() {
-    start("{}");
+    start(START);
     Change mine = attach(a, 1);
     attach(b, 2);
     merged();
