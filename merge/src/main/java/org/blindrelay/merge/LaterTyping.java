@@ -51,6 +51,8 @@ final class LaterTyping {
   /** The wording exactly, and the whole sentences that were typed around it or into it. */
   String withNewSentences(BitSet wording) {
     Deque<Range> waiting = newSentences(union(merged, wording));
+    Set<String> had = new HashSet<>(Sentences.in(transcript.text(wording)));
+    waiting.removeIf(sentence -> had.contains(text(present, sentence).trim()));
     StringBuilder text = new StringBuilder();
     boolean followsNew = false;
     for (Range own : sentences(wording)) {

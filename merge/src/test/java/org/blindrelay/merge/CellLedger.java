@@ -1,0 +1,133 @@
+package org.blindrelay.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.blindrelay.format.Hash;
+
+/** Records what users did to each cell, and judges a device's view against the last of those acts. */
+final class CellLedger {
+  /** A cell that is wrong. */
+  static final class Violation extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Violation(String kind, String cell) {
+      super(kind + ": " + cell, null, false, false);
+    }
+  }
+
+  enum Kind {
+    EDIT,
+    UNDO,
+    /** A choice, or going back: the user picked a version that they were shown. */
+    PICK
+  }
+
+  /** One change, with the cells that it wrote, and what they showed before. */
+  static final class Act {
+    final Hash change;
+    final Kind kind;
+    final Map<String, List<String>> wrote = new TreeMap<>();
+    final Map<String, List<String>> was = new TreeMap<>();
+    private final Set<Hash> past = new TreeSet<>();
+
+    private Act(Hash change, Kind kind) {
+      this.change = change;
+      this.kind = kind;
+    }
+
+    void write(String cell, List<String> before, List<String> after) {
+      was.put(cell, before);
+      wrote.put(cell, after);
+    }
+
+    private boolean saw(Act other) {
+      return past.contains(other.change);
+    }
+  }
+
+  final List<Act> acts = new ArrayList<>();
+
+  Act add(Device author, Hash change, Kind kind) {
+    Act act = new Act(change, kind);
+    author.upTo(List.of(change)).forEach(earlier -> act.past.add(earlier.id()));
+    acts.add(act);
+    return act;
+  }
+
+  List<Act> knownTo(Device device) {
+    return acts.stream().filter(act -> device.log.containsKey(act.change)).toList();
+  }
+
+  void check(Device device, CellView view) {
+    List<Act> known = knownTo(device);
+    Set<String> cells = new TreeSet<>(view.shown.names());
+    known.forEach(act -> cells.addAll(act.wrote.keySet()));
+    for (String cell : cells) {
+      List<Act> writes = known.stream().filter(act -> act.wrote.containsKey(cell)).toList();
+      if (!view.isDisputed(cell)) {
+        List<String> shown = view.shown.get(cell);
+        require(shown.size() < 2 || wereBothKept(cell, known), "doubled", cell);
+        checkUndisputed(cell, shown, writes);
+      }
+      for (Act write : last(writes)) {
+        require(view.offered(cell).containsAll(owed(cell, write, writes)), "lost", cell);
+      }
+    }
+  }
+
+  static void require(boolean holds, String kind, String cell) {
+    if (!holds) {
+      throw new Violation(kind, cell);
+    }
+  }
+
+  private static void checkUndisputed(String cell, List<String> shown, List<Act> writes) {
+    List<List<String>> last = last(writes).stream().map(act -> act.wrote.get(cell)).toList();
+    for (String value : shown) {
+      boolean wasWritten =
+          writes.stream().anyMatch(act -> act.kind != Kind.UNDO && act.wrote.get(cell).contains(value));
+      require(wasWritten, "garbled", cell);
+      require(last.stream().anyMatch(values -> values.contains(value)), "stale", cell);
+    }
+    require(!shown.isEmpty() || last.contains(List.of()), "lost", cell);
+  }
+
+  private static boolean wereBothKept(String cell, List<Act> known) {
+    return known.stream()
+        .filter(act -> act.kind == Kind.PICK)
+        .flatMap(act -> act.wrote.entrySet().stream())
+        .anyMatch(write -> cell.startsWith(write.getKey()) && write.getValue().size() > 1);
+  }
+
+  /** The values of one of a cell's last writes that must show or be offered. */
+  private static List<String> owed(String cell, Act write, List<Act> writes) {
+    List<Act> last = last(writes);
+    List<String> owed = new ArrayList<>(write.wrote.get(cell));
+    boolean onlyConfirms = owed.equals(write.was.get(cell));
+    boolean revertsInRemoved =
+        write.kind != Kind.EDIT
+            && !write.was.get(cell).isEmpty()
+            && last.stream().anyMatch(rival -> rival.wrote.get(cell).isEmpty());
+    if (onlyConfirms || revertsInRemoved) {
+      return List.of();
+    }
+    // What only returns to where a rival started need not show.
+    for (Act rival : last) {
+      if (rival != write) {
+        List<Act> shared = writes.stream().filter(act -> write.saw(act) && rival.saw(act)).toList();
+        last(shared).forEach(base -> owed.removeAll(base.wrote.get(cell)));
+      }
+    }
+    return owed;
+  }
+
+  private static List<Act> last(List<Act> writes) {
+    return writes.stream()
+        .filter(write -> writes.stream().noneMatch(other -> other != write && other.saw(write)))
+        .toList();
+  }
+}

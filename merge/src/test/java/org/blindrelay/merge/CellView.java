@@ -1,0 +1,80 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What a user can see of each cell: the report, and the report with each outcome of a conflict. */
+final class CellView {
+  final Cells shown;
+  private final List<Cells> all = new ArrayList<>();
+
+  CellView(Document document, List<Conflict> conflicts, String rowKey) {
+    shown = new Cells(document.value(), rowKey);
+    all.add(shown);
+    for (Conflict conflict : conflicts) {
+      for (Conflict.Value value : conflict.values()) {
+        if (!value.removed() || conflict.index() < 0) {
+          add(Deletion.valueWith(document.state(), conflict, value), rowKey);
+        }
+      }
+    }
+  }
+
+  Set<String> names() {
+    Set<String> names = new TreeSet<>();
+    all.forEach(cells -> names.addAll(cells.names()));
+    return names;
+  }
+
+  /** The cell as it shows, and as in each outcome. */
+  Set<List<String>> versions(String name) {
+    Set<List<String>> versions = new HashSet<>();
+    all.forEach(cells -> versions.add(cells.get(name)));
+    return versions;
+  }
+
+  /** Every value that shows or is offered. */
+  Set<String> offered(String name) {
+    Set<String> offered = new TreeSet<>();
+    versions(name).forEach(offered::addAll);
+    return offered;
+  }
+
+  /** A conflict elsewhere, even in the same note, does not count. */
+  boolean isDisputed(String name) {
+    return versions(name).size() > 1;
+  }
+
+  /** What shows of a cell, even if it has run into its neighbour. */
+  List<String> legible(String name) {
+    List<String> embedded = offered(name).stream().filter(text -> shown.embeds(name, text)).toList();
+    return embedded.isEmpty() || name.endsWith("?") ? shown.get(name) : embedded;
+  }
+
+  private void add(JsonObject outcome, String rowKey) {
+    dropRemoved(outcome);
+    all.add(new Cells(outcome, rowKey));
+    String printed = outcome.toString();
+    if (printed.contains(".S")) { // An outcome may lack the space between two sentences.
+      all.add(new Cells(Json.parseObject(printed.replace(".S", ". S")), rowKey));
+    }
+  }
+
+  private static void dropRemoved(JsonElement value) {
+    Collection<JsonElement> children = new ArrayList<>();
+    if (value instanceof JsonObject object) {
+      children = object.asMap().values();
+    } else if (value instanceof JsonArray array) {
+      children = array.asList();
+    }
+    children.removeIf(JsonElement::isJsonNull);
+    children.forEach(CellView::dropRemoved);
+  }
+}

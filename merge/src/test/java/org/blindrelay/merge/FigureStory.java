@@ -1,0 +1,261 @@
+package org.blindrelay.merge;
+
+import static org.blindrelay.merge.CellLedger.require;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.CellLedger.Act;
+import org.blindrelay.merge.CellLedger.Kind;
+
+/**
+ * Two or three people edit a report apart, sync, undo, redo, go back, choose, and reopen it from
+ * snapshots. The {@link CellLedger} judges it after every sync and undo.
+ */
+final class FigureStory {
+  /** As a place that an act overwrites: whatever it takes out of sight. */
+  private static final String WHATEVER_IT_HIDES = "";
+
+  private static final int MAX_CHOICES = 40;
+
+  /** Its steps are numbered from this down to 1. */
+  final int length;
+
+  private final int seed;
+  private final String rowKey;
+  private final int people;
+  private final FigureEdits edits;
+  private final List<Device> crew;
+  private final CellLedger ledger = new CellLedger();
+  private final Map<Device, Deque<Act>> done = new HashMap<>();
+  private final Map<Device, Deque<Act>> undone = new HashMap<>();
+  private final StringBuilder account;
+
+  /** It tells what happens to the account, unless that is null. */
+  FigureStory(int seed, String rowKey, StringBuilder account) {
+    this.seed = seed;
+    this.rowKey = rowKey;
+    this.account = account;
+    SplittableRandom shape = new SplittableRandom(seed);
+    edits = new FigureEdits(rowKey, 5 * shape.nextInt(3));
+    people = 2 + shape.nextInt(2);
+    length = 4 + shape.nextInt(26);
+    crew = Device.sharing(3, edits.firstReport());
+    for (Device device : crew) {
+      done.put(device, new ArrayDeque<>());
+      undone.put(device, new ArrayDeque<>());
+    }
+    Act first = ledger.add(crew.get(0), crew.get(0).document.heads().get(0), Kind.EDIT);
+    Cells cells = view(crew.get(0)).shown;
+    cells.names().forEach(cell -> first.write(cell, List.of(), cells.get(cell)));
+  }
+
+  /** Each step has a random source of its own, so that skipping one changes the others little. */
+  void run(BitSet skipped) {
+    for (int step = length; step > 0; step--) {
+      if (!skipped.get(step)) {
+        step(new Random(new SplittableRandom(seed * 1000L + step).nextLong()));
+      }
+    }
+    crew.forEach(device -> crew.forEach(other -> pull(device, other)));
+    checkAgreement();
+    Device last = crew.get(0);
+    Random random = new Random(seed);
+    for (int choices = 0; !last.conflicts().isEmpty(); choices++) {
+      require(choices < MAX_CHOICES, "unsettled", "");
+      choose(last, random);
+      ledger.check(last, view(last));
+    }
+  }
+
+  private void step(Random random) {
+    int who = random.nextInt(people);
+    Device device = crew.get(who);
+    switch (random.nextInt(16)) {
+      case 6, 7, 8, 9 -> pull(device, crew.get((who + 1 + random.nextInt(people - 1)) % people));
+      case 10, 11 -> takeBack(device, done, undone);
+      case 12 -> takeBack(device, undone, done);
+      case 13 -> {
+        edit(device, random);
+        takeBack(device, done, undone);
+      }
+      case 14 -> goBack(device, random);
+      case 15 -> choose(device, random);
+      default -> edit(device, random);
+    }
+    if (random.nextInt(8) == 0) {
+      device.takeSnapshot();
+    }
+  }
+
+  private void pull(Device device, Device other) {
+    int had = device.log.size();
+    device.pull(other);
+    if (device.log.size() > had) {
+      tell(device, "takes from device " + crew.indexOf(other));
+      ledger.check(device, view(device));
+    }
+  }
+
+  private void checkAgreement() {
+    Document replayed = Device.replay(crew.get(0).log.values());
+    List<Conflict> conflicts = replayed.conflicts(crew.get(0).log.values()::forEach);
+    byte[] root = replayed.snapshot().root();
+    for (Device device : crew) {
+      require(device.conflicts().equals(conflicts), "conflicts differ", "");
+      require(Arrays.equals(device.document.snapshot().root(), root), "snapshots differ", "");
+    }
+    Document loaded = Device.reload(replayed);
+    require(loaded.conflicts(crew.get(0).log.values()::forEach).equals(conflicts), "loaded conflicts differ", "");
+  }
+
+  private void edit(Device device, Random random) {
+    FigureEdits.Edit edit = edits.next(device.document.value(), random);
+    if (edit != null) {
+      String patch = Device.quoted("[" + edit.step() + "]");
+      act(device, Kind.EDIT, overwritten(device, edit), List.of(), each -> each.patch(Json.parse(patch)));
+      tell(device, edit.step());
+    }
+  }
+
+  /** Typing in a text may settle a conflict over all of it, and erasing a sentence one in that. */
+  private static String overwritten(Device device, FigureEdits.Edit edit) {
+    if (!(edit instanceof FigureEdits.Splice splice)) {
+      return ((FigureEdits.Write) edit).cell();
+    }
+    boolean erasesSentence =
+        splice.erased() > 10 || splice.erased() == device.string(splice.pointer()).length();
+    boolean settles =
+        device.conflicts().stream()
+            .filter(conflict -> conflict.pointer().equals(splice.pointer()))
+            .anyMatch(conflict -> erasesSentence || conflict.kind() != Conflict.Kind.TEXT);
+    return settles ? WHATEVER_IT_HIDES : null;
+  }
+
+  private void goBack(Device device, Random random) {
+    List<Act> known = ledger.knownTo(device);
+    Act version = known.get(random.nextBoolean() ? 0 : random.nextInt(known.size()));
+    Document then = Device.replay(device.upTo(List.of(version.change)));
+    act(device, Kind.PICK, WHATEVER_IT_HIDES, List.of(), Rollback.confirmed(then));
+    tell(device, "goes back to act " + ledger.acts.indexOf(version));
+  }
+
+  private void choose(Device device, Random random) {
+    List<Conflict> all = device.conflicts();
+    if (all.isEmpty()) {
+      return;
+    }
+    Conflict conflict = all.get(random.nextInt(all.size()));
+    int choice = random.nextInt(conflict.values().size());
+    boolean writesWhole = conflict.kind() != Conflict.Kind.TEXT && conflict.index() < 0;
+    String place = writesWhole ? cellAt(conflict.pointer(), device) : null;
+    Resolution edit = new Resolution(conflict.id(), choice, device.log.values()::forEach);
+    act(device, Kind.PICK, place, List.of(conflict), edit);
+    tell(device, "chooses " + conflict.values().get(choice).value() + " at " + conflict.pointer());
+  }
+
+  private String cellAt(String pointer, Device device) {
+    List<String> steps = Pointer.tokens(pointer);
+    if (steps.size() < 2) {
+      return pointer;
+    }
+    String row = "" + device.document.get("/tanks/" + steps.get(1) + "/" + rowKey).orElse(null);
+    return pointer.replaceFirst("[0-9]+", row);
+  }
+
+  /** It writes the cells that it changes, that the settled conflicts dispute, or that are at the place. */
+  private void act(
+      Device device, Kind kind, String place, List<Conflict> settled, Consumer<Transaction> edit) {
+    CellView before = view(device);
+    CellView choice = new CellView(device.document, settled, rowKey);
+    Act act = ledger.add(device, device.commit(null, edit), kind);
+    CellView after = view(device);
+    List<String> notes = notesWrittenWhole(device, act.change);
+    Set<String> cells = before.names();
+    cells.addAll(after.shown.names());
+    for (String cell : cells) {
+      boolean isOverwritten =
+          WHATEVER_IT_HIDES.equals(place)
+              ? !after.versions(cell).containsAll(before.versions(cell))
+              : (place != null && (cell + "/").startsWith(place + "/"));
+      List<String> now = after.shown.get(cell);
+      if (isOverwritten
+          || choice.isDisputed(cell)
+          || !before.shown.get(cell).equals(now)
+          || (after.legible(cell).isEmpty() && !before.legible(cell).isEmpty())
+          || (!now.isEmpty() && notes.contains(Pointer.parent(cell)))) {
+        act.write(cell, before.legible(cell).equals(now) ? now : before.shown.get(cell), now);
+      }
+    }
+    done.get(device).push(act);
+    undone.get(device).clear();
+  }
+
+  /** Going back writes a string that nobody has spliced whole, with its unchanged sentences. */
+  private List<String> notesWrittenWhole(Device device, Hash change) {
+    List<String> notes = new ArrayList<>();
+    for (int row = -1; row < device.document.length("/tanks"); row++) {
+      String pointer = row < 0 ? "/note" : "/tanks/" + row + "/note";
+      Location note = new Location(device.document.state().value).find(pointer);
+      if (note != null
+          && note.is(ValueType.STRING)
+          && device.document.history.ids.id(note.slot().winner().node()).equals(change)) {
+        notes.add(cellAt(pointer, device));
+      }
+    }
+    return notes;
+  }
+
+  /** An undo or a redo. It must bring back what the act replaced, and take nothing else away. */
+  private void takeBack(Device device, Map<Device, Deque<Act>> from, Map<Device, Deque<Act>> to) {
+    Act old = from.get(device).poll();
+    CellView before = view(device);
+    Hash change = old == null ? null : device.undo(old.change);
+    if (change == null) {
+      return;
+    }
+    Act undo = ledger.add(device, change, Kind.UNDO);
+    to.get(device).push(undo);
+    tell(device, "takes back act " + ledger.acts.indexOf(old));
+    CellView after = view(device);
+    for (String cell : old.wrote.keySet()) {
+      boolean isBack = after.versions(cell).contains(old.was.get(cell));
+      if (before.versions(cell).contains(old.wrote.get(cell))) {
+        undo.write(cell, old.wrote.get(cell), isBack ? old.was.get(cell) : after.shown.get(cell));
+      }
+      boolean tookOwnCopy =
+          old.was.get(cell).isEmpty()
+              && before.shown.get(cell).size() - after.shown.get(cell).size() == old.wrote.get(cell).size();
+      require(isBack || tookOwnCopy || after.isDisputed(cell), "undo missed", cell);
+    }
+    for (String cell : before.names()) {
+      Set<String> others = before.offered(cell);
+      old.wrote.getOrDefault(cell, List.of()).forEach(others::remove);
+      require(after.offered(cell).containsAll(others), "undo took others' work", cell);
+    }
+    ledger.check(device, after);
+  }
+
+  private CellView view(Device device) {
+    return new CellView(device.document, device.conflicts(), rowKey);
+  }
+
+  private void tell(Device device, String what) {
+    if (account != null) {
+      String offers = Device.offers(device.conflicts()).toString().replace('"', '\'');
+      account.append(
+          "[%s] device %s: %s%n    %s %s%n"
+              .formatted(ledger.acts.size() - 1, crew.indexOf(device), what, device.json(), offers));
+    }
+  }
+}

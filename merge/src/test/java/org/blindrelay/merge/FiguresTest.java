@@ -1,0 +1,88 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Runs random {@linkplain FigureStory stories}. {@code -Dfigures.stories=N} and {@code
+ * -Dfigures.first=SEED} choose them. A story that fails is shrunk and told.
+ */
+class FiguresTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "k"})
+  void nothingIsLostGarbledOrDoubledWithoutAConflict(String rowKey) {
+    int first = Integer.getInteger("figures.first", 0);
+    int count = Integer.getInteger("figures.stories", 400);
+    assertThat(failures(first, count, rowKey)).isEmpty();
+  }
+
+  /** Two people write a sentence apart, and the judge is shown a false result without a conflict. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Sa 1/8.         | garbled
+          Sa 3/4.         | stale
+          Sa 1/4.         | lost
+          ''              | lost
+          Sa 1/4. Sa 3/8. | doubled
+          """)
+  void theJudgeNoticesEachKindOfFault(String shown, String fault) {
+    List<Device> crew = Device.sharing(2, "{'tanks':[]}");
+    CellLedger ledger = new CellLedger();
+    write(crew.get(0), "Sa 3/4.", ledger);
+    Device.syncAll(crew);
+    write(crew.get(0), "Sa 1/4.", ledger);
+    write(crew.get(1), "Sa 3/8.", ledger);
+    Device.syncAll(crew);
+    Document wrong = Device.sharing(1, "{'tanks':[],'note':'" + shown + "'}").get(0).document;
+
+    assertThatThrownBy(() -> ledger.check(crew.get(0), new CellView(wrong, List.of(), "id")))
+        .hasMessage(fault + ": /note/Sa");
+  }
+
+  private static void write(Device device, String sentence, CellLedger ledger) {
+    Change change = device.edit(edit -> edit.set("/note", sentence));
+    ledger.add(device, change.id(), CellLedger.Kind.EDIT).write("/note/Sa", List.of(), List.of(sentence));
+  }
+
+  static List<String> failures(int first, int count, String rowKey) {
+    return IntStream.range(first, first + count)
+        .parallel()
+        .filter(seed -> failure(seed, rowKey, new BitSet(), null) != null)
+        .mapToObj(seed -> shrinkAndTell(seed, rowKey))
+        .toList();
+  }
+
+  private static String shrinkAndTell(int seed, String rowKey) {
+    int length = new FigureStory(seed, rowKey, null).length;
+    BitSet skipped = new BitSet();
+    for (int before = -1; before < skipped.cardinality(); ) {
+      before = skipped.cardinality();
+      for (int step = skipped.nextClearBit(1); step <= length; step = skipped.nextClearBit(step + 1)) {
+        skipped.set(step);
+        skipped.set(step, failure(seed, rowKey, skipped, null) != null);
+      }
+    }
+    StringBuilder account = new StringBuilder();
+    RuntimeException failure = failure(seed, rowKey, skipped, account);
+    return "%nSeed %s: %s%n%s".formatted(seed, failure, account);
+  }
+
+  private static RuntimeException failure(int seed, String rowKey, BitSet skipped, StringBuilder account) {
+    try {
+      new FigureStory(seed, rowKey, account).run(skipped);
+      return null;
+    } catch (RuntimeException e) {
+      return e;
+    }
+  }
+}
