@@ -6,7 +6,7 @@ import java.util.function.IntPredicate;
 /**
  * A passage in which one merge broke the {@link SentenceRule}.
  *
- * @param from the index in the {@link Transcript} of the first character that the merge had there
+ * @param from the index in the {@link Transcript} of the first character that a side shows there
  * @param to the index after its last. Much may have been typed between them since.
  * @param sides the versions that met there
  */

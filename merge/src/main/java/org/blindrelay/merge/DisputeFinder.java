@@ -60,7 +60,8 @@ final class DisputeFinder {
       List<Run> runs = transcript.runs(passage.from(), passage.to(), merge);
       List<Frontier> sides = sides(runs, merge, branches);
       if (sides.size() > 1 && new SentenceRule(transcript, runs, merge, sides).isBroken()) {
-        found.add(new Dispute(runs.get(0).from, runs.get(runs.size() - 1).to, sides));
+        runs.removeIf(run -> sides.stream().noneMatch(run::showsIn));
+ found.add(new Dispute(runs.get(0).from, runs.get(runs.size() - 1).to, sides));
       }
       at = edited.nextSetBit(passage.to());
     }

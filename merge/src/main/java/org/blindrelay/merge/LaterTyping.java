@@ -69,7 +69,10 @@ final class LaterTyping {
       followsNew = false;
     }
     waiting.forEach(sentence -> appendNew(sentence, text));
-    return text.toString();
+    int first = present.nextSetBit(0);
+    boolean followsNewSpace =
+        first >= 0 && !merged.get(first) && isBlank(first) && text.length() > 0;
+    return followsNewSpace ? spaced(text.toString(), ".") : text.toString();
   }
 
   /** The letters and digits with which the author has since gone on in words of their own. */

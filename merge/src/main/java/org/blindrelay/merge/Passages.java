@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.function.IntPredicate;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -63,17 +64,30 @@ final class Passages {
     boolean first = gainedOrLostEnd(one);
     boolean second = gainedOrLostEnd(other);
     return (first && second)
-        || ((first || second) && !Collections.disjoint(sentences(one), sentences(other)));
+        || ((first || second) && (!Collections.disjoint(sentences(one), sentences(other)) || mayRestoreSentence(new Range(one.from(), other.to()))));
+  }
+
+  /**
+   * Whether a branch has added a stop where one had been erased. Another may have brought the same
+   * sentence back by rewording its neighbour, as a comparison of whole texts can.
+   */
+  private boolean mayRestoreSentence(Range range) {
+    return hasStop(range, i -> branches.stream().allMatch(branch -> isErased(i, branch)))
+        && hasStop(range, i -> transcript.endsSentence(i, merge) && !branchesAgree(i, true));
+  }
+
+  private boolean isErased(int index, Frontier version) {
+    Run run = transcript.runAt(index);
+    return !run.isShown() && version.test(run.inserter()) && !run.showsIn(version);
   }
 
   private boolean gainedOrLostEnd(Range passage) {
-    int found =
-        transcript.findStop(
-            passage.from(),
-            1,
-            merge,
-            i -> i >= passage.to() || !branchesAgree(i, transcript.endsSentence(i, merge)));
-    return found >= 0 && found < passage.to();
+    return hasStop(passage, i -> !branchesAgree(i, transcript.endsSentence(i, merge)));
+  }
+
+  private boolean hasStop(Range range, IntPredicate test) {
+    int found = transcript.findStop(range.from(), 1, merge, i -> i >= range.to() || test.test(i));
+    return found >= 0 && found < range.to();
   }
 
   private Set<String> sentences(Range passage) {

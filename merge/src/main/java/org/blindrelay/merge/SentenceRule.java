@@ -31,7 +31,20 @@ final class SentenceRule {
   }
 
   boolean isBroken() {
-    return !readsAsAllLeftIt() && !addsWholeSentences();
+    return (!readsAsAllLeftIt() && !addsWholeSentences()) || anyPairBreaksIt();
+  }
+
+  /** So that a third author's arrival ends no conflict between two. */
+  private boolean anyPairBreaksIt() {
+    for (int a = 0; sides.size() > 2 && sides.size() <= MAX_COMPARED && a < sides.size(); a++) {
+      for (Frontier other : sides.subList(0, a)) {
+        List<Frontier> pair = List.of(sides.get(a), other);
+        if (new SentenceRule(transcript, runs, Frontier.union(pair), pair).isBroken()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean readsAsAllLeftIt() {

@@ -57,19 +57,19 @@ final class Settlements {
         .anyMatch(choice -> dispute.merge().test(transcript.runAt(choice.getKey()).inserter()));
   }
 
-  /** Whether the merge said something, and all of that has been erased since. That lasts too. */
+  /** Whether all that the merge said is erased, some by one who had it. That lasts too. */
   boolean isErased(Dispute dispute) {
     Frontier merge = dispute.merge();
-    boolean saidSomething = false;
+    boolean wasSeen = false;
     for (Run run : transcript.overlapping(dispute.from(), dispute.to())) {
       if (run.showsIn(merge) && !isBlank(run.within(dispute.from(), dispute.to()))) {
         if (run.isShown()) {
           return false;
         }
-        saidSomething = true;
+        wasSeen |= IntStream.of(run.erasers).anyMatch(dispute::isSeenBy);
       }
     }
-    return saidSomething;
+    return wasSeen;
   }
 
   /** Whether someone has made it read as one author left it, even if they then typed on. */

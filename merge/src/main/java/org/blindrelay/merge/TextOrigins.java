@@ -8,14 +8,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Finds the parts of a text that belong to different writes of its place. */
 final class TextOrigins {
   /** By their writes, the texts that it is made of, if it runs several together. */
   final Map<Integer, String> joined = new LinkedHashMap<>();
 
+  /** The writes whose strings have been spliced, if there are several. The latest comes first. */
+  final List<Integer> rivals = new ArrayList<>();
+
   /** The changes that typed into a text which a concurrent write was replacing. */
   final Set<Integer> stranded = new TreeSet<>();
+
+  /** Those of them whose typing still shows. */
+  private final Set<Integer> shownStranded = new HashSet<>();
 
   /** That write. */
   int overwrite = -1;
@@ -56,13 +63,17 @@ final class TextOrigins {
             .allMatch(write -> editors.stream().allMatch(node -> history.saw(node, write.node())));
   }
 
-  boolean hasStranded() {
-    return !stranded.isEmpty();
+  boolean isQuiet() {
+    return stranded.isEmpty() && rivals.isEmpty();
+  }
+
+  boolean showsStranded() {
+    return !shownStranded.isEmpty();
   }
 
   /** The text without what was stranded in it. */
   String withoutStranded() {
-    return text(run -> !stranded.contains(run.inserter()));
+    return text(run -> !shownStranded.contains(run.inserter()));
   }
 
   private void findStranded(int write) {
@@ -70,25 +81,41 @@ final class TextOrigins {
     for (int i = 0; i < transcript.overwritten.size(); i++) {
       overwritten.add(transcript.overwritten.get(i));
     }
+    Predicate<Integer> isConcurrent = node -> !history.saw(node, write) && !history.saw(write, node);
     int first = overwritten.stream().min(history::compare).orElse(write);
-    if (first == write || !history.saw(write, first)) {
-      return;
+    if (first != write && history.saw(write, first)) {
+      Predicate<Integer> typedInOldText = isConcurrent.and(typist -> history.saw(typist, first));
+      addTypists(typedInOldText);
+      addErasedUnseen(write, typedInOldText);
     }
-    Predicate<Integer> typedInOldText =
-        typist ->
-            !history.saw(typist, write)
-                && !history.saw(write, typist)
-                && history.saw(typist, first);
-    addTypists(typedInOldText);
-    if (stranded.isEmpty()) {
-      // What was stranded has been removed since, but perhaps not what others typed into it.
+    if (shownStranded.isEmpty()) {
+      // What stood beside the write has been removed since, but perhaps not all typing in that.
       List<Integer> gone = new ArrayList<>();
       overwritten.stream()
-          .filter(typedInOldText)
+          .filter(isConcurrent)
           .forEachOrdered(typist -> Removed.addUnlessItFollows(gone, typist, history));
       addTypists(typist -> gone.stream().anyMatch(earlier -> history.saw(typist, earlier)));
     }
+    stranded.addAll(shownStranded);
     overwrite = write;
+  }
+
+  /** The first splice of a string erases what was stranded behind it, which settles nothing. */
+  private void addErasedUnseen(int write, Predicate<Integer> isStranded) {
+    if (transcript.runs.stream().noneMatch(run -> Ids.seedNode(run.id) == write)) {
+      return;
+    }
+    Set<Integer> splices = new HashSet<>();
+    transcript.runs.forEach(run -> run.forEachSplice(splices::add));
+    splices.removeIf(splice -> !history.saw(splice, write));
+    int first = splices.stream().min(history::compare).orElse(write);
+    splices.removeIf(splice -> splice != first && history.saw(splice, first));
+    for (Run run : transcript.runs) {
+      if (IntStream.of(run.erasers).anyMatch(splices::contains)
+          && isStranded.test(run.inserter())) {
+        stranded.add(run.inserter());
+      }
+    }
   }
 
   private void addTypists(Predicate<Integer> isStranded) {
@@ -96,7 +123,7 @@ final class TextOrigins {
         .filter(Run::isShown)
         .map(Run::inserter)
         .filter(isStranded)
-        .forEach(stranded::add);
+        .forEach(shownStranded::add);
   }
 
   /** Each write's own text, if several strings that were written at once have been spliced. */
@@ -108,6 +135,9 @@ final class TextOrigins {
       if (seeds.contains(writes.get(i).node())) {
         spliced.add(writes.get(i).node());
       }
+    }
+    if (spliced.size() > 1) {
+      rivals.addAll(spliced);
     }
     Predicate<Run> lackedOne =
         run -> !spliced.stream().allMatch(w -> history.saw(run.inserter(), w));

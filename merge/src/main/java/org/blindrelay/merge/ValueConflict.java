@@ -34,7 +34,8 @@ final class ValueConflict {
     this.origins = review == null ? null : review.origins;
     this.history = history;
     this.outcomes = new Outcomes(history);
-    addWrites(blind, !at.editors().isEmpty());
+    boolean wasSplicedApart = own.keySet().stream().anyMatch(this::lacksRival);
+    addWrites(blind, wasSplicedApart || !at.editors().isEmpty());
     addSurvivors(removed != null);
     offersRemoved = removed != null && isWorthOffering(removed, own);
     if (removed != null && offersRemoved) {
@@ -42,7 +43,8 @@ final class ValueConflict {
     }
     boolean showsNobodysText =
         slot.type() == ValueType.TEXT && own.values().stream().noneMatch(this::shows);
-    if (values.stream().anyMatch(each -> showsNobodysText || !shows(each.value()))) {
+    if (wasSplicedApart
+        || values.stream().anyMatch(each -> showsNobodysText || !shows(each.value()))) {
       values.addAll(outcomes.values(own));
     }
   }
@@ -52,14 +54,14 @@ final class ValueConflict {
   }
 
   /** Each distinct value with its latest writer, the winner first. */
-  private void addWrites(BlindEdits blind, boolean hasLostEdits) {
+  private void addWrites(BlindEdits blind, boolean hasHiddenWork) {
     Map<Value, Integer> written = new LinkedHashMap<>();
     for (int i = slot.writes().size() - 1; i >= 0; i--) {
       written.putIfAbsent(slot.writes().get(i).value(), slot.writes().get(i).node());
     }
     written.keySet().removeIf(rival -> slot.wasTypedFrom(rival, history) && !wasHeld(rival, blind));
     Map<Integer, String> joined = origins == null ? Map.of() : origins.joined;
-    if (written.size() > 1 || hasLostEdits || !joined.isEmpty()) {
+    if (written.size() > 1 || hasHiddenWork || !joined.isEmpty()) {
       written.forEach((value, node) -> values.add(outcomes.value(slot.toJson(value), node)));
     }
     joined.forEach((node, text) -> values.add(outcomes.value(new JsonPrimitive(text), node)));
@@ -85,19 +87,29 @@ final class ValueConflict {
 
   private boolean isWorthOffering(Removed removed, Map<Integer, JsonElement> own) {
     boolean differs = !shows(removed.value()) || !own.values().stream().allMatch(this::shows);
-    boolean showsRemains = slot.writes().isEmpty() || (origins != null && origins.hasStranded());
+    boolean showsRemains = slot.writes().isEmpty() || (origins != null && origins.showsStranded());
     return differs && (showsRemains || removed.isChanged());
   }
 
   private void addRemoved(Removed removed, Map<Integer, JsonElement> own) {
-    if (origins != null && origins.hasStranded()) {
+    if (origins != null && origins.showsStranded()) {
       values.add(outcomes.value(new JsonPrimitive(origins.withoutStranded()), origins.overwrite));
     }
-    values.add(outcomes.value(removed.value(), removed.editor()));
+    if (own.values().stream().noneMatch(version -> isFragmentOf(version, removed.value()))) { values.add(outcomes.value(removed.value(), removed.editor())); }
     values.addAll(outcomes.values(own));
     if (slot.writes().isEmpty()) {
       values.add(outcomes.removal(removed.remover()));
     }
+  }
+
+  /** The remover may have erased most of a text first. */
+  private static boolean isFragmentOf(JsonElement whole, JsonElement part) {
+    return Json.isString(whole) && Json.isString(part) && !whole.equals(part) && whole.getAsString().contains(part.getAsString());
+  }
+
+  private boolean lacksRival(int splice) {
+    return origins != null
+        && !origins.rivals.stream().allMatch(write -> history.saw(splice, write));
   }
 
   private boolean shows(JsonElement value) {

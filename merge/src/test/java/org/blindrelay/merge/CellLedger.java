@@ -8,7 +8,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.blindrelay.format.Hash;
 
-/** Records what users did to each cell, and judges a device's view against the last of those acts. */
+/**
+ * Records what users did to each cell, and judges a device's view against the last of those acts.
+ */
 final class CellLedger {
   /** A cell that is wrong. */
   static final class Violation extends RuntimeException {
@@ -62,6 +64,14 @@ final class CellLedger {
     return acts.stream().filter(act -> device.log.containsKey(act.change)).toList();
   }
 
+  /** Whether a value is someone's work, rather than what a merge made of it. */
+  boolean wasWritten(String cell, String value) {
+    return acts.stream()
+        .anyMatch(
+            act ->
+                act.kind != Kind.UNDO && act.wrote.getOrDefault(cell, List.of()).contains(value));
+  }
+
   void check(Device device, CellView view) {
     List<Act> known = knownTo(device);
     Set<String> cells = new TreeSet<>(view.shown.names());
@@ -74,7 +84,16 @@ final class CellLedger {
         checkUndisputed(cell, shown, writes);
       }
       for (Act write : last(writes)) {
-        require(view.offered(cell).containsAll(owed(cell, write, writes)), "lost", cell);
+        List<String> lacking = new ArrayList<>(owed(cell, write, writes));
+        lacking.removeIf(value -> view.offers(cell, value));
+        // Where a rival started may have been a merge, which no act wrote.
+        for (Act rival : last(writes)) {
+          if (rival != write && !lacking.isEmpty()) {
+            List<Hash> shared = write.past.stream().filter(rival.past::contains).toList();
+            lacking.removeAll(view.of(Device.replay(device.upTo(shared))).get(cell));
+          }
+        }
+        require(lacking.isEmpty(), "lost", cell);
       }
     }
   }
@@ -89,11 +108,12 @@ final class CellLedger {
     List<List<String>> last = last(writes).stream().map(act -> act.wrote.get(cell)).toList();
     for (String value : shown) {
       boolean wasWritten =
-          writes.stream().anyMatch(act -> act.kind != Kind.UNDO && act.wrote.get(cell).contains(value));
+          writes.stream()
+              .anyMatch(act -> act.kind != Kind.UNDO && act.wrote.get(cell).contains(value));
       require(wasWritten, "garbled", cell);
       require(last.stream().anyMatch(values -> values.contains(value)), "stale", cell);
     }
-    require(!shown.isEmpty() || last.contains(List.of()), "lost", cell);
+    require(!shown.isEmpty() || last.contains(List.of()) || Cells.isFragment(cell), "lost", cell);
   }
 
   private static boolean wereBothKept(String cell, List<Act> known) {

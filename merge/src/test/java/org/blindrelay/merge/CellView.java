@@ -13,21 +13,28 @@ import java.util.TreeSet;
 /** What a user can see of each cell: the report, and the report with each outcome of a conflict. */
 final class CellView {
   final Cells shown;
-  private final List<Cells> all = new ArrayList<>();
+  private final String rowKey;
+ private final List<Cells> exact = new ArrayList<>();
+
+ /** Those, and the same with any missing space put between two sentences. */
+ private final List<Cells> all = new ArrayList<>();
 
   CellView(Document document, List<Conflict> conflicts, String rowKey) {
     shown = new Cells(document.value(), rowKey);
-    all.add(shown);
+    this.rowKey = rowKey; exact.add(shown); all.add(shown);
     for (Conflict conflict : conflicts) {
       for (Conflict.Value value : conflict.values()) {
         if (!value.removed() || conflict.index() < 0) {
-          add(Deletion.valueWith(document.state(), conflict, value), rowKey);
+          add(Deletion.valueWith(document.state(), conflict, value));
         }
       }
     }
   }
 
-  Set<String> names() {
+  /** The cells of another version of the report. */
+ Cells of(Document version) { return new Cells(version.value(), rowKey); }
+
+ Set<String> names() {
     Set<String> names = new TreeSet<>();
     all.forEach(cells -> names.addAll(cells.names()));
     return names;
@@ -47,22 +54,28 @@ final class CellView {
     return offered;
   }
 
+  /** A fragment is a cell only until a sentence is typed before it. */
+  boolean offers(String name, String value) {
+    return offered(name).contains(value) || (Cells.isFragment(name) && shown.embeds(name, value));
+  }
+
   /** A conflict elsewhere, even in the same note, does not count. */
   boolean isDisputed(String name) {
-    return versions(name).size() > 1;
+    return exact.stream().anyMatch(cells -> !cells.get(name).equals(shown.get(name)));
   }
 
   /** What shows of a cell, even if it has run into its neighbour. */
   List<String> legible(String name) {
-    List<String> embedded = offered(name).stream().filter(text -> shown.embeds(name, text)).toList();
-    return embedded.isEmpty() || name.endsWith("?") ? shown.get(name) : embedded;
+    List<String> embedded =
+        offered(name).stream().filter(text -> shown.embeds(name, text)).toList();
+    return embedded.isEmpty() || Cells.isFragment(name) ? shown.get(name) : embedded;
   }
 
-  private void add(JsonObject outcome, String rowKey) {
+  private void add(JsonObject outcome) {
     dropRemoved(outcome);
-    all.add(new Cells(outcome, rowKey));
+    Cells cells = new Cells(outcome, rowKey); exact.add(cells); all.add(cells);
     String printed = outcome.toString();
-    if (printed.contains(".S")) { // An outcome may lack the space between two sentences.
+    if (printed.contains(".S")) { 
       all.add(new Cells(Json.parseObject(printed.replace(".S", ". S")), rowKey));
     }
   }

@@ -12,12 +12,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A report of a {@link FigureStory}, cut into cells: each field, row and sentence is one. A sentence
- * is known by its first word, which no edit changes. A cell has no value, or one, or is doubled.
+ * A report of a {@link FigureStory}, cut into cells: each field, row and sentence is one. A
+ * sentence is known by its first word, which no edit changes. A cell has no value, or one, or is
+ * doubled.
  */
 final class Cells {
   /** It does not use the product's rule: every sentence here starts with S. */
-  static final Pattern SENTENCE = Pattern.compile("[^ ](?:[^.]|\\.(?! +S| *$))*+\\.?");
+  static final Pattern SENTENCE = Pattern.compile("\\S(?:[^.]|\\.(?!\\s+S|\\s*$))*+\\.?");
 
   private static final Pattern LABEL = Pattern.compile("^S[a-z]+");
 
@@ -32,6 +33,11 @@ final class Cells {
       addMembers(row.getAsJsonObject(), name);
     }
     values.values().forEach(Collections::sort);
+  }
+
+  /** Whether it holds what a merge left of sentences, without their first words. */
+  static boolean isFragment(String name) {
+    return name.endsWith("?");
   }
 
   Set<String> names() {
@@ -56,7 +62,8 @@ final class Cells {
     if (object.has("mm")) {
       add(at + "/mm", object.get("mm").toString());
     }
-    Matcher sentences = SENTENCE.matcher(object.has("note") ? object.get("note").getAsString() : "");
+    Matcher sentences =
+        SENTENCE.matcher(object.has("note") ? object.get("note").getAsString() : "");
     while (sentences.find()) {
       Matcher label = LABEL.matcher(sentences.group());
       add(at + "/note/" + (label.find() ? label.group() : "?"), sentences.group().strip());

@@ -7,7 +7,9 @@ import java.util.Random;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
-/** Random edits of a report whose sentences have figures, which it changes a character at a time. */
+/**
+ * Random edits of a report whose sentences have figures, which it changes a character at a time.
+ */
 final class FigureEdits {
   private static final List<String> FIGURES =
       List.of("12", "3/4", "10:30", "1 200", "2027-03-15", "5", "1.5");
@@ -60,7 +62,8 @@ final class FigureEdits {
     JsonArray tanks = report.getAsJsonArray("tanks");
     if (tanks.isEmpty() || random.nextInt(12) == 0) {
       String pointer = "/tanks/" + random.nextInt(tanks.size() + 1);
-      return add(pointer, "{'%s':%s,'note':'%s'}".formatted(rowKey, ++rows, sentence(random)), null);
+      return add(
+          pointer, "{'%s':%s,'note':'%s'}".formatted(rowKey, ++rows, sentence(random)), null);
     }
     int index = random.nextBoolean() ? 0 : random.nextInt(tanks.size());
     JsonObject row = tanks.get(index).getAsJsonObject();
@@ -73,7 +76,8 @@ final class FigureEdits {
     };
   }
 
-  private Edit editMember(JsonObject parent, String parentPointer, String parentCell, Random random) {
+  private Edit editMember(
+      JsonObject parent, String parentPointer, String parentCell, Random random) {
     String member = random.nextInt(4) == 0 ? "mm" : "note";
     String pointer = parentPointer + "/" + member;
     String cell = parentCell + "/" + member;
@@ -110,7 +114,8 @@ final class FigureEdits {
       String note, MatchResult sentence, int kind, String pointer, Random random) {
     Pattern target = kind < 8 ? DIGIT : (kind == 8 ? VERDICT : UNIT);
     int afterLabel = Math.min(sentence.start() + 3, sentence.end());
-    List<MatchResult> parts = target.matcher(note).region(afterLabel, sentence.end()).results().toList();
+    List<MatchResult> parts =
+        target.matcher(note).region(afterLabel, sentence.end()).results().toList();
     if (parts.isEmpty()) {
       return null;
     }
@@ -139,7 +144,8 @@ final class FigureEdits {
     while (head + tail < shorter && old.endsWith(now.substring(now.length() - tail - 1))) {
       tail++;
     }
-    return new Splice(pointer, at + head, old.length() - head - tail, now.substring(head, now.length() - tail));
+    return new Splice(
+        pointer, at + head, old.length() - head - tail, now.substring(head, now.length() - tail));
   }
 
   private String sentence(Random random) {

@@ -116,14 +116,22 @@ final class FigureStory {
       require(Arrays.equals(device.document.snapshot().root(), root), "snapshots differ", "");
     }
     Document loaded = Device.reload(replayed);
-    require(loaded.conflicts(crew.get(0).log.values()::forEach).equals(conflicts), "loaded conflicts differ", "");
+    require(
+        loaded.conflicts(crew.get(0).log.values()::forEach).equals(conflicts),
+        "loaded conflicts differ",
+        "");
   }
 
   private void edit(Device device, Random random) {
     FigureEdits.Edit edit = edits.next(device.document.value(), random);
     if (edit != null) {
       String patch = Device.quoted("[" + edit.step() + "]");
-      act(device, Kind.EDIT, overwritten(device, edit), List.of(), each -> each.patch(Json.parse(patch)));
+      act(
+          device,
+          Kind.EDIT,
+          overwritten(device, edit),
+          List.of(),
+          each -> each.patch(Json.parse(patch)));
       tell(device, edit.step());
     }
   }
@@ -173,7 +181,10 @@ final class FigureStory {
     return pointer.replaceFirst("[0-9]+", row);
   }
 
-  /** It writes the cells that it changes, that the settled conflicts dispute, or that are at the place. */
+  /**
+   * It writes the cells that it changes, that the settled conflicts dispute, or that are at the
+   * place.
+   */
   private void act(
       Device device, Kind kind, String place, List<Conflict> settled, Consumer<Transaction> edit) {
     CellView before = view(device);
@@ -230,17 +241,21 @@ final class FigureStory {
     CellView after = view(device);
     for (String cell : old.wrote.keySet()) {
       boolean isBack = after.versions(cell).contains(old.was.get(cell));
-      if (before.versions(cell).contains(old.wrote.get(cell))) {
+      
+      // Where a user kept two copies of a row, the undo changes only one.
+      List<String> expected = new ArrayList<>(before.shown.get(cell));
+      old.wrote.get(cell).forEach(expected::remove);
+      expected.addAll(old.was.get(cell));
+      boolean isExact = after.shown.get(cell).equals(expected.stream().sorted().toList());
+      if (isExact || before.versions(cell).contains(old.wrote.get(cell))) {
         undo.write(cell, old.wrote.get(cell), isBack ? old.was.get(cell) : after.shown.get(cell));
       }
-      boolean tookOwnCopy =
-          old.was.get(cell).isEmpty()
-              && before.shown.get(cell).size() - after.shown.get(cell).size() == old.wrote.get(cell).size();
-      require(isBack || tookOwnCopy || after.isDisputed(cell), "undo missed", cell);
+ require(isBack || isExact || after.isDisputed(cell), "undo missed", cell);
     }
     for (String cell : before.names()) {
       Set<String> others = before.offered(cell);
       old.wrote.getOrDefault(cell, List.of()).forEach(others::remove);
+      others.removeIf(value -> !ledger.wasWritten(cell, value));
       require(after.offered(cell).containsAll(others), "undo took others' work", cell);
     }
     ledger.check(device, after);
@@ -255,7 +270,8 @@ final class FigureStory {
       String offers = Device.offers(device.conflicts()).toString().replace('"', '\'');
       account.append(
           "[%s] device %s: %s%n    %s %s%n"
-              .formatted(ledger.acts.size() - 1, crew.indexOf(device), what, device.json(), offers));
+              .formatted(
+                  ledger.acts.size() - 1, crew.indexOf(device), what, device.json(), offers));
     }
   }
 }

@@ -23,7 +23,9 @@ class FiguresTest {
     assertThat(failures(first, count, rowKey)).isEmpty();
   }
 
-  /** Two people write a sentence apart, and the judge is shown a false result without a conflict. */
+  /**
+   * Two people write a sentence apart, and the judge is shown a false result without a conflict.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -51,7 +53,9 @@ class FiguresTest {
 
   private static void write(Device device, String sentence, CellLedger ledger) {
     Change change = device.edit(edit -> edit.set("/note", sentence));
-    ledger.add(device, change.id(), CellLedger.Kind.EDIT).write("/note/Sa", List.of(), List.of(sentence));
+    ledger
+        .add(device, change.id(), CellLedger.Kind.EDIT)
+        .write("/note/Sa", List.of(), List.of(sentence));
   }
 
   static List<String> failures(int first, int count, String rowKey) {
@@ -67,7 +71,9 @@ class FiguresTest {
     BitSet skipped = new BitSet();
     for (int before = -1; before < skipped.cardinality(); ) {
       before = skipped.cardinality();
-      for (int step = skipped.nextClearBit(1); step <= length; step = skipped.nextClearBit(step + 1)) {
+      for (int step = skipped.nextClearBit(1);
+          step <= length;
+          step = skipped.nextClearBit(step + 1)) {
         skipped.set(step);
         skipped.set(step, failure(seed, rowKey, skipped, null) != null);
       }
@@ -77,7 +83,8 @@ class FiguresTest {
     return "%nSeed %s: %s%n%s".formatted(seed, failure, account);
   }
 
-  private static RuntimeException failure(int seed, String rowKey, BitSet skipped, StringBuilder account) {
+  private static RuntimeException failure(
+      int seed, String rowKey, BitSet skipped, StringBuilder account) {
     try {
       new FigureStory(seed, rowKey, account).run(skipped);
       return null;

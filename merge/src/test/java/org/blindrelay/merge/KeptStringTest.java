@@ -33,7 +33,7 @@ class KeptStringTest extends TwoDevices {
     Device typist = new Device("typist");
     typist.receive(first);
     third.receive(typist.edit(edit -> edit.splice("/x", 0, 0, "ab")));
-    Change keep = third.edit(edit -> edit.splice("/x", 0, 1, ""));
+    Change keep = third.edit(edit -> edit.splice("/x", 0, 2, ""));
     assertThat(ChangeSummary.describe(keep.plaintext())).contains("keep");
     List.of(a, b).forEach(device -> device.pull(typist));
     a.receive(keep);

@@ -126,7 +126,8 @@ final class Model {
   }
 
   private void splice(List<Object> path, RandomEdits.Splice splice) {
-    if (splice.delete() > 0) {
+    String shown = value(path).orElseThrow().getAsString();
+    if (splice.delete() == shown.codePointCount(0, shown.length())) {
       keep(path);
     }
     Optional<Fact> plain = winner(path).filter(write -> !isText(write));

@@ -107,7 +107,7 @@ class RemovalConflictTest extends TwoDevices {
     a.edit(later -> {});
     a.resolve(only(), 1);
     merged();
-    Reversal.correcting(a.history(), Change.MAX_PLAINTEXT_BYTES).commit(a::commit);
+
     assertThat(a.document.length("/l")).isEqualTo(4);
   }
 

@@ -50,7 +50,11 @@ class TraceTest {
         }
       }
       changes.add(agent.edit(typing(transaction)));
+      if (changes.size() % 2000 == 0) {
+        agent.takeSnapshot();
+      }
     }
+    assertThat(agent.conflicts()).hasSize(3);
     assertEndsRight(trace, agent);
   }
 
@@ -58,6 +62,7 @@ class TraceTest {
     Document reader = Device.replay(writer.log.values());
     for (Document document : List.of(writer.document, reader, Device.reload(reader))) {
       assertThat(document.get("/t")).contains(trace.get("endContent"));
+      assertThat(document.conflicts()).isEqualTo(writer.conflicts());
     }
     assertThat(reader.snapshot().root()).isEqualTo(writer.document.snapshot().root());
   }

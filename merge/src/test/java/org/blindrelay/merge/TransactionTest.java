@@ -84,8 +84,10 @@ class TransactionTest extends TwoDevices {
         "{'op':'splice','path':'/t','at':3,'delete':" + (2 * heads - 4) + "}");
     Document replayed = Device.replay(last.log.values());
     assertThat(Device.json(replayed)).isEqualTo("{'by':'last','t':'abab'}");
-    assertThat(replayed.conflicts()).isEmpty();
     assertThat(replayed.heads()).hasSize(1);
+    assertThat(replayed.conflicts()).extracting(Conflict::pointer).containsExactly("/t");
+    last.resolve(last.conflicts().get(0), 0);
+    assertThat(last.conflicts()).isEmpty();
   }
 
   @Test

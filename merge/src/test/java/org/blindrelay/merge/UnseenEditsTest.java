@@ -110,16 +110,19 @@ class UnseenEditsTest {
   }
 
   @Test
-  void aChoiceOfWordsOutlivesTypingElsewhereButNotAnotherClash() {
-    ada.edit(edit -> edit.splice("/notes", 4, 5, "dry"));
-    bo.edit(edit -> edit.splice("/notes", 4, 5, "wet"));
+  void aChoiceOutlivesTypingInAnotherSentenceButNotInItsOwn() {
+    ada.edit(edit -> edit.splice("/notes", 0, 0, "Bow ok.\n"));
+    bo.pull(ada);
+    cy.pull(ada);
+    ada.edit(edit -> edit.splice("/notes", 12, 5, "dry"));
+    bo.edit(edit -> edit.splice("/notes", 12, 5, "wet"));
     ada.pull(bo);
     String listed = ada.conflicts().get(0).id();
     ada.edit(edit -> edit.splice("/notes", 0, 3, "Keel"));
     assertThat(ada.conflicts()).extracting(Conflict::id).containsExactly(listed);
-    cy.edit(edit -> edit.splice("/notes", 0, 3, "Stern"));
+    cy.edit(edit -> edit.splice("/notes", 8, 3, "Stern"));
     ada.pull(cy);
-    assertThat(ada.conflicts()).extracting(Conflict::id).doesNotContain(listed);
+    assertThat(ada.conflicts()).extracting(Conflict::id).isNotEmpty().doesNotContain(listed);
   }
 
   @Test

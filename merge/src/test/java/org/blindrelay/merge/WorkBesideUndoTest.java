@@ -370,6 +370,7 @@ class WorkBesideUndoTest {
     bo.edit(edit -> edit.splice("/n", 0, 0, "not "));
     Change first = ada.edit(edit -> edit.splice("/n", 0, 0, "So "));
     ada.pull(bo);
+    ada.choose("'not sound'");
     bo.undo(bo.edit(edit -> edit.splice("/n", 4, 5, "")));
     ada.undo(ada.edit(edit -> edit.set("/n", "Bent.")));
     bo.pull(ada);

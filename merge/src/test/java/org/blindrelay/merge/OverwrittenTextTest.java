@@ -1,0 +1,124 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One device removes or overwrites a text while another splices it. */
+class OverwrittenTextTest extends TwoTypists {
+  @ParameterizedTest
+  @ValueSource(strings = {"{'t':'Crack 120 mm, port'}", "{'t':7}", "{}"})
+  void anErasureBesideAnOverwriteIsOffered(String overwrite) {
+    start("{'t':'Crack 120 mm'}");
+    a.put(overwrite);
+    change(b, "Crack 12 mm", Style.SPLICE);
+    merged();
+    a.choose("'Crack 12 mm'");
+    assertThat(merged()).isEqualTo("{'t':'Crack 12 mm'}");
+    assertThat(b.conflicts()).isEmpty();
+  }
+
+  @Test
+  void anErasureIsOfferedWhenOnlyAnEqualStringOutlivesTheRemoval() {
+    start("{}");
+    a.put("{'t':'Crack 120 mm'}");
+    b.edit(deeper -> {});
+    b.put("{'t':'Crack 120 mm'}");
+    a.pull(b);
+    b.put("{}");
+    change(a, "Crack 12 mm", Style.SPLICE);
+    merged();
+    assertThat(texts(only())).containsExactly("Crack 120 mm", "Crack 12 mm");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'op':'splice','path':'/t','at':0,'delete':7}",
+        "{'op':'add','path':'/t','value':''}",
+        "{'op':'remove','path':'/t'}"
+      })
+  void clearingAndGoingBackOffersAShipmatesWholeVersion(String clearing) {
+    shareText("Bow ok.");
+    Hash full = a.document.heads().get(0);
+    change(b, "Bow ok. Chain fine.", Style.SPLICE);
+    a.patch(clearing);
+    a.goBackTo(full);
+    merged();
+    assertThat(texts(only())).contains("Bow ok.", "Bow ok. Chain fine.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDigitThatOutlivesTwoRemovalsIsAConflict(boolean isRewritten) {
+    shareText("Bow ok.");
+    a.edit(edit -> edit.remove("/t"));
+    if (isRewritten) {
+      a.put("{'t':'New'}");
+      change(a, "New.", Style.SPLICE);
+    }
+    change(b, "Bow ok. Keel 12 mm.", Style.SPLICE);
+    a.pull(b);
+    String corrected = a.string("/t").replace("12", "15");
+    change(a, corrected, Style.SPLICE);
+    b.edit(edit -> edit.remove("/t"));
+    merged();
+    assertThat(a.string("/t")).isEqualTo(isRewritten ? "5New." : "5");
+    assertThat(Device.offers(a.conflicts())).contains("/t \"" + corrected + "\"");
+  }
+
+  @Test
+  void aRemovedRowIsOfferedAsEachEditorLeftIt() {
+    start("{'l':[{'t':'Plate 12 mm'}]}");
+    a.edit(edit -> edit.splice("/l/0/t", 6, 2, "8"));
+    a.edit(edit -> edit.remove("/l/0"));
+    b.edit(edit -> edit.splice("/l/0/t", 6, 2, "9"));
+    merged();
+    assertThat(a.view()).contains("/l/- {'t':'Plate 9 mm'}");
+  }
+
+  @Test
+  void typingInTheStringThatReplacedATextSettlesNothing() {
+    start("{'t':'Plate 12 mm'}");
+    a.put("{'t':'Renewed'}");
+    change(b, "Plate 8 mm", Style.SPLICE);
+    merged();
+    change(a, "Renewal due", Style.KEYSTROKES);
+    merged();
+    assertThat(texts(only())).contains("Renewal due", "Plate 8 mm");
+  }
+
+  @Test
+  void twoStringsThatRunTogetherConflictThoughOneTypistHadBoth() {
+    start("{}");
+    a.put("{'t':'Keel 12 m.'}");
+    b.edit(deeper -> {});
+    b.put("{'t':'Bow'}");
+    b.pull(a);
+    change(b, "Deck ok.", Style.SPLICE);
+    change(a, "Keel 12 mm.", Style.SPLICE);
+    merged();
+    assertThat(texts(only())).contains("Deck ok.", "Keel 12 mm.");
+  }
+
+  @Test
+  void heldWorkElsewhereMakesNoConflictOfTypingInAStringThatTwoWroteAlike() {
+    start("{'mm':12}");
+    Device removed = new Device("removed");
+    removed.pull(a);
+    Change held = Device.held(removed.put("{'mm':99}"));
+    a.receive(held);
+    a.receive(b.forge(List.of(held.id()), new byte[0]));
+    merged();
+    a.commit(null, edit -> edit.set("/t", "dent"));
+    b.commit(null, edit -> edit.set("/t", "dent"));
+    merged();
+    b.commit(null, edit -> edit.splice("/t", 4, 0, "ed"));
+    assertThat(b.document.hasBlindEdits()).isTrue();
+    assertThat(b.conflicts()).isEmpty();
+  }
+}

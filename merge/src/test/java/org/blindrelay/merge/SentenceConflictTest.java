@@ -1,0 +1,176 @@
+package org.blindrelay.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which concurrent splices conflict, what is offered, and what settles it. */
+class SentenceConflictTest extends TwoTypists {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Gap 3/4 in.              | Gap 1/4 in.                   | Gap 3/8 in.
+          Trim 5                   | Trim -5                       | Trim 8
+          At 10:30                 | At 11:30                      | At 10:45
+          Due 2027-03-15           | Due 2027-04-15                | Due 2027-03-31
+          1 200 kg                 | 2 200 kg                      | 1 500 kg
+          50 mm                    | 50 cm                         | 500 mm
+          Crack 120 mm             | Crack 1 mm                    | Crack 12 mm
+          Wear max. 5 mm           | Wear min. 5 mm                | Wear max. 8 mm
+          Port anchor fit for use. | Starboard anchor fit for use. | Port anchor fit for scrap.
+          间隙3/4英寸。            | 间隙1/4英寸。                 | 间隙3/8英寸。
+          الحد. ٥ مم               | العمق. ٥ مم                   | الحد. ٨ مم
+          หนา 12 มม. ผ่าน          | หนา 8 มม. ผ่าน                | หนา 12 มม. ไม่ผ่าน
+          """)
+  void twoCorrectionsOfOneSentenceOfferEachAndAnyChoiceSettlesIt(
+      String base, String first, String second) {
+    for (Style style : Style.values()) {
+      for (String wanted : List.of(first, second)) {
+        diverge(base, first, second, style);
+        assertThat(texts(only()))
+            .startsWith(a.string("/t"))
+            .containsOnly(a.string("/t"), first, second);
+        a.resolve(only(), texts(only()).indexOf(wanted));
+        merged();
+        assertThat(b.string("/t")).isEqualTo(wanted);
+        assertThat(b.conflicts()).isEmpty();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Tank %s. It is %s mm.",
+        "tank %s\nis %s mm",
+        "Tank %s.\r\nis %s mm",
+        "Kjøl %s! Ålesund %s.",
+        "Luk %s. Łańcuch %s.",
+        "Танк %s. Износ %s мм.",
+        "Κύτος %s. Έλασμα %s.",
+        "船体厚%s毫米。甲板厚%s毫米。",
+        "السمك %s مم. العمق %s مم.",
+        "मोटाई %s मिमी। गहराई %s मिमी।",
+        "두께 %s입니다. 깊이 %s입니다.",
+        "หนา %s มม.\nลึก %s มม."
+      })
+  void correctionsOfDifferentSentencesMergeQuietly(String form) {
+    diverge(form.formatted(1, 2), form.formatted(7, 2), form.formatted(1, 8), Style.SPLICE);
+    assertThat(a.string("/t")).isEqualTo(form.formatted(7, 8));
+    assertThat(a.conflicts()).isEmpty();
+  }
+
+  @Test
+  void noSmallLetterOrDigitOfAnyScriptStartsASentence() {
+    assertThat(
+            IntStream.rangeClosed(0, Character.MAX_CODE_POINT)
+                .filter(c -> Character.isLowerCase(c) || Character.isDigit(c))
+                .filter(c -> Sentences.ends(new int[] {'.', ' ', c}).get(0)))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Bow ok.       | Bow ok. Keel ok. | Bow ok. Chain fine. | 3
+          weld is bad.  | weld is fine.    | weld is bad. Redo.  | 2
+          one two three | one three        | one three           | 1
+          """)
+  void newSentencesAndEqualErasuresMergeQuietly(
+      String base, String first, String second, int sentences) {
+    for (Style style : Style.values()) {
+      diverge(base, first, second, style);
+      assertThat(Sentences.in(a.string("/t")))
+          .hasSize(sentences)
+          .isSubsetOf(Sentences.in(first + "\n" + second));
+      assertThat(a.conflicts()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8})
+  void aSentenceThatBothBroughtBackIsOfferedOnce(int at) {
+    String whole = "Bow ok. Rudder sound. Anchor worn.";
+    diverge(whole, "Bow ok. Anchor worn.", whole, Style.SPLICE);
+    change(a, whole, Style.SAVE);
+    b.edit(edit -> edit.splice("/t", at, 0, whole.substring(at, at + " Rudder sound.".length())));
+    merged();
+    assertThat(texts(only())).contains(whole);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SPLICE", "KEYSTROKES"})
+  void twoNotesThatRanTogetherCanBeKeptOnLinesOfTheirOwn(Style style) {
+    diverge("", "Pitting at frame 12", "3 dents at frame 7", style);
+    a.resolve(only(), only().values().size() - 1);
+    merged();
+    assertThat(b.string("/t").lines())
+        .containsExactlyInAnyOrder("Pitting at frame 12", "3 dents at frame 7");
+    assertThat(b.conflicts()).isEmpty();
+  }
+
+  @Test
+  void everyChoiceKeepsTheSentencesThatWereTypedSince() {
+    diverge("Gap 3/4", "Gap 1/4", "Gap 3/8", Style.SPLICE);
+    a.edit(edit -> edit.splice("/t", 7, 0, " in. Keel ok.\nChain fine."));
+    a.edit(edit -> edit.splice("/t", 0, 0, "Bow ok. "));
+    assertThat(texts(only()))
+        .map(text -> text.replaceAll("^Bow ok\\. (.*)\\. Keel ok\\.\nChain fine\\.$", "[$1]"))
+        .containsOnly("[Gap 1/8 in]", "[Gap 1/4 in]", "[Gap 3/8 in]", "[Gap 1/4]", "[Gap 3/8]");
+  }
+
+  @Test
+  void eachAuthorsExactVersionIsOfferedWhenALaterMergeWidensTheConflict() {
+    List<Device> crew = Device.sharing(3, "{'t':'Bow ok. Gap 3/4. Time 10:30.'}");
+    List<String> versions =
+        List.of(
+            "Bow ok. Gap 3/4. Time 11:30.", "Bow ok. Gap 3/4. Time 10:45.", "Bow ok. Time 10:30.");
+    a = crew.get(0);
+    IntStream.range(0, 3).forEach(i -> change(crew.get(i), versions.get(i), Style.SPLICE));
+    a.pull(crew.get(1));
+    a.edit(edit -> edit.splice("/t", 12, 1, "1"));
+    a.pull(crew.get(2));
+    assertThat(texts(only())).containsAll(versions);
+  }
+
+  @Test
+  void eachSentenceIsAConflictOfItsOwn() {
+    diverge("Bow 1. Keel 1.", "Bow 2. Keel 2.", "Bow 3. Keel 3.", Style.SAVE);
+    List<Conflict> both = a.conflicts();
+    assertThat(both).hasSize(2);
+    a.resolve(both.get(0), both.get(0).values().get(1).author().equals(a.key) ? 1 : 2);
+    b.resolve(both.get(1), both.get(1).values().get(1).author().equals(b.key) ? 1 : 2);
+    assertThat(only().id()).isEqualTo(both.get(1).id());
+    assertThat(merged()).isEqualTo("{'t':'Bow 2. Keel 3.'}");
+    assertThat(a.conflicts()).isEmpty();
+  }
+
+  @Test
+  void aSentenceThatWasMadeToReadAsOneAuthorsStaysSettled() {
+    diverge("Gap 3/4", "Gap 1/4", "Gap 3/8", Style.SPLICE);
+    change(a, "Gap 1/4", Style.KEYSTROKES);
+    assertThat(a.conflicts()).isEmpty();
+    change(a, "Gap 1/4 at most", Style.KEYSTROKES);
+    merged();
+    assertThat(b.conflicts()).isEmpty();
+  }
+
+  @Test
+  void splittingTheSentenceSettlesNothingButErasingItDoes() {
+    diverge("Gap 3/4 in.", "Gap 1/4 in.", "Gap 3/4 cm.", Style.SPLICE);
+    change(a, "Gap 1/4.\ncm.", Style.SPLICE);
+    assertThat(texts(only())).contains("Gap 1/4.\nin.", "Gap 3/4.\ncm.");
+    change(a, "", Style.SPLICE);
+    assertThat(a.conflicts()).isEmpty();
+  }
+}
