@@ -61,7 +61,7 @@ final class DisputeFinder {
       List<Frontier> sides = sides(runs, merge, branches);
       if (sides.size() > 1 && new SentenceRule(transcript, runs, merge, sides).isBroken()) {
         runs.removeIf(run -> sides.stream().noneMatch(run::showsIn));
- found.add(new Dispute(runs.get(0).from, runs.get(runs.size() - 1).to, sides));
+        found.add(new Dispute(runs.get(0).from, runs.get(runs.size() - 1).to, sides));
       }
       at = edited.nextSetBit(passage.to());
     }

@@ -1,10 +1,10 @@
 package org.blindrelay.merge;
 
-import java.util.function.IntPredicate;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Cuts a merged text into the passages that are judged one by one. A passage is usually a sentence.
@@ -64,7 +64,9 @@ final class Passages {
     boolean first = gainedOrLostEnd(one);
     boolean second = gainedOrLostEnd(other);
     return (first && second)
-        || ((first || second) && (!Collections.disjoint(sentences(one), sentences(other)) || mayRestoreSentence(new Range(one.from(), other.to()))));
+        || ((first || second)
+            && (!Collections.disjoint(sentences(one), sentences(other))
+                || mayRestoreSentence(new Range(one.from(), other.to()))));
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.blindrelay.format.FormatException.check;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedSet;
@@ -73,18 +74,18 @@ final class PastDisputes {
   }
 
   void write(StateWriter out) {
-    SortedSet<ByteBuffer> sorted = new TreeSet<>();
+    SortedSet<byte[]> sorted = new TreeSet<>(Comparator.comparing(ByteBuffer::wrap));
     for (Entry entry : entries.get()) {
       Encoder one = new Encoder();
       out.id(one, entry.first);
       out.id(one, entry.last);
       one.varint(entry.sides.size());
       entry.sides.forEach(side -> side.write(one, out.numbering));
-      sorted.add(ByteBuffer.wrap(one.toBytes()));
+      sorted.add(one.toBytes());
     }
     out.root.varint(sorted.isEmpty() ? 0 : 1);
     if (!sorted.isEmpty()) {
-      out.detail(detail -> sorted.forEach(entry -> detail.raw(entry.array())));
+      out.detail(detail -> sorted.forEach(detail::raw));
     }
   }
 

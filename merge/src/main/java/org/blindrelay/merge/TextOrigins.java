@@ -81,7 +81,8 @@ final class TextOrigins {
     for (int i = 0; i < transcript.overwritten.size(); i++) {
       overwritten.add(transcript.overwritten.get(i));
     }
-    Predicate<Integer> isConcurrent = node -> !history.saw(node, write) && !history.saw(write, node);
+    Predicate<Integer> isConcurrent =
+        node -> !history.saw(node, write) && !history.saw(write, node);
     int first = overwritten.stream().min(history::compare).orElse(write);
     if (first != write && history.saw(write, first)) {
       Predicate<Integer> typedInOldText = isConcurrent.and(typist -> history.saw(typist, first));

@@ -95,7 +95,9 @@ final class ValueConflict {
     if (origins != null && origins.showsStranded()) {
       values.add(outcomes.value(new JsonPrimitive(origins.withoutStranded()), origins.overwrite));
     }
-    if (own.values().stream().noneMatch(version -> isFragmentOf(version, removed.value()))) { values.add(outcomes.value(removed.value(), removed.editor())); }
+    if (own.values().stream().noneMatch(version -> isFragmentOf(version, removed.value()))) {
+      values.add(outcomes.value(removed.value(), removed.editor()));
+    }
     values.addAll(outcomes.values(own));
     if (slot.writes().isEmpty()) {
       values.add(outcomes.removal(removed.remover()));
@@ -104,7 +106,10 @@ final class ValueConflict {
 
   /** The remover may have erased most of a text first. */
   private static boolean isFragmentOf(JsonElement whole, JsonElement part) {
-    return Json.isString(whole) && Json.isString(part) && !whole.equals(part) && whole.getAsString().contains(part.getAsString());
+    return Json.isString(whole)
+        && Json.isString(part)
+        && !whole.equals(part)
+        && whole.getAsString().contains(part.getAsString());
   }
 
   private boolean lacksRival(int splice) {

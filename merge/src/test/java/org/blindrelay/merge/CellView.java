@@ -14,14 +14,16 @@ import java.util.TreeSet;
 final class CellView {
   final Cells shown;
   private final String rowKey;
- private final List<Cells> exact = new ArrayList<>();
+  private final List<Cells> exact = new ArrayList<>();
 
- /** Those, and the same with any missing space put between two sentences. */
- private final List<Cells> all = new ArrayList<>();
+  /** Those, and the same with any missing space put between two sentences. */
+  private final List<Cells> all = new ArrayList<>();
 
   CellView(Document document, List<Conflict> conflicts, String rowKey) {
     shown = new Cells(document.value(), rowKey);
-    this.rowKey = rowKey; exact.add(shown); all.add(shown);
+    this.rowKey = rowKey;
+    exact.add(shown);
+    all.add(shown);
     for (Conflict conflict : conflicts) {
       for (Conflict.Value value : conflict.values()) {
         if (!value.removed() || conflict.index() < 0) {
@@ -32,9 +34,11 @@ final class CellView {
   }
 
   /** The cells of another version of the report. */
- Cells of(Document version) { return new Cells(version.value(), rowKey); }
+  Cells of(Document version) {
+    return new Cells(version.value(), rowKey);
+  }
 
- Set<String> names() {
+  Set<String> names() {
     Set<String> names = new TreeSet<>();
     all.forEach(cells -> names.addAll(cells.names()));
     return names;
@@ -73,9 +77,11 @@ final class CellView {
 
   private void add(JsonObject outcome) {
     dropRemoved(outcome);
-    Cells cells = new Cells(outcome, rowKey); exact.add(cells); all.add(cells);
+    Cells cells = new Cells(outcome, rowKey);
+    exact.add(cells);
+    all.add(cells);
     String printed = outcome.toString();
-    if (printed.contains(".S")) { 
+    if (printed.contains(".S")) {
       all.add(new Cells(Json.parseObject(printed.replace(".S", ". S")), rowKey));
     }
   }

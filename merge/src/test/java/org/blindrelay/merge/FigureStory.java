@@ -241,7 +241,7 @@ final class FigureStory {
     CellView after = view(device);
     for (String cell : old.wrote.keySet()) {
       boolean isBack = after.versions(cell).contains(old.was.get(cell));
-      
+
       // Where a user kept two copies of a row, the undo changes only one.
       List<String> expected = new ArrayList<>(before.shown.get(cell));
       old.wrote.get(cell).forEach(expected::remove);
@@ -250,7 +250,7 @@ final class FigureStory {
       if (isExact || before.versions(cell).contains(old.wrote.get(cell))) {
         undo.write(cell, old.wrote.get(cell), isBack ? old.was.get(cell) : after.shown.get(cell));
       }
- require(isBack || isExact || after.isDisputed(cell), "undo missed", cell);
+      require(isBack || isExact || after.isDisputed(cell), "undo missed", cell);
     }
     for (String cell : before.names()) {
       Set<String> others = before.offered(cell);

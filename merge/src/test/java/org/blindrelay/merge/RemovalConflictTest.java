@@ -128,7 +128,6 @@ class RemovalConflictTest extends TwoDevices {
         List.of(
             () -> b.edit(edit -> edit.move("/l", 1, 0)),
             () -> b.edit(edit -> edit.set("/l/0", 7)),
-            () -> List.of(RAISED, FINDINGS).forEach(b::put),
             () -> List.of(RAISED, "{'l':[1,3]}").forEach(b::put),
             () -> a.receive(b.put(RAISED)));
     for (Runnable edit : harmless) {
@@ -138,6 +137,17 @@ class RemovalConflictTest extends TwoDevices {
       merged();
       assertThat(a.conflicts()).isEmpty();
     }
+  }
+
+  /** The remover may have restored a copy of the row with the edit in it. */
+  @Test
+  void anEditOfARemovedRowThatWasTakenBackOffersTheRow() {
+    start(FINDINGS);
+    List.of(RAISED, FINDINGS).forEach(b::put);
+    a.edit(edit -> edit.remove("/l/1"));
+    merged();
+    a.resolve(only(), 1);
+    assertThat(merged()).isEqualTo(FINDINGS);
   }
 
   @Test
