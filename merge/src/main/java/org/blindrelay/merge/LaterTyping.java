@@ -51,6 +51,8 @@ final class LaterTyping {
   /** The wording exactly, and the whole sentences that were typed around it or into it. */
   String withNewSentences(BitSet wording) {
     Deque<Range> waiting = newSentences(union(merged, wording));
+    Set<String> had = new HashSet<>(Sentences.in(transcript.text(wording)));
+    waiting.removeIf(sentence -> had.contains(text(present, sentence).trim()));
     StringBuilder text = new StringBuilder();
     boolean followsNew = false;
     for (Range own : sentences(wording)) {
@@ -67,7 +69,10 @@ final class LaterTyping {
       followsNew = false;
     }
     waiting.forEach(sentence -> appendNew(sentence, text));
-    return text.toString();
+    int first = present.nextSetBit(0);
+    boolean followsNewSpace =
+        first >= 0 && !merged.get(first) && isBlank(first) && text.length() > 0;
+    return followsNewSpace ? spaced(text.toString(), ".") : text.toString();
   }
 
   /** The letters and digits with which the author has since gone on in words of their own. */

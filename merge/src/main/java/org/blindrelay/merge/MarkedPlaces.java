@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.blindrelay.format.Encoder;
 
 /** Places that changes have marked, each until a change that saw its mark overwrites it. */
@@ -28,6 +29,11 @@ class MarkedPlaces {
     Set<Path> places = new HashSet<>();
     entries.forEach(entry -> places.add(entry.place));
     return places;
+  }
+
+  /** The changes that marked them. */
+  IntStream markers() {
+    return entries.stream().mapToInt(Entry::node).distinct();
   }
 
   void add(Path place, Context context) {

@@ -84,13 +84,14 @@ class RandomUndoTest {
   }
 
   @Test
-  void afterOthersWorkAFreshEditIsUndoneAndRedoneUnlessItWasMadeInAConflict() {
+  void afterOthersWorkAFreshEditIsUndoneAndRedoneUnlessAConflictStopsThat() {
     Seeds.forEach(
         200,
         random -> {
           User user = mix(random).get(0);
           boolean hadConflicts = !user.device.conflicts().isEmpty();
           user.edit();
+          hadConflicts |= !user.device.conflicts().isEmpty();
           String after = user.device.json();
           Step step = user.takeBack(false);
           if (hadConflicts && user.device.refusal != null) {
