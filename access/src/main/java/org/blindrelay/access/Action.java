@@ -186,6 +186,16 @@ public sealed interface Action {
       PublicKey device, Hash decision, List<Hash> bundles, List<Hash> records, boolean lost)
       implements Testifies {}
 
+  /**
+   * Shows by a quorum's receipts that items were saved before a decision. Devices check that.
+   *
+   * @param bundles the heads of the device's bundles that were
+   * @param records those of its records
+   */
+  record Proof(
+      PublicKey device, Hash decision, List<Hash> bundles, List<Hash> records, byte[] receipts)
+      implements Testifies {}
+
   /** Gives effect to held bundles. */
   record Admit(List<Hash> bundles) implements Action {}
 

@@ -9,6 +9,7 @@ import org.blindrelay.access.Action.Admit;
 import org.blindrelay.access.Action.Dating;
 import org.blindrelay.access.Action.Found;
 import org.blindrelay.access.Action.Note;
+import org.blindrelay.access.Action.Proof;
 import org.blindrelay.access.Action.Remove;
 import org.blindrelay.access.Action.Repair;
 import org.blindrelay.access.Action.Request;
@@ -40,6 +41,7 @@ final class ActionCodec {
   private static final int REMOVE_REVOKED = 20;
   private static final int DATING = 21;
   private static final int WITNESS = 22;
+  private static final int PROOF = 25;
 
   private static final int FOUND = 32;
   private static final int UPGRADE = 33;
@@ -78,6 +80,9 @@ final class ActionCodec {
     } else if (action instanceof Witness witness) {
       out.u8(WITNESS).id(witness.device()).id(witness.decision());
       out.ids(witness.bundles()).ids(witness.records()).varint(witness.lost() ? 1 : 0);
+    } else if (action instanceof Proof proof) {
+      out.u8(PROOF).id(proof.device()).id(proof.decision());
+      out.ids(proof.bundles()).ids(proof.records()).bytes(proof.receipts());
     }
   }
 
@@ -101,6 +106,7 @@ final class ActionCodec {
       case DATING -> new Dating(in.publicKey(), in.hash(), cutoffs(in));
       case WITNESS ->
           new Witness(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.varint(1) == 1);
+      case PROOF -> new Proof(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.bytes());
       default -> throw new NewerFormatException("an access record");
     };
   }

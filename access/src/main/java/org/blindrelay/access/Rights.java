@@ -279,6 +279,10 @@ public final class Rights {
     return Collections.unmodifiableList(removals);
   }
 
+  List<AccessRecord> removalsOf(PublicKey device) {
+    return removalsOf.getOrDefault(device, List.of());
+  }
+
   public boolean takesEffect(Hash removal) {
     return settled().takesEffect(removal);
   }

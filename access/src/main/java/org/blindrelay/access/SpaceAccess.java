@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.FormatException;
@@ -251,6 +252,21 @@ public final class SpaceAccess {
   /** Whether {@code earlier}, an administrator's record, is {@code later} or in its past. */
   public boolean follows(Hash later, Hash earlier) {
     return graph.follows(later, earlier);
+  }
+
+  /**
+   * Whether the past of these records has a grant that lets a device write, and no removal that
+   * would end it. Whether either takes effect does not matter, so no later record changes this.
+   */
+  public boolean mayWriteAfter(List<Hash> records, PublicKey device) {
+    Predicate<AccessRecord> isPast =
+        each -> records.stream().anyMatch(id -> follows(id, each.id()));
+    List<AccessRecord> grants = new ArrayList<>(rights.allGrants(device));
+    for (AccessRecord removal : rights.removalsOf(device)) {
+      grants.removeIf(grant -> isPast.test(removal) && graph.wouldEnd(removal.id(), grant.id()));
+    }
+    return grants.stream()
+        .anyMatch(grant -> grant.gives(device, Role.WRITER) && isPast.test(grant));
   }
 
   /** Those of these records, given in order of arrival, that need an admin and no other follows. */

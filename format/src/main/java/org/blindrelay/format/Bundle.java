@@ -2,9 +2,7 @@ package org.blindrelay.format;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +83,7 @@ public final class Bundle implements Item {
   /** Each change with the proof that lets it be verified alone, in order. */
   public List<SignedChange> signedChanges() {
     byte[] signature = Verifier.signatureOf(encoded);
-    List<List<Hash>> paths = ChangeTree.paths(changeIds);
+    List<List<Hash>> paths = MerkleTree.paths(changeIds);
     List<SignedChange> signed = new ArrayList<>();
     for (int i = 0; i < changeCount(); i++) {
       signed.add(new SignedChange(changes().get(i), header, i, paths.get(i), signature));
@@ -110,9 +108,7 @@ public final class Bundle implements Item {
 
   @Override
   public List<Hash> needs() {
-    Set<Hash> needs = new LinkedHashSet<>(List.of(context().grant(), context().epoch()));
-    needs.addAll(header.earlierBundles());
-    return new ArrayList<>(needs);
+    return header.needs();
   }
 
   @Override

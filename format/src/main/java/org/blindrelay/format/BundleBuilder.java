@@ -76,7 +76,7 @@ public final class BundleBuilder {
         new BundleHeader(
             version, context, previous, List.copyOf(sources), List.copyOf(parts), changeCount());
     byte[] ids = changeIds.toBytes();
-    Hash id = header.id(ChangeTree.root(ids));
+    Hash id = header.id(MerkleTree.root(ids));
     byte[] encoded =
         header
             .encode(new Encoder(body.out.size() + 512))

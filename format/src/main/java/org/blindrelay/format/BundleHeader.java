@@ -3,7 +3,9 @@ package org.blindrelay.format;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,13 @@ public record BundleHeader(
       bundles.add(0, previous);
     }
     return bundles;
+  }
+
+  /** Its grant, its epoch and the earlier bundles, each once. */
+  public List<Hash> needs() {
+    Set<Hash> needs = new LinkedHashSet<>(List.of(context.grant(), context.epoch()));
+    needs.addAll(earlierBundles());
+    return new ArrayList<>(needs);
   }
 
   Encoder encode(Encoder out) {

@@ -79,7 +79,7 @@ final class BundleParser {
     in.finish();
     List<Topic> documents = new ArrayList<>(strands.size());
     strands.forEach(each -> documents.add(each.document));
-    Hash id = header.id(ChangeTree.root(ids));
+    Hash id = header.id(MerkleTree.root(ids));
     return new Bundle(header, ids, documents, sampled, encoded, id, /* signedHere= */ false);
   }
 

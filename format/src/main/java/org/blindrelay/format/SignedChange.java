@@ -59,7 +59,7 @@ public final class SignedChange {
 
   public Hash bundleId() {
     if (bundleId == null) {
-      bundleId = header.id(ChangeTree.rootFromPath(change.id(), index, header.changeCount(), path));
+      bundleId = header.id(MerkleTree.rootFromPath(change.id(), index, header.changeCount(), path));
     }
     return bundleId;
   }

@@ -25,7 +25,10 @@ final class RequestCost {
         frame.getPut().getOfferedItems().size()
             + frame.getPut().getOfferedParts().size()
             + frame.getGet().getItems().size()
-            + frame.getGet().getParts().size();
+            + frame.getGet().getParts().size()
+            + frame.getRead().getAsksList().stream()
+                .mapToInt(ask -> ask.getUnproved().size())
+                .sum();
     return 1
         + frame.getRead().getAsksCount()
         + frame.getPut().getItemsCount()

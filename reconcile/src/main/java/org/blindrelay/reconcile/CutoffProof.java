@@ -1,18 +1,14 @@
 package org.blindrelay.reconcile;
 
-import static org.blindrelay.format.FormatException.check;
-
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.Action;
 import org.blindrelay.format.ClusterMap;
-import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Vouching.Vote;
 import org.blindrelay.wire.SignedCutoff;
@@ -57,13 +53,8 @@ public record CutoffProof(List<Hash> bundles, List<Hash> records, boolean restor
     /** Whether a node of the cluster signed this: an endorsed one, or one that the map names. */
     public boolean isAnsweredBy(SignedCutoff cutoff, ClusterMap map) {
       try {
-        int number = cutoff.getNode();
-        check(number >= 0, "no node has that number");
-        ClusterMap.Node entry = MapCodec.node(new Decoder(cutoff.getEntry().toByteArray()));
-        boolean isNamed =
-            number < map.nodes().size() && map.nodes().get(number).key().equals(entry.key());
-        return (isNamed || entry.isEndorsedBy(map.cluster(), number))
-            && cutoff.getEpoch() >= 0
+        ClusterMap.Node entry = Vouching.signer(map, cutoff.getNode(), cutoff.getEntry());
+        return cutoff.getEpoch() >= 0
             && cutoff.getPlacementList().stream().allMatch(node -> node >= 0)
             && isSignedBy(entry, cutoff, map);
       } catch (FormatException e) {

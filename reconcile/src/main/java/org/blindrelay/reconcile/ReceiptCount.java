@@ -50,6 +50,7 @@ public final class ReceiptCount {
     byte[] signature = receipt.getSignature().toByteArray();
     FormatException.check(
         slot >= 0
+            && !receipt.hasInclusion()
             && receipt.getSpace().equals(Wire.bytes(space))
             && receipt.getEpoch() == quorums.epoch()
             && receipt.getPlacementList().equals(quorums.signedPlacement())

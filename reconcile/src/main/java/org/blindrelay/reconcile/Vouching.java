@@ -1,14 +1,15 @@
 package org.blindrelay.reconcile;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.wire.Ask;
-import org.blindrelay.wire.Listing;
-import org.blindrelay.wire.Place;
-import org.blindrelay.wire.Read;
 import org.blindrelay.wire.ReceiptOrBuilder;
 
 /** What replicas sign. {@link Quorums} says which signatures are enough. */
@@ -32,33 +33,30 @@ public final class Vouching {
 
   private Vouching() {}
 
+  /** What the signature of a receipt for a Put covers. */
   public static Hash receiptDigest(PublicKey cluster, ReceiptOrBuilder receipt) {
     Encoder out = Domain.RECEIPT.begin().id(cluster).bytes(receipt.getSpace().toByteArray());
     numbers(out.varint(receipt.getEpoch()), receipt.getIncarnationsList());
     out.bytes(receipt.getIds().toByteArray());
     receipt.getPlacementList().forEach(out::varint);
-    return out.hash();
+    byte[] context = receipt.getContext().toByteArray();
+    return context.length == 0
+        ? out.hash()
+        : Domain.RECEIPT_IN_CONTEXT.begin().id(out.hash()).bytes(context).hash();
   }
 
-  /** Starts what an answer's signature covers. Add each listing with {@link #addListing}. */
-  public static Encoder beginAnswer(PublicKey cluster, PublicKey reader, Read read) {
-    Encoder out = Domain.ANSWER.begin().id(cluster).id(reader);
-    return out.bytes(read.getNonce().toByteArray()).varint(read.getLeaseMs());
-  }
-
-  /** Adds a listing with the question that it answers, so that a gateway can change neither. */
-  public static void addListing(Encoder out, Ask ask, Quorums quorums, int slot, Listing listing) {
-    out.bytes(ask.getSpace().toByteArray()).varint(ask.getEpoch());
-    place(out.bytes(ask.getTopic().toByteArray()), ask.getPlaces(slot));
-    out.varint(listing.getStatusValue()).u8(listing.getMore() ? 1 : 0);
-    out.bytes(listing.getIds().toByteArray()).bytes(listing.getRoot().toByteArray());
-    place(out, listing.getEnd());
-    numbers(out, listing.getIncarnationsList());
-    numbers(out, quorums.signedPlacement());
-  }
-
-  private static void place(Encoder out, Place place) {
-    out.varint(place.getPosition()).bytes(place.getHash().toByteArray());
+  /**
+   * Reads the entry of a node that once signed something. Throws {@link FormatException} unless the
+   * operator endorsed it, or the map names its key.
+   */
+  static ClusterMap.Node signer(ClusterMap map, int number, ByteString encoded) {
+    FormatException.check(number >= 0, "no node has that number");
+    ClusterMap.Node entry = MapCodec.node(new Decoder(encoded.toByteArray()));
+    boolean isNamed =
+        number < map.nodes().size() && map.nodes().get(number).key().equals(entry.key());
+    FormatException.check(
+        isNamed || entry.isEndorsedBy(map.cluster(), number), "that is no node of this cluster");
+    return entry;
   }
 
   static void numbers(Encoder out, List<? extends Number> numbers) {

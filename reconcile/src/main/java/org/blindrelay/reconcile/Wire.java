@@ -13,6 +13,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.MapRequest;
 import org.blindrelay.wire.Place;
 import org.blindrelay.wire.Refusal;
@@ -24,6 +25,9 @@ public final class Wire {
 
   /** How many ids one node lists for one Read, in all its spaces. */
   public static final int MAX_IDS_PER_READ = 16_384;
+
+  /** How many ids an ask may name for its receipts. */
+  public static final int MAX_UNPROVED_IDS = 128;
 
   /** What to pack into one frame. It leaves room for all that is wrapped around it. */
   public static final int MAX_BATCH_BYTES = Link.MAX_FRAME_BYTES * 3 / 4;
@@ -59,6 +63,11 @@ public final class Wire {
       ids.add(in.hash());
     }
     return ids;
+  }
+
+  /** A listing's ids. A malformed one has none here, and fails when it is pulled. */
+  public static List<Hash> listed(Listing listing) {
+    return listing.getIds().size() % Hash.BYTES == 0 ? hashes(listing.getIds()) : List.of();
   }
 
   public static Place place(Cursor cursor) {

@@ -4,11 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.blindrelay.access.Chunks;
-import org.blindrelay.format.Encoder;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.NodeConfig;
+import org.blindrelay.reconcile.AnswerDigest;
 import org.blindrelay.reconcile.Quorums;
-import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Answer;
 import org.blindrelay.wire.Ask;
@@ -59,10 +58,10 @@ final class JointAnswer {
 
   private void send(List<Entry> batch) {
     PublicKey device = PublicKey.fromBytes(request.getDevice().toByteArray());
-    Encoder signed = Vouching.beginAnswer(config.map().cluster(), device, read);
+    AnswerDigest signed = new AnswerDigest(config.map().cluster(), device, read);
     Answer.Builder answer = Answer.newBuilder();
     for (Entry entry : batch) {
-      Vouching.addListing(signed, entry.ask, entry.quorums, entry.slot, entry.listing);
+      signed.add(entry.ask, entry.quorums, entry.slot, entry.listing);
       answer.addListings(entry.listing);
     }
     answer.setSignature(Wire.bytes(config.signer().sign(signed.hash())));

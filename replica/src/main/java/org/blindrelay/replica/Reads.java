@@ -89,7 +89,11 @@ final class Reads {
     Responder.Listed listed =
         new Responder(replica.holdings, device).list(ask, replica.slot(), budget);
     idsLeft -= listed.listing().getWeightsCount();
-    nameDamage(replica.holdings.store().space(space), listed.listing());
+    Listing.Status status = listed.listing().getStatus();
+    if (status == Listing.Status.FOLLOWS || status == Listing.Status.DIVERGED) {
+      nameDamage(replica.holdings.store().space(space), listed.listing());
+      addReceipt(replica, space, ask, listed.listing());
+    }
     streamBytesLeft -= listed.listing().getStreamedBytes();
     entries.add(new Entry(replica, ask, listed));
     shown.putIfAbsent(space, replica.holdings.store().space(space).end().position());
@@ -97,14 +101,26 @@ final class Reads {
 
   /** A damaged item is listed like any other, but a device that has it must not call it saved. */
   private void nameDamage(SpaceStore space, Listing.Builder listing) {
-    Listing.Status status = listing.getStatus();
-    if (status == Listing.Status.FOLLOWS || status == Listing.Status.DIVERGED) {
-      int limit = Math.max(0, Math.min(idsLeft, MAX_DAMAGED_IDS));
-      List<Store.Damage> damage = space.damage(limit + 1);
-      List<Hash> named = damage.stream().limit(limit).map(Store.Damage::id).toList();
-      listing.setDamaged(Wire.bytes(named)).setMoreDamaged(damage.size() > limit);
-      idsLeft -= named.size();
+    int limit = Math.max(0, Math.min(idsLeft, MAX_DAMAGED_IDS));
+    List<Store.Damage> damage = space.damage(limit + 1);
+    List<Hash> named = damage.stream().limit(limit).map(Store.Damage::id).toList();
+    listing.setDamaged(Wire.bytes(named)).setMoreDamaged(damage.size() > limit);
+    idsLeft -= named.size();
+  }
+
+  /** A reader that has nothing new gets none. */
+  private void addReceipt(Replica replica, Hash space, Ask ask, Listing.Builder listing) {
+    if (!read.getWithReceipts() || (ask.getUnproved().isEmpty() && listing.getIds().isEmpty())) {
+      return;
     }
+    List<Hash> unproved = Wire.hashes(ask.getUnproved());
+    check(unproved.size() <= Wire.MAX_UNPROVED_IDS, "a read asks for too long a receipt");
+    for (int index = 0; index < unproved.size(); index++) {
+      if (!replica.holdings.store().space(space).holds(unproved.get(index))) {
+        listing.addLacking(index);
+      }
+    }
+    listing.setContext(shard.contexts.of(replica, space));
   }
 
   private List<JointAnswer.Entry> vouch() {

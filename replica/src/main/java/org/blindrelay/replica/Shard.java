@@ -56,6 +56,7 @@ final class Shard {
   final GroupCommit disk;
   final LogTails tails = new LogTails(LOG_TAIL_BYTES);
   final Leases leases;
+  final ReceiptContexts contexts;
   final Watchers watchers;
   final Reservations reservations;
   final Calls calls = new Calls();
@@ -70,6 +71,7 @@ final class Shard {
     this.loop = loop;
     this.disk = new GroupCommit(engine, syncer, loop);
     this.leases = new Leases(loop, host.events);
+    this.contexts = new ReceiptContexts(host.revocations);
     this.watchers = new Watchers(loop, disk);
     this.reservations = new Reservations(loop);
     this.slowLane = new SlowLane(loop);

@@ -359,6 +359,9 @@ final class Writes {
         Receipt.newBuilder().setSpace(put.getSpace()).setEpoch(put.getEpoch());
     receipt.addAllIncarnations(replica.incarnations()).setIds(Wire.bytes(held));
     receipt.addAllPlacement(replica.quorums().signedPlacement());
+    if (put.getWithContext()) {
+      receipt.setContext(replica.shard.contexts.of(replica, space.id()));
+    }
     Hash digest = Vouching.receiptDigest(config.map().cluster(), receipt);
     receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
     reply.accept(Frame.newBuilder().setReceipt(withStored ? receipt.setStored(stored) : receipt));

@@ -79,6 +79,7 @@ final class Calm {
     List<Ledger.Entry> survivors = converge();
     onEveryTablet(this::admitAll);
     demandThreeCopies(hasAdmitted ? converge() : survivors);
+    onEveryTablet(ProofClaims::checkAll);
   }
 
   /** Returns the {@link #survivors}. */

@@ -6,10 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.ClusterMap;
-import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.MapCodec;
+import org.blindrelay.reconcile.AnswerDigest;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
@@ -166,14 +166,13 @@ final class Liar implements Network.Tap {
 
   private Answer.Builder answer(Tablet reader, Read read, Frame frame) {
     Answer.Builder answer = frame.getAnswer().toBuilder().clearListings();
-    Encoder signed = Vouching.beginAnswer(world.map.cluster(), reader.id, read);
+    AnswerDigest signed = new AnswerDigest(world.map.cluster(), reader.id, read);
     for (Listing truth : frame.getAnswer().getListingsList()) {
       Ask ask = read.getAsks(truth.getIndex());
       Hash space = Wire.hash(ask.getSpace());
       Listing listing = dice.chance(0.6) ? forger.listing(truth, space) : truth;
       Quorums quorums = world.quorumsOf(ask);
-      Vouching.addListing(
-          signed, ask, quorums, quorums.members().indexOf(frame.getNode()), listing);
+      signed.add(ask, quorums, quorums.members().indexOf(frame.getNode()), listing);
       answer.addListings(listing);
     }
     return hasAllKeys

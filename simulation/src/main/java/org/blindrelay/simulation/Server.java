@@ -191,6 +191,10 @@ final class Server implements Durability.Replica {
     return disks.stream().anyMatch(disk -> disk.everFsynced().contains(body));
   }
 
+  boolean fsyncedBefore(ByteString body, ByteString other) {
+    return disks.stream().anyMatch(disk -> disk.fsyncedBefore(body, other));
+  }
+
   Set<ByteString> everFsynced() {
     Set<ByteString> all = new HashSet<>();
     disks.forEach(disk -> all.addAll(disk.everFsynced()));

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.AnswerDigest;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Vouching;
 import org.blindrelay.reconcile.Wire;
@@ -61,7 +61,7 @@ final class Garbler implements Network.Tap {
   }
 
   private Answer.Builder signAgain(Frame truth, Answer.Builder answer, Read read, Tablet reader) {
-    Encoder signed = Vouching.beginAnswer(world.map.cluster(), reader.id, read);
+    AnswerDigest signed = new AnswerDigest(world.map.cluster(), reader.id, read);
     for (Listing listing : answer.getListingsList()) {
       Ask ask = read.getAsks(Math.floorMod(listing.getIndex(), read.getAsksCount()));
       Quorums quorums = world.quorumsOf(ask);
@@ -69,7 +69,7 @@ final class Garbler implements Network.Tap {
       if (slot < 0 || listing.getStatusValue() < 0 || listing.getStatusValue() > 3) {
         return answer;
       }
-      Vouching.addListing(signed, ask, quorums, slot, listing);
+      signed.add(ask, quorums, slot, listing);
     }
     return answer.setSignature(sign(truth, signed.hash()));
   }

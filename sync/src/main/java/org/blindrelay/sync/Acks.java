@@ -124,6 +124,9 @@ final class Acks {
     if (!batch.writes().isEmpty()) {
       engine().write(batch);
     }
+    if (!entries.isEmpty()) {
+      host.outbox().receipts().keep(entries.get(0).space(), pair);
+    }
     tally.progress += vouched.size();
     retire(vouched);
   }
@@ -269,7 +272,8 @@ final class Acks {
 
   private void noteLoss(Hash space, Hash item, Map<Integer, Receipt> receipts) {
     losses.add(
-        new LostItem(space, item, receipts, NodeKeys.signers(engine(), host.map(), receipts)));
+        new LostItem(
+            space, item, receipts, NodeKeys.signers(host.holdings(), host.map(), receipts)));
   }
 
   /** A quorum lacks a bundle that this device saw saved, and has freed. */

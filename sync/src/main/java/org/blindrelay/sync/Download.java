@@ -10,16 +10,16 @@ import java.util.List;
 import java.util.Map;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.format.ClusterMap;
-import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
-import org.blindrelay.reconcile.Vouching;
+import org.blindrelay.reconcile.AnswerDigest;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Answer;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Read;
+import org.blindrelay.wire.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,7 @@ final class Download {
             spaces(), Wire.MAX_ASKS, Wire.MAX_BATCH_BYTES, one -> one.ask().getSerializedSize())) {
       Read.Builder builder =
           Read.newBuilder().setNonce(nonce).setLeaseMs(leaseMillis).setWatch(watch);
-      builder.setQuorumOnly(quorumOnly);
+      builder.setQuorumOnly(quorumOnly).setWithReceipts(true);
       batch.forEach(space -> builder.addAsks(space.ask()));
       Read read = builder.build();
       round.calls.ask(Frame.newBuilder().setRead(read), reply -> replied(read, batch, reply));
@@ -115,34 +115,44 @@ final class Download {
       if (space != null) {
         space.streamed(node, reply);
       }
-    } else if (isSigned(read, batch, node, reply.getAnswer())) {
-      for (Listing listing : reply.getAnswer().getListingsList()) {
-        batch.get(listing.getIndex()).answered(node, listing);
-      }
     } else {
-      String cause = round.wronglySigned(node, "answer");
-      batch.forEach(space -> space.misanswered(node, cause));
+      answered(read, batch, node, reply.getAnswer());
     }
   }
 
-  private boolean isSigned(Read read, List<SpaceDownload> batch, int node, Answer answer) {
+  private void answered(Read read, List<SpaceDownload> batch, int node, Answer answer) {
+    AnswerDigest signed = verified(read, batch, node, answer);
+    if (signed == null) {
+      String cause = round.wronglySigned(node, "answer");
+      batch.forEach(space -> space.misanswered(node, cause));
+      return;
+    }
+    Map<Integer, Receipt> receipts = signed.receipts(answer.getSignature());
+    for (Listing listing : answer.getListingsList()) {
+      batch.get(listing.getIndex()).answered(node, listing, receipts.get(listing.getIndex()));
+    }
+  }
+
+  /** Null unless that node has signed the answer. */
+  private @Nullable AnswerDigest verified(
+      Read read, List<SpaceDownload> batch, int node, Answer answer) {
     ClusterMap map = round.host.map();
-    Encoder signed = Vouching.beginAnswer(map.cluster(), round.host.signer().publicKey(), read);
+    AnswerDigest signed = new AnswerDigest(map.cluster(), round.host.signer().publicKey(), read);
     for (Listing listing : answer.getListingsList()) {
       int index = listing.getIndex();
       int slot = index >= 0 && index < batch.size() ? batch.get(index).slotOf(node) : -1;
       if (slot < 0 || listing.getDamaged().size() % Hash.BYTES != 0) {
-        return false;
+        return null;
       }
-      Vouching.addListing(signed, read.getAsks(index), batch.get(index).quorums(), slot, listing);
+      signed.add(read.getAsks(index), batch.get(index).quorums(), slot, listing);
     }
     if (answer.getListingsCount() == 0) {
-      return false;
+      return null;
     }
     SpaceDownload first = batch.get(answer.getListings(0).getIndex());
     PublicKey key = first.quorums().node(first.slotOf(node)).key();
     byte[] signature = answer.getSignature().toByteArray();
-    return round.host.holdings().verifier().signed(key, signed.hash(), signature);
+    return round.host.holdings().verifier().signed(key, signed.hash(), signature) ? signed : null;
   }
 
   /** A space has heard all that it will wait for. */

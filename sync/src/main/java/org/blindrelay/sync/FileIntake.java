@@ -184,6 +184,7 @@ public final class FileIntake {
         problems.add("some work in " + host.describe(space) + " was left out: " + e.getMessage());
       }
     }
+    ReceiptExchange.take(host, space, put.getReceiptsList());
   }
 
   private void take(Item item, boolean fromCluster) {

@@ -25,13 +25,14 @@ import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Outbox.Entry;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
+import org.blindrelay.wire.ReceiptQuorum;
 import org.blindrelay.wire.Revocations;
 
 /**
  * Writes a device's work as the Puts that would upload it, each with a waybill: notices first, and
  * in each space the access records first. Ahead of those go the revocation list, and the removals
- * that the cluster has, in case its host hides them from the reader. Call it without the lock,
- * which it takes in short turns.
+ * that the cluster has, in case its host hides them from the reader. The receipts that it keeps for
+ * a space's items follow those. Call it without the lock, which it takes in short turns.
  */
 public final class FileOutput {
   private static final int ITEMS_PER_TURN = 64;
@@ -56,7 +57,12 @@ public final class FileOutput {
     RevocationWire.pagesFor(Revocations.getDefaultInstance(), list)
         .forEach(page -> out.accept(page.build()));
     host.transact(this::savedRemovals).forEach((space, ids) -> writeSpace(space, ids, true));
-    host.transact(() -> select(whole)).forEach((space, ids) -> writeSpace(space, ids, false));
+    host.transact(() -> select(whole))
+        .forEach(
+            (space, ids) -> {
+              writeSpace(space, ids, false);
+              writeReceipts(space, ids);
+            });
     return new FileOutcome(changes, List.copyOf(problems));
   }
 
@@ -123,7 +129,7 @@ public final class FileOutput {
       PutPlan plan = host.transact(() -> plan(space, some, plannedParts));
       while (!plan.isEmpty()) {
         Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space)).setFromCluster(fromCluster);
-        put.setPartial(partial);
+        put.setPartial(partial).setWithContext(true);
         host.transact(() -> plan.next(put, new ArrayList<>(), true));
         out.accept(Waybills.sign(put, host.signer(), listHash));
       }
@@ -131,6 +137,14 @@ public final class FileOutput {
         problems.add(
             "some work in " + host.describe(space) + " could not be read, and is left out");
       }
+    }
+  }
+
+  private void writeReceipts(Hash space, List<Hash> ids) {
+    for (List<ReceiptQuorum> some :
+        host.transact(() -> ReceiptExchange.toPassOn(host, space, ids))) {
+      Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space)).setFromCluster(true);
+      out.accept(Waybills.sign(put.addAllReceipts(some), host.signer(), listHash));
     }
   }
 

@@ -6,6 +6,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.ReadMark;
 import org.blindrelay.wire.Ask;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,17 @@ final class Marks {
     Ask.Builder ask = targets.get(source).ask().setEpoch(epoch).setSource(source);
     marks.forEach(mark -> ask.addPlaces(Pull.place(mark)));
     return ask;
+  }
+
+  /** The device's items that any of the replicas has listed, and so will not list again. */
+  PositionSet listed() {
+    PositionSet listed = new PositionSet();
+    for (ReadMark mark : marks) {
+      if (mark != null) {
+        listed.addAll(mark.listed());
+      }
+    }
+    return listed;
   }
 
   Pull.Target target(int slot) {

@@ -2,19 +2,19 @@ package org.blindrelay.sync;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
-import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
-import org.blindrelay.reconcile.Vouching;
+import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.ReceiptProof;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.Engine;
 import org.blindrelay.wire.Receipt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes' entries that are not in the device's present map, but may have signed its receipts.
@@ -30,36 +30,48 @@ public final class NodeKeys {
     for (int number = 0; number < other.nodes().size(); number++) {
       ClusterMap.Node node = other.nodes().get(number);
       if (number >= present.nodes().size() || !present.nodes().get(number).isSameHostAs(node)) {
-        Encoder entry = new Encoder();
-        MapCodec.node(entry, node);
-        batch.put(PRIVATE, key(number).id(node.key()).toBytes(), entry.toBytes());
+        batch.put(PRIVATE, key(number).id(node.key()).toBytes(), encode(node));
       }
     }
     return batch;
   }
 
+  static byte[] encode(ClusterMap.Node node) {
+    Encoder entry = new Encoder();
+    MapCodec.node(entry, node);
+    return entry.toBytes();
+  }
+
   /** The entry under which each node signed its receipt, where that is known. */
   static Map<Integer, ClusterMap.Node> signers(
-      Engine engine, ClusterMap present, Map<Integer, Receipt> receipts) {
+      Holdings holdings, ClusterMap present, Map<Integer, Receipt> receipts) {
     Map<Integer, ClusterMap.Node> signers = new TreeMap<>();
     receipts.forEach(
-        (number, receipt) -> {
-          List<ClusterMap.Node> entries = new ArrayList<>();
-          engine.scan(
-              PRIVATE,
-              key(number).toBytes(),
-              (key, value) -> entries.add(MapCodec.node(new Decoder(value))));
-          if (number < present.nodes().size()) {
-            entries.add(present.nodes().get(number));
-          }
-          Hash digest = Vouching.receiptDigest(present.cluster(), receipt);
-          for (ClusterMap.Node entry : entries) {
-            if (entry.key().signed(digest, receipt.getSignature().toByteArray())) {
-              signers.put(number, entry);
-            }
-          }
-        });
+        (number, receipt) ->
+            signers.computeIfAbsent(number, node -> signer(holdings, present, node, receipt)));
     return signers;
+  }
+
+  static ClusterMap.@Nullable Node signer(
+      Holdings holdings, ClusterMap present, int number, Receipt receipt) {
+    Deque<ClusterMap.Node> entries = new ArrayDeque<>();
+    holdings
+        .store()
+        .engine()
+        .scan(
+            PRIVATE,
+            key(number).toBytes(),
+            (key, value) -> entries.add(MapCodec.node(new Decoder(value))));
+    if (number < present.nodes().size()) {
+      entries.addFirst(present.nodes().get(number));
+    }
+    return entries.stream()
+        .filter(
+            entry ->
+                ReceiptProof.isSignedBy(
+                    entry.key(), present.cluster(), receipt, holdings.verifier()))
+        .findFirst()
+        .orElse(null);
   }
 
   private static Encoder key(int number) {

@@ -91,10 +91,16 @@ public final class Outbox {
 
   private final Holdings holdings;
   private final Saved saved;
+  private final ReceiptStore receipts;
 
   public Outbox(Holdings holdings, PublicKey self) {
     this.holdings = holdings;
     this.saved = new Saved(holdings, this, self);
+    this.receipts = new ReceiptStore(holdings);
+  }
+
+  public ReceiptStore receipts() {
+    return receipts;
   }
 
   public Saved saved() {

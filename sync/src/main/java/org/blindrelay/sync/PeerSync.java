@@ -167,7 +167,7 @@ public final class PeerSync implements Link.Listener {
         transfers++;
       } else if (frame.hasShare()) {
         heard(peer, frame.getShare());
-      } else if (Responder.serves(frame)) {
+      } else if (Responder.serves(frame) || frame.hasAskReceipts()) {
         serve(peer, frame);
       } else if (calls.deliver(frame) && frame.hasObjects()) {
         tally.progress++;
@@ -292,6 +292,7 @@ public final class PeerSync implements Link.Listener {
   }
 
   private void pull(PublicKey from, Hash space, @Nullable Topic topic) {
+    ReceiptExchange receipts = new ReceiptExchange(host, requests, space);
     Consumer<Pull> next =
         ended -> {
           requests.forget();
@@ -311,16 +312,21 @@ public final class PeerSync implements Link.Listener {
           if (topic != null && wantsDocuments(space)) {
             pull(from, space, null);
           } else {
-            loop.execute(() -> pullNext(from));
+            receipts.fetch(() -> loop.execute(() -> pullNext(from)));
           }
         };
-    new Pull(new PeerIntake(), new Pull.Target(space, from, topic), requests, next).start();
+    new Pull(new PeerIntake(), new Pull.Target(space, from, topic), receipts, next).start();
   }
 
   private void serve(PublicKey reader, Frame request) {
     Consumer<Frame.Builder> reply = frame -> send(frame.setRequest(request.getRequest()));
     try {
-      new Responder(holdings, reader).serve(request, reply);
+      if (request.hasAskReceipts()) {
+        ReceiptExchange.answer(host, reader, request.getAskReceipts(), reply);
+      } else {
+        new Responder(holdings, reader)
+            .serve(request, frame -> reply.accept(ReceiptExchange.announce(host, request, frame)));
+      }
       tally.progress += request.hasGet() ? 1 : 0;
     } catch (Refused e) {
       reply.accept(e.frame());

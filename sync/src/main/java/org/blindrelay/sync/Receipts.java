@@ -27,12 +27,22 @@ final class Receipts {
   private Receipts() {}
 
   static void put(Batch batch, List<Hash> items, Map<Integer, Receipt> pair) {
-    Encoder out = new Encoder();
-    pair.forEach((node, receipt) -> out.varint(node).bytes(receipt.toByteArray()));
-    byte[] encoded = out.toBytes();
-    Hash name = Domain.RECEIPT.begin().raw(encoded).hash();
-    batch.put(PRIVATE, key(PAIR, name), encoded);
+    Hash name = nameOf(pair);
+    batch.put(PRIVATE, key(PAIR, name), encode(pair, new Encoder()).toBytes());
     items.forEach(item -> batch.put(PRIVATE, key(BY_ITEM, item), name.toBytes()));
+  }
+
+  static Hash nameOf(Map<Integer, Receipt> pair) {
+    return encode(pair, Domain.RECEIPT.begin()).hash();
+  }
+
+  private static Encoder encode(Map<Integer, Receipt> pair, Encoder out) {
+    pair.forEach((node, receipt) -> out.varint(node).bytes(receipt.toByteArray()));
+    return out;
+  }
+
+  static boolean has(Engine engine, Hash name) {
+    return engine.getUnlessDamaged(PRIVATE, key(PAIR, name)) != null;
   }
 
   /**
@@ -65,9 +75,13 @@ final class Receipts {
 
   /** Returns the receipts by node, or none if this device never saw the item acked. */
   static Map<Integer, Receipt> of(Engine engine, Hash item) {
-    Map<Integer, Receipt> pair = new TreeMap<>();
     byte[] name = engine.get(PRIVATE, key(BY_ITEM, item));
-    byte[] encoded = name == null ? null : engine.get(PRIVATE, key(PAIR, Hash.fromBytes(name)));
+    return name == null ? Map.of() : named(engine, Hash.fromBytes(name));
+  }
+
+  static Map<Integer, Receipt> named(Engine engine, Hash name) {
+    Map<Integer, Receipt> pair = new TreeMap<>();
+    byte[] encoded = engine.get(PRIVATE, key(PAIR, name));
     Decoder in = new Decoder(encoded == null ? new byte[0] : encoded);
     while (in.remaining() > 0) {
       try {

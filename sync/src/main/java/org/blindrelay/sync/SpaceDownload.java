@@ -3,7 +3,6 @@ package org.blindrelay.sync;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -37,6 +37,7 @@ import org.blindrelay.store.Store;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,7 @@ final class SpaceDownload {
   private final Ask ask;
   private final long lengthWhenAsked;
   private final List<Heard> heard = new ArrayList<>();
+  private final Map<Integer, Receipt> receipts = new TreeMap<>();
   private final Set<Integer> failedSlots = new HashSet<>();
   private final Set<String> refusals = new LinkedHashSet<>();
   private final Deque<Heard> toPull = new ArrayDeque<>();
@@ -100,6 +102,7 @@ final class SpaceDownload {
     if (download.quorumOnly) {
       marks.target(source).stream(builder, marks.mark(source), intake, intake.streamBytes());
     }
+    builder.setUnproved(Wire.bytes(kept().proved.unprovedHeads(space, marks.listed())));
     this.lengthWhenAsked = length();
     this.ask = builder.build();
   }
@@ -273,10 +276,13 @@ final class SpaceDownload {
     return heard.stream().anyMatch(one -> one.slot == slot);
   }
 
-  void answered(int node, Listing listing) {
+  void answered(int node, Listing listing, @Nullable Receipt receipt) {
     Heard answer = new Heard(slotOf(node), listing);
     if (hasAnswered(answer.slot)) {
       return;
+    }
+    if (receipt != null) {
+      receipts.put(node, receipt);
     }
     heard.add(answer.slot == marks.source() ? 0 : heard.size(), answer);
     if (finished) {
@@ -357,15 +363,9 @@ final class SpaceDownload {
   }
 
   private Set<Hash> namedByAll() {
-    Set<Hash> named = new LinkedHashSet<>(ids(chosen.get(0)));
-    chosen.forEach(one -> named.retainAll(new HashSet<>(ids(one))));
+    Set<Hash> named = new LinkedHashSet<>(Wire.listed(chosen.get(0).listing));
+    chosen.forEach(one -> named.retainAll(new HashSet<>(Wire.listed(one.listing))));
     return named;
-  }
-
-  /** A malformed listing fails when it is pulled. */
-  private static List<Hash> ids(Heard answer) {
-    ByteString ids = answer.listing.getIds();
-    return ids.size() % Hash.BYTES == 0 ? Wire.hashes(ids) : List.of();
   }
 
   /** Two answers that disagree satisfy the gateway. The next round asks all three. */
@@ -413,11 +413,23 @@ final class SpaceDownload {
       return;
     }
     finished = true;
+    keepReceipts();
     heard.stream().filter(one -> !pulls.containsKey(one.slot)).forEach(this::advanceCursor);
     if (hasQuorum && isTurnedAway() && belongs()) {
       offerAccessRecords();
     }
     download.finished();
+  }
+
+  private void keepReceipts() {
+    receipts.keySet().removeIf(node -> chosen.stream().noneMatch(one -> one.slot == slotOf(node)));
+    if (hasQuorum && receipts.size() == chosen.size()) {
+      kept().keep(space, receipts);
+    }
+  }
+
+  private ReceiptStore kept() {
+    return round.host.outbox().receipts();
   }
 
   private void pull(Heard answer, Runnable ended) {

@@ -280,7 +280,10 @@ final class SpaceUpload {
   }
 
   private Put.Builder newPut() {
-    return Put.newBuilder().setSpace(Wire.bytes(space)).setEpoch(quorums.epoch());
+    return Put.newBuilder()
+        .setSpace(Wire.bytes(space))
+        .setEpoch(quorums.epoch())
+        .setWithContext(true);
   }
 
   private boolean areQuorum(Set<Integer> nodes) {

@@ -37,6 +37,9 @@ public interface SyncHost {
 
   ClusterMap map();
 
+  /** The map under which old signatures are checked, or null if the device knows no cluster. */
+  @Nullable ClusterMap mapForProofs();
+
   /** Stores a map that has been checked, in place of the present one. */
   void adopt(ClusterMap other);
 

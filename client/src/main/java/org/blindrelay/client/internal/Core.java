@@ -298,6 +298,11 @@ public final class Core implements LoopHost {
   }
 
   @Override
+  public @Nullable ClusterMap mapForProofs() {
+    return cluster.forDates();
+  }
+
+  @Override
   public void adopt(ClusterMap other) {
     cluster.adopt(other);
   }

@@ -68,6 +68,7 @@ public final class Erasure {
     batch.delete(PRIVATE, SpaceReader.indexesKey().id(space).toBytes());
     workspace.documents.erase(space);
     workspace.outbox.erase(space);
+    workspace.outbox.receipts().erase(space, batch);
     workspace.holdings.store().erase(space, batch);
     workspace.reload();
     engine.shrink(); // Until then the old pages lie in the file beside its log.

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +75,7 @@ public final class Disk {
     this.durable = rows;
     this.visible = rows.copy();
     this.bodies = new LinkedHashSet<>(bodies);
-    this.everFsynced = new HashSet<>(bodies);
+    this.everFsynced = new LinkedHashSet<>(bodies);
   }
 
   /** A sound copy of what is durable. */
@@ -163,6 +162,11 @@ public final class Disk {
 
   public Set<ByteString> everFsynced() {
     return everFsynced;
+  }
+
+  /** Whether it has ever fsynced one body while it had never fsynced another. */
+  public boolean fsyncedBefore(ByteString body, ByteString other) {
+    return everFsynced.stream().takeWhile(each -> !each.equals(other)).anyMatch(body::equals);
   }
 
   public boolean holdsIntact(ByteString body) {

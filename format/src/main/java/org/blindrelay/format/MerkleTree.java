@@ -4,14 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The Merkle tree over a bundle's changes. Leaves are change ids, which are hashed in another
- * domain than inner nodes. The odd node at the end of a level moves up unchanged. A level is its
- * hashes end to end.
+ * The Merkle tree over a bundle's changes, or over an answer and its receipts. Leaves are hashed in
+ * another domain than inner nodes. The odd node at the end of a level moves up unchanged. A level
+ * is its hashes end to end.
  */
-final class ChangeTree {
-  private ChangeTree() {}
+public final class MerkleTree {
+  private MerkleTree() {}
 
-  static Hash root(byte[] leaves) {
+  public static Hash root(byte[] leaves) {
     byte[] level = leaves;
     while (level.length > Hash.BYTES) {
       level = parents(level);
@@ -19,8 +19,8 @@ final class ChangeTree {
     return Hash.at(level, 0);
   }
 
-  /** For each change, the siblings on its way to the root. */
-  static List<List<Hash>> paths(byte[] leaves) {
+  /** For each leaf, the siblings on its way to the root. */
+  public static List<List<Hash>> paths(byte[] leaves) {
     List<List<Hash>> paths = new ArrayList<>();
     while (paths.size() < leaves.length / Hash.BYTES) {
       paths.add(new ArrayList<>());
@@ -38,8 +38,8 @@ final class ChangeTree {
     return paths;
   }
 
-  static Hash rootFromPath(Hash leaf, int index, int count, List<Hash> path) {
-    FormatException.check(index < count, "a change's place is outside its bundle");
+  public static Hash rootFromPath(Hash leaf, int index, int count, List<Hash> path) {
+    FormatException.check(index >= 0 && index < count, "a Merkle path starts outside its tree");
     Hash hash = leaf;
     int used = 0;
     for (int at = index, size = count; size > 1; at /= 2, size = (size + 1) / 2) {
