@@ -14,28 +14,28 @@
   </licenses>
 
   <modules>
-    <module>format</module>
-    <module>access</module>
-    <module>store</module>
-    <module>store-sqlite</module>
-    <module>store-rocksdb</module>
-    <module>reconcile</module>
-    <module>transport</module>
-    <module>host</module>
-    <module>gateway</module>
-    <module>replica</module>
-    <module>node</module>
-    <module>membership</module>
-    <module>server</module>
-    <module>merge</module>
-    <module>secrets</module>
-    <module>sync</module>
-    <module>client</module>
-    <module>discovery</module>
-    <module>app</module>
-    <module>fleet</module>
-    <module>chaos</module>
-    <module>simulation</module>
+    <module>core/format</module>
+    <module>core/access</module>
+    <module>core/store</module>
+    <module>device/store-sqlite</module>
+    <module>server/store-rocksdb</module>
+    <module>core/reconcile</module>
+    <module>core/transport</module>
+    <module>server/host</module>
+    <module>server/gateway</module>
+    <module>server/replica</module>
+    <module>server/node</module>
+    <module>server/membership</module>
+    <module>server/daemon</module>
+    <module>device/merge</module>
+    <module>device/secrets</module>
+    <module>device/sync</module>
+    <module>device/client</module>
+    <module>device/discovery</module>
+    <module>device/app</module>
+    <module>testing/fleet</module>
+    <module>testing/chaos</module>
+    <module>testing/simulation</module>
     <module>cli</module>
   </modules>
 
@@ -266,7 +266,7 @@
     <profile>
       <id>android</id>
       <modules>
-        <module>android</module>
+        <module>device/android</module>
       </modules>
     </profile>
     <!-- The library's sources and Javadoc, and a folder to publish in. release/build runs it. -->

@@ -6,8 +6,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from rig import *
 
-built = {"SIMULATION_BUILT": "1"} if (ROOT / "simulation/target/classpath").exists() else {}
-seen = run("seeds", 100_031_330 + CONTROL, 1, 1, cli=ROOT / "simulation/run", env=built, allow=ANY, timeout=550)
+built = {"SIMULATION_BUILT": "1"} if (ROOT / "testing/simulation/target/classpath").exists() else {}
+seen = run("seeds", 100_031_330 + CONTROL, 1, 1, cli=ROOT / "testing/simulation/run", env=built, allow=ANY, timeout=550)
 words = seen.stdout + seen.stderr
 is_stuck = "cannot sync" in words and "is damaged" in words
 need(is_stuck or ": 0 failed" in words, words[-300:])

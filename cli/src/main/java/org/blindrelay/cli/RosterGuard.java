@@ -57,7 +57,7 @@ final class RosterGuard {
     Core core = administrator.core();
     return core.transact(
         () -> {
-          Rights rights = core.holdings().access(space.id()).rights();
+          Rights rights = core.verifiedStore().access(space.id()).rights();
           return Optional.ofNullable(
               undoes(rights, device, requireNonNull(row.role()), space.name()));
         });

@@ -189,7 +189,7 @@ class HostileFetchTest extends WithPort {
             replay,
             replay.merged().snapshot(),
             new SnapshotBody.Setting(topic, context.epoch(), key, new byte[0]),
-            liar.holdings().store().space(context.space())::addPart);
+            liar.verifiedStore().store().space(context.space())::addPart);
     SnapshotHeader truth = body.header();
     SnapshotHeader header =
         new SnapshotHeader(

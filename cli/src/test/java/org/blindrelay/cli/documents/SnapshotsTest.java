@@ -209,7 +209,7 @@ class SnapshotsTest extends WithPort {
   void aSyncBesideAnotherHasReportedAllThatItStoredWhenTheOtherEnds() {
     Device newcomer = port.newcomer("ended", Role.READER);
     Core core = newcomer.core();
-    LongSupplier stored = () -> core.transact(() -> core.holdings().store().feedEnd());
+    LongSupplier stored = () -> core.transact(() -> core.verifiedStore().store().feedEnd());
     long before = stored.getAsLong();
     Heard heard = new Heard();
 
@@ -406,7 +406,7 @@ class SnapshotsTest extends WithPort {
                       context.epoch(),
                       bodyKey.apply(key),
                       core.keyring().settledAccessVersion(space)),
-                  core.holdings().store().space(space)::addPart);
+                  core.verifiedStore().store().space(space)::addPart);
           core.outbox().publish(body.sign(context, core.signer(), Hash.ZERO), new Batch());
         });
     // Its own sync would go on to audit the forgery, and replace it.

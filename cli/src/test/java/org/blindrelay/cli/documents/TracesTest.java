@@ -90,7 +90,7 @@ class TracesTest extends WithPort {
       device = port.writer(space);
       document = device.space(space).document("paper");
       core = device.core();
-      core.holdings()
+      core.verifiedStore()
           .observe(
               item -> {
                 if (item instanceof Bundle bundle

@@ -21,7 +21,7 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Statement;
-import org.blindrelay.reconcile.Holdings;
+import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.AfterAll;
@@ -69,12 +69,15 @@ class RelayedKeysTest {
     Hash space = core.spaceId("liner");
     core.run(
         () -> {
-          Holdings holdings = core.holdings();
+          VerifiedStore verifiedStore = core.verifiedStore();
           long position =
-              holdings.store().space(space).position(core.keyring().writeContext(space).epoch());
-          Item epoch = requireNonNull(holdings.item(space, position));
+              verifiedStore
+                  .store()
+                  .space(space)
+                  .position(core.keyring().writeContext(space).epoch());
+          Item epoch = requireNonNull(verifiedStore.item(space, position));
           assertThat(epoch.parts()).hasSize(3);
-          assertThat(holdings.missingParts(epoch)).isEmpty();
+          assertThat(verifiedStore.missingParts(epoch)).isEmpty();
         });
   }
 
@@ -90,7 +93,10 @@ class RelayedKeysTest {
         AccessRecord.sign(space, core.signer(), grant, List.of(), repair, Wraps.of(Map.of()));
     Statement record =
         Statement.access(space, core.signer(), model.needs(), List.of(Hash.ZERO), model.payload());
-    core.run(() -> core.holdings().admit(core.holdings().verifier().verify(record), new Batch()));
+    core.run(
+        () ->
+            core.verifiedStore()
+                .admit(core.verifiedStore().verifier().verify(record), new Batch()));
 
     meetAtSea(vandal, mate);
     mate.space("tug").document("log").put("{}");

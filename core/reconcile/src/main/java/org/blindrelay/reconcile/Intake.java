@@ -1,0 +1,104 @@
+package org.blindrelay.reconcile;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Verified;
+import org.jspecify.annotations.Nullable;
+
+/** What differs between those who pull: a replica, a device from the cluster, one from a peer. */
+public interface Intake {
+  /** Why an item that was fetched is given up on, when that is no fault of its own. */
+  String NEED_IS_ABSENT = "it needs an item that was not sent";
+
+  VerifiedStore verifiedStore();
+
+  /** Parses an item and checks its signature, or throws. */
+  default Verified verify(Hash space, ByteString encoded) {
+    return verifiedStore().verifier().verify(space, encoded.toByteArray());
+  }
+
+  /** Admits an item whose needs and wanted parts are here. */
+  void store(Verified verified);
+
+  /** Hears of so many bytes before any of them is stored. It may throw, to keep its disk usable. */
+  default void receiving(int bytes) {}
+
+  /** How many bytes may be on their way at once. */
+  int windowBytes();
+
+  /** How much a source may send unasked behind its first listing. */
+  default int streamBytes() {
+    return takesRidingParts() ? windowBytes() : 0;
+  }
+
+  /** Whether a bundle's parts should come along with it, unasked. */
+  default boolean takesRidingParts() {
+    return true;
+  }
+
+  /** Hears of an item that may have to wait for its turn, and could keep it meanwhile. */
+  default void setAside(Verified verified) {}
+
+  /** An item that an earlier pull fetched but did not live to store. */
+  default @Nullable Verified setAside(Hash space, Hash id) {
+    return null;
+  }
+
+  default List<Hash> wantedParts(Item item) {
+    return item.parts();
+  }
+
+  /** Whether to store an item without its wanted parts, whatever keeps them away. */
+  default boolean mayLackParts(Item item) {
+    return false;
+  }
+
+  /** Whether a source that never had an item's parts can still be read on from. */
+  default boolean sourceMayLackParts() {
+    return false;
+  }
+
+  default List<Hash> wantedChildren(Item item, Hash part, List<Hash> children) {
+    return children;
+  }
+
+  /** Those of an item's wanted parts that are not here. */
+  default List<Hash> missingParts(Item item) {
+    return verifiedStore()
+        .missingParts(
+            item.space(),
+            wantedParts(item),
+            (part, children) -> wantedChildren(item, part, children));
+  }
+
+  /** Whether a bundle may be stored although this need is unknown here, which leaves a hole. */
+  default boolean excuses(Hash need) {
+    return false;
+  }
+
+  /** The source's copy of an item is damaged or invalid. Returns whether to read on past it. */
+  boolean giveUpOnItem(Hash space, Hash item, String cause);
+
+  /** An item that was given up on is an access record. */
+  default void lacksRecord(Hash space, Hash record) {}
+
+  /** The source's copy of a part is damaged. Returns whether to store its item all the same. */
+  boolean giveUpOnPart(Item item, Hash part);
+
+  /** The same, for a part that was lost before its bundle was uploaded again without it. */
+  default boolean doWithoutPart(Item item, Hash part) {
+    return giveUpOnPart(item, part);
+  }
+
+  /** Whether items have moved in a log since it was made, so that its pulls must end. */
+  default boolean isOutdated() {
+    return false;
+  }
+
+  /** Whether to keep, with each cursor, which items its source has listed. */
+  default boolean notesListed() {
+    return false;
+  }
+}

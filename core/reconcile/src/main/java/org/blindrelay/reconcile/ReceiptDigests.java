@@ -1,0 +1,66 @@
+package org.blindrelay.reconcile;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.MapCodec;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.wire.ReceiptOrBuilder;
+
+/** What replicas sign. {@link Quorums} says which signatures are enough. */
+public final class ReceiptDigests {
+  /** The longest read lease. A starting replica waits this long before it vouches for anything. */
+  public static final int LEASE_CAP_MILLIS = 4000;
+
+  /** A lease that proves nothing and holds up nobody, so it is never refused. */
+  public static final int TOKEN_LEASE_MILLIS = 1;
+
+  /**
+   * A replica's signed view of who the partition's replicas are.
+   *
+   * @param slot the signer's place among the members
+   */
+  public record Vote(int slot, List<Long> incarnations) {
+    boolean agreesOn(int member, Vote other) {
+      return incarnations.get(member).equals(other.incarnations.get(member));
+    }
+  }
+
+  private ReceiptDigests() {}
+
+  /** What the signature of a receipt for a Put covers. */
+  public static Hash receiptDigest(PublicKey cluster, ReceiptOrBuilder receipt) {
+    Encoder out = Domain.RECEIPT.begin().id(cluster).bytes(receipt.getSpace().toByteArray());
+    numbers(out.varint(receipt.getEpoch()), receipt.getIncarnationsList());
+    out.bytes(receipt.getIds().toByteArray());
+    receipt.getPlacementList().forEach(out::varint);
+    byte[] context = receipt.getContext().toByteArray();
+    return context.length == 0
+        ? out.hash()
+        : Domain.RECEIPT_IN_CONTEXT.begin().id(out.hash()).bytes(context).hash();
+  }
+
+  /**
+   * Reads the entry of a node that once signed something. Throws {@link FormatException} unless the
+   * operator endorsed it, or the map names its key.
+   */
+  static ClusterMap.Node signer(ClusterMap map, int number, ByteString encoded) {
+    FormatException.check(number >= 0, "no node has that number");
+    ClusterMap.Node entry = MapCodec.node(new Decoder(encoded.toByteArray()));
+    boolean isNamed =
+        number < map.nodes().size() && map.nodes().get(number).key().equals(entry.key());
+    FormatException.check(
+        isNamed || entry.isEndorsedBy(map.cluster(), number), "that is no node of this cluster");
+    return entry;
+  }
+
+  static void numbers(Encoder out, List<? extends Number> numbers) {
+    out.varint(numbers.size());
+    numbers.forEach(number -> out.varint(number.longValue()));
+  }
+}

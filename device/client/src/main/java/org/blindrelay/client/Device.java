@@ -1,0 +1,395 @@
+package org.blindrelay.client;
+
+import static java.util.stream.Collectors.toList;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.blindrelay.client.coverage.Attachments;
+import org.blindrelay.client.documents.SnapshotWorker;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.DeviceHome;
+import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.internal.RecoveryFile;
+import org.blindrelay.client.internal.RecoveryKit;
+import org.blindrelay.client.query.Queries;
+import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.sync.TimeLimit;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.store.Engine;
+import org.blindrelay.transport.PeerListener;
+import org.blindrelay.transport.TlsDialer;
+
+/**
+ * One device: its keys, its encrypted store and its spaces. Thread-safe. While it is open, no other
+ * process can open its directory.
+ *
+ * <pre>{@code
+ * try (Device tablet = Device.open(home, Unlock.passphrase(words), DeviceOptions.defaults())) {
+ *   tablet.space("aurora").document("survey-2027").put("{\"hull\": \"sound\"}");
+ *   boolean saved = tablet.sync(SyncOptions.defaults()).upToDate();
+ * }
+ * }</pre>
+ *
+ * <p>Every refusal is a {@link BlindrelayException} whose message is meant for the user.
+ */
+public final class Device implements AutoCloseable {
+  private final DeviceHome home;
+  private final Core core;
+
+  private final DeviceOptions options;
+  private final SnapshotWorker snapshotWorker;
+  private final Queries queries;
+  private final Presence presence;
+
+  private Device(DeviceHome home, Core core, DeviceOptions options) {
+    this.home = home;
+    this.core = core;
+    this.options = options;
+    core.setPlatform(options.platform);
+    this.snapshotWorker = new SnapshotWorker(core, this::syncer);
+    this.queries = new Queries(core);
+    this.presence = new Presence(core, snapshotWorker, this::syncer);
+  }
+
+  /**
+   * Creates an organization in a new directory. The device, "admin", is its first administrator.
+   *
+   * @param recoveryFile a new file, to be kept offline, that gets the only copy of the recovery
+   *     key. If {@code unlock} is a passphrase, the file is locked with it.
+   */
+  public static Device createOrganization(
+      Path home, Unlock unlock, String name, Path recoveryFile, DeviceOptions options) {
+    RecoveryFile keeper = new RecoveryFile(recoveryFile, home, unlock.lock, new SecureRandom());
+    return found(home, unlock, name, keeper, options);
+  }
+
+  /**
+   * The same for a program that stores the recovery key in its own way. Until it has {@linkplain
+   * OrganizationView#exportRecoveryKey exported} the key, the device holds it, and says so.
+   */
+  public static Device createOrganization(
+      Path home, Unlock unlock, String name, DeviceOptions options) {
+    return found(home, unlock, name, RecoveryKit.Keeper.ON_DEVICE, options);
+  }
+
+  private static Device found(
+      Path home, Unlock unlock, String name, RecoveryKit.Keeper keeper, DeviceOptions options) {
+    String checked = Names.checked("organization", name);
+    return start(
+        home,
+        unlock,
+        options,
+        true,
+        (engine, random) ->
+            Core.createOrganization(engine, random, options.bundleLimit, checked, keeper));
+  }
+
+  /**
+   * Creates a device in a new directory, or opens the one of that name in it. Hand its {@link
+   * #enrolmentRequest} to an administrator.
+   */
+  public static Device request(Path home, Unlock unlock, String deviceName, DeviceOptions options) {
+    String checked = Names.checked("device", deviceName);
+    return start(
+        home,
+        unlock,
+        options,
+        true,
+        (engine, random) -> Core.request(engine, random, options.bundleLimit, checked));
+  }
+
+  /**
+   * Creates, in a new directory, a device that acts as the organization's recovery key. After a
+   * sync it administers every space. Delete the directory once it has done its job.
+   *
+   * @param unlock locks the new device, and opens the recovery file if that is locked
+   */
+  public static Device recover(
+      Path home, Unlock unlock, String recoveryJson, DeviceOptions options) {
+    String kit = RecoveryKit.unlocked(recoveryJson, unlock.lock);
+    return start(
+        home,
+        unlock,
+        options,
+        true,
+        (engine, random) -> Core.recover(engine, random, options.bundleLimit, kit));
+  }
+
+  /**
+   * Opens a device. It reads no document, unless it has to finish a freeing or a change of
+   * passphrase that was cut off, or to mend damage.
+   */
+  public static Device open(Path home, Unlock unlock, DeviceOptions options) {
+    return start(home, unlock, options, false, opening(options));
+  }
+
+  /**
+   * Gets a closed device going again after some of its rows or its unsent work have rotted, and
+   * keeps all that can still be read. It reads every such row and every bundle. On a sound device
+   * it changes nothing.
+   */
+  public static SalvageReport salvage(Path home, Unlock unlock, DeviceOptions options) {
+    return DeviceHome.salvage(home, unlock.lock, mode(options, false), new SecureRandom());
+  }
+
+  private static DeviceHome.Mode mode(DeviceOptions options, boolean create) {
+    return new DeviceHome.Mode(create, options.fsync, options.lockWait, options.platform);
+  }
+
+  private static BiFunction<Engine, Random, Core> opening(DeviceOptions options) {
+    return (engine, random) -> Core.open(engine, random, options.bundleLimit);
+  }
+
+  private static Device start(
+      Path directory,
+      Unlock unlock,
+      DeviceOptions options,
+      boolean create,
+      BiFunction<Engine, Random, Core> load) {
+    Random random = new SecureRandom();
+
+    return load(
+        DeviceHome.open(directory, unlock.lock, mode(options, create), random),
+        options,
+        random,
+        load);
+  }
+
+  private static Device load(
+      DeviceHome home,
+      DeviceOptions options,
+      Random random,
+      BiFunction<Engine, Random, Core> load) {
+    try {
+      return new Device(home, load.apply(home.engine(), random), options);
+    } catch (RuntimeException | Error e) {
+      home.close();
+      throw e;
+    }
+  }
+
+  /** The key that signs this device's changes. */
+  public PublicKey id() {
+    return core.identity().id();
+  }
+
+  /** What the organization calls this device. */
+  public String name() {
+    return core.identity().name();
+  }
+
+  /**
+   * Locks the device anew, and encrypts its whole store under a new key, in time that grows with
+   * the store. Earlier copies of its directory still open in the old way.
+   */
+  public void changeUnlock(Unlock unlock) {
+    core.run(() -> home.relock(unlock.lock, core.random()));
+  }
+
+  /** The public file that an administrator needs to enrol this device. */
+  public String enrolmentRequest() {
+    return core.enrolmentRequest();
+  }
+
+  /** As an administrator, enrols a device, and returns the invite for it to {@link #join} with. */
+  public String enroll(String requestJson) {
+    return core.enroll(requestJson);
+  }
+
+  /** Joins the organization that an invite names, and pins its cluster unless one is pinned. */
+  public void join(String inviteJson) {
+    core.join(inviteJson);
+  }
+
+  /** Whether it belongs to an organization yet. */
+  public boolean hasJoined() {
+    return core.hasJoined();
+  }
+
+  /** The organization's name, fingerprint and directory. */
+  public OrganizationView organization() {
+    return new OrganizationView(core);
+  }
+
+  /** The organization's public file, which its host needs. */
+  public String organizationJson() {
+    return core.organization().toJson();
+  }
+
+  /** Pins the cluster that this file describes. Later invites carry it. */
+  public void connect(String clusterJson) {
+    core.connect(clusterJson);
+  }
+
+  /** As an administrator of the organization, founds a space. */
+  public Space createSpace(String name) {
+    return new Space(core, queries, core.with(parts -> parts.spaces().create(name)));
+  }
+
+  /** The space with that name. Throws if this device has none. */
+  public Space space(String name) {
+    return new Space(core, queries, core.with(parts -> parts.spaces().find(name)));
+  }
+
+  /**
+   * The spaces on this device, in order of name. One whose first download has not yet brought this
+   * device's grant is left out. One whose key is missing is listed, and throws when it is read.
+   */
+  public List<Space> spaces() {
+    return core.with(parts -> parts.spaces().list()).stream()
+        .map(state -> new Space(core, queries, state))
+        .collect(toList());
+  }
+
+  /** Syncs with the cluster until this device is up to date or the time is up. */
+  public SyncResult sync(SyncOptions syncOptions) {
+    return presence.sync(syncOptions);
+  }
+
+  /**
+   * Says whether bytes cost money now. While they do, syncs with the cluster leave others'
+   * attachments there. The first complete sync afterwards downloads them. It starts as false.
+   */
+  public void setMetered(boolean metered) {
+    core.run(() -> core.following().coverage().setMetered(metered));
+  }
+
+  /** See {@link #setMetered}. */
+  public boolean isMetered() {
+    return core.transact(() -> core.following().coverage().isMetered());
+  }
+
+  /** Downloads an attachment that a metered sync left on the cluster. A new call resumes it. */
+  public void fetchAttachment(
+      String spaceName, String documentName, String attachmentName, SyncOptions syncOptions) {
+    TimeLimit limit = new TimeLimit(syncOptions.timeout());
+    Hash space = core.spaceId(spaceName);
+    new Attachments(core, this::syncer, limit)
+        .fetch(space, core.documents().attachmentRoots(core, space, documentName, attachmentName));
+  }
+
+  /**
+   * Stays connected until the result or the device is closed. Others' changes are stored as they
+   * reach the cluster, and {@link #sync} uses the open connection. It reconnects by itself.
+   */
+  public Subscription subscribe(SyncListener listener) {
+    return presence.subscribe(listener);
+  }
+
+  /**
+   * Keeps this device in sync until the result or the device is closed. It takes the place of an
+   * earlier background sync or subscription.
+   */
+  public BackgroundSync syncInBackground(BackgroundOptions backgroundOptions) {
+    core.organization(); // Refuses now if the device has not joined.
+    return presence.syncInBackground(backgroundOptions);
+  }
+
+  /**
+   * Gets one document from the cluster without the rest of its space: a published snapshot and what
+   * follows it, if the document is long. It can then be read, and after a sync also edited.
+   */
+  public FetchResult fetch(String spaceName, String documentName, SyncOptions syncOptions) {
+    return snapshotWorker.fetch(spaceName, documentName, syncOptions);
+  }
+
+  /** Exchanges changes with a device that {@linkplain #servePeers serves}. That saves nothing. */
+  public PeerSyncResult syncWithPeer(String address, SyncOptions syncOptions) {
+    Syncer nearby = new Syncer(core, new TlsDialer(options.sockets)); // No proxy lies between.
+    PeerSyncResult result = nearby.syncWithPeer(address, syncOptions);
+    snapshotWorker.resume();
+    return result;
+  }
+
+  /** Syncs by file, with a shipmate or through a {@link Courier}. */
+  public SyncFiles files() {
+    return new SyncFiles(core, snapshotWorker::resume);
+  }
+
+  /** Lets other devices of the organization sync the spaces that they share with this one. */
+  public PeerServer servePeers(InetSocketAddress address) {
+    return listen(address, syncer()::acceptPeer);
+  }
+
+  /**
+   * Closes this device and goes on serving peers from its directory, which is opened only while one
+   * is connected. Between their visits other programs can use the device.
+   */
+  public PeerServer closeAndServePeers(InetSocketAddress address) {
+    core.organization(); // Refuses now if the device has not joined.
+    Random random = core.random();
+    OnDemandPeers peers =
+        new OnDemandPeers(() -> load(home.reopen(random), options, random, opening(options)));
+    PeerServer server = listen(address, peers::accept);
+    close();
+    return server;
+  }
+
+  private static PeerServer listen(InetSocketAddress address, Supplier<Link.Listener> links) {
+    PeerListener listener = PeerListener.start(address, links);
+    return new PeerServer() {
+      @Override
+      public int port() {
+        return listener.port();
+      }
+
+      @Override
+      public void close() {
+        listener.close();
+      }
+    };
+  }
+
+  /** What is unsaved or held here. It does not touch the network. */
+  public DeviceStatus status() {
+    DeviceStatus status = core.status();
+    List<String> notices = new ArrayList<>(status.notices());
+    notices.addAll(core.with(RecoveryFile::notices));
+    return new DeviceStatus(
+        status.unackedChanges(),
+        status.unackedItems(),
+        status.spaces(),
+        status.heldChanges(),
+        notices);
+  }
+
+  /**
+   * The spaces that are being indexed now, if that takes more than a moment. It waits for nothing,
+   * so a screen can ask while another thread's query runs.
+   */
+  public List<IndexProgress> indexing() {
+    return queries.progress();
+  }
+
+  /** The device's insides, for this project's own tools. They may change in any release. */
+  public Core core() {
+    return core;
+  }
+
+  /**
+   * Waits for a running edit and for snapshot work, then frees the directory. Closing again does
+   * nothing.
+   */
+  @Override
+  public void close() {
+    presence.close();
+    queries.close();
+    snapshotWorker.close();
+    if (core.close()) {
+      home.close();
+    }
+  }
+
+  Syncer syncer() {
+    return new Syncer(
+        core, options.sockets == null ? TlsDialer.throughProxy() : new TlsDialer(options.sockets));
+  }
+}

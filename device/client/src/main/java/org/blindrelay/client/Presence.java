@@ -1,0 +1,119 @@
+package org.blindrelay.client;
+
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.blindrelay.client.background.Scheduler;
+import org.blindrelay.client.documents.SnapshotWorker;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.sync.Online;
+import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.sync.TimeLimit;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.sync.SyncObserver;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A device's standing connection to the cluster, and the background sync that may run it. There is
+ * at most one of each: a new one ends the last. Thread-safe.
+ */
+final class Presence implements AutoCloseable {
+  private final AtomicReference<@Nullable Online> online = new AtomicReference<>();
+  private final AtomicReference<@Nullable BackgroundSync> background = new AtomicReference<>();
+  private final Core core;
+  private final Supplier<Syncer> syncers;
+  private final SyncRun syncRun;
+
+  /** Rises with each subscription, background sync or closing. Guarded by this object. */
+  private int currentTurn;
+
+  Presence(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncers) {
+    this.core = core;
+    this.syncers = syncers;
+    this.syncRun = new SyncRun(core, snapshotWorker, syncers);
+  }
+
+  /** Syncs over the standing connection if it is open, and otherwise over one of its own. */
+  SyncResult sync(SyncOptions options) {
+    return syncWhile(options, () -> true);
+  }
+
+  private SyncResult syncWhile(SyncOptions options, BooleanSupplier wanted) {
+    return syncRun.run(options, cut -> syncOverAnyConnection(cut, wanted), wanted);
+  }
+
+  private SyncResult syncOverAnyConnection(SyncOptions options, BooleanSupplier wanted) {
+    TimeLimit limit = new TimeLimit(options.timeout());
+    return Optional.ofNullable(online.get())
+        .filter(Online::isOpen)
+        .flatMap(connection -> connection.sync(options))
+        .orElseGet(() -> syncers.get().syncWhile(limit.cut(options), wanted));
+  }
+
+  Subscription subscribe(SyncListener listener) {
+    int turn = nextTurn();
+    replaceBackground(null);
+    return stayOnline(listener, turn);
+  }
+
+  BackgroundSync syncInBackground(BackgroundOptions options) {
+    close();
+    int turn = nextTurn();
+    BackgroundSync started =
+        new Scheduler(
+            core,
+            listener -> stayOnline(listener, turn),
+            this::syncUnasked,
+            this::syncWhile,
+            options);
+    replaceBackground(started);
+    return started;
+  }
+
+  @Override
+  public void close() {
+    nextTurn();
+    replaceBackground(null);
+    replaceSubscription(null);
+  }
+
+  /** Attachments that were left earlier give way to an edit, and to going offline. */
+  private SyncResult syncUnasked(Online link, SyncOptions options) {
+    return syncRun.run(
+        options,
+        cut -> link.sync(cut).orElseThrow(() -> new BlindrelayException("the link was closed")),
+        () -> link.isOpen() && !core.with(parts -> parts.standing().hasUnsent()));
+  }
+
+  /** A background sync that was replaced as it connected must not replace its successor. */
+  private Online stayOnline(SyncObserver listener, int turn) {
+    Online connection = syncers.get().stayOnline(listener);
+    synchronized (this) {
+      if (turn == currentTurn) {
+        replaceSubscription(connection);
+      } else {
+        connection.close();
+      }
+    }
+    return connection;
+  }
+
+  private synchronized int nextTurn() {
+    return ++currentTurn;
+  }
+
+  private void replaceBackground(@Nullable BackgroundSync next) {
+    BackgroundSync earlier = background.getAndSet(next);
+    if (earlier != null) {
+      earlier.close();
+    }
+  }
+
+  private void replaceSubscription(@Nullable Online next) {
+    Online earlier = online.getAndSet(next);
+    if (earlier != null) {
+      earlier.close();
+    }
+  }
+}

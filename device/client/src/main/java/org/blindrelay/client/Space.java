@@ -1,0 +1,291 @@
+package org.blindrelay.client;
+
+import static java.util.stream.Collectors.toList;
+
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.Membership;
+import org.blindrelay.client.internal.SpaceEviction;
+import org.blindrelay.client.internal.SpaceState;
+import org.blindrelay.client.lines.Exporter;
+import org.blindrelay.client.lines.Importer;
+import org.blindrelay.client.query.NameList;
+import org.blindrelay.client.query.Queries;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Documents shared by the same devices. Every call works offline, and is durable on this device
+ * when it returns; other devices learn of it through syncs. Thread-safe.
+ */
+public final class Space {
+  private final Core core;
+  private final Queries queries;
+  private final Hash id;
+  private final String name;
+
+  Space(Core core, Queries queries, SpaceState state) {
+    this.core = core;
+    this.queries = queries;
+    this.id = state.id();
+    this.name = state.label();
+  }
+
+  /** The same on every device and, unlike the name, known to the host. */
+  public Hash id() {
+    return id;
+  }
+
+  /** Unique on this device: a second space of the same name is called {@code name~id} here. */
+  public String name() {
+    return name;
+  }
+
+  /** This device's role, or null if it was removed. */
+  public @Nullable Role role() {
+    return core.with(
+            parts -> {
+              SpaceState state = parts.spaces().current(id);
+              return Optional.ofNullable(state == null ? null : state.role());
+            })
+        .orElse(null);
+  }
+
+  /** The document with that name, which need not exist yet. */
+  public Document document(String documentName) {
+    return core.documents().document(core, id, documentName);
+  }
+
+  /** The names of the documents, in order of code point. Throws if they do not fit the heap. */
+  public List<String> documents() {
+    return queries.names(id);
+  }
+
+  /** The same for any number of them. The reader may call the device. */
+  public void documents(Consumer<String> reader) {
+    queries.eachName(id).forEachRemaining(reader);
+  }
+
+  /** The names of the deleted documents, the one that changed last first. It reads the feed. */
+  public List<String> deletedDocuments() {
+    NameList gone = new NameList();
+    Changes page = null;
+    do {
+      page = changes(page == null ? null : page.token(), Changes.MAX_LIMIT);
+      page.documents().stream()
+          .filter(each -> !each.exists())
+          .forEach(each -> gone.add(each.name()));
+    } while (page.more());
+    Collections.reverse(gone.names());
+    // A document whose edits are all held does not exist either.
+    return gone.names().stream()
+        .distinct()
+        .filter(each -> document(each).isDeleted())
+        .collect(toList());
+  }
+
+  /** The names of the documents with held edits, even of those that have no other edit. */
+  public List<String> heldDocuments() {
+    return queries.withHeldEdits(id);
+  }
+
+  /** Why {@link #documents} and their values may lack some edits. */
+  public List<String> warnings() {
+    List<String> warnings = new ArrayList<>(queries.warnings(id));
+    warnings.addAll(queries.hiddenEdits(id));
+    return warnings;
+  }
+
+  /**
+   * Adds an index on this device, or changes the one of that name. Declaring the same again costs
+   * nothing, so an application can at every start. The index is built in the background, and a
+   * query that comes sooner waits for it.
+   */
+  public void declare(Index index) {
+    queries.declare(id, index);
+    queries.indexSoon();
+  }
+
+  /** Drops a declared index, or throws if there is none. The documents stay. */
+  public void dropIndex(String indexName) {
+    queries.drop(id, indexName);
+  }
+
+  /** The declared indexes, oldest first. */
+  public List<Index> indexes() {
+    return queries.indexes(id);
+  }
+
+  /** Answers from all that the device holds now, after indexing whatever is new. */
+  public QueryResult query(Query query) {
+    return queries.query(id, query);
+  }
+
+  /**
+   * Counts the documents that pass a filter by their values in a field index, in ascending order. A
+   * document with several values counts once under each.
+   */
+  public List<Group> countBy(String indexName, Filter filter) {
+    return queries.countBy(id, indexName, filter);
+  }
+
+  /** Tells the listener a query's result at once, and again whenever it changes. */
+  public Watch watch(Query query, Listener<QueryResult> listener) {
+    return queries.watch(id, query, listener);
+  }
+
+  /**
+   * The documents that have changed: by edits here or elsewhere, by edits being held or admitted,
+   * or in their status.
+   *
+   * @param token from an earlier page, or null for every document that there has been
+   * @param limit from 1 to {@link Changes#MAX_LIMIT}
+   */
+  public Changes changes(@Nullable String token, int limit) {
+    return queries.changes(id, token, limit);
+  }
+
+  /** Tells the listener of all {@link #changes} after this call. */
+  public Watch listen(Listener<Changes> listener) {
+    return queries.listen(id, listener);
+  }
+
+  /** The same from a token on, or with null from the beginning. */
+  public Watch listen(@Nullable String token, Listener<Changes> listener) {
+    return queries.listen(id, token, listener);
+  }
+
+  /**
+   * Writes the documents' present values and attachments as JSON Lines, unencrypted. It does not
+   * close the stream.
+   */
+  public ExportResult exportJsonLines(OutputStream out) {
+    Iterator<String> names = queries.eachName(id);
+    return new Exporter(core, id, out).run(names, queries.warnings(id), queries.hiddenEdits(id));
+  }
+
+  /**
+   * Adds the documents of a stream of JSON Lines, each whole or not at all. A bad line is reported,
+   * and the rest are still imported; for all or nothing, {@linkplain ImportOptions#withCheckOnly
+   * check} first. It does not close the stream.
+   */
+  public ImportResult importJsonLines(InputStream in, ImportOptions options) {
+    return new Importer(core, id, in, options).run();
+  }
+
+  /**
+   * Gives an enrolled device a role, or changes its role. It can then read the whole history. A
+   * lower role keeps all of its work that is saved by the time this device has synced the change.
+   */
+  public void add(String deviceName, Role role) {
+    add(Map.of(deviceName, role));
+  }
+
+  /** The same for many devices, at a fraction of the cost. A wrong name refuses them all. */
+  public void add(Map<String, Role> roles) {
+    core.grant(id, roles);
+  }
+
+  /**
+   * Removes a device and starts a key epoch that it cannot read. Sync first: those of its edits
+   * that this device has not seen become {@linkplain #held held}.
+   */
+  public void remove(String deviceName) {
+    core.remove(id, deviceName);
+  }
+
+  /**
+   * Removes several devices under one new epoch.
+   *
+   * @param erase whether to ask them to erase the space when they learn of it
+   */
+  public void remove(Collection<String> deviceNames, boolean erase) {
+    core.run(() -> membership().remove(deviceNames, erase));
+  }
+
+  /** The current members, in order of name. The recovery key is not listed. */
+  public List<Member> members() {
+    return core.transact(() -> membership().members());
+  }
+
+  /** The edits that are without effect because their authors were removed, oldest first. */
+  public List<HeldEdits> held() {
+    core.seal();
+    return core.transact(() -> membership().held());
+  }
+
+  /** What a held bundle would do: one line for each change, with its document and its edits. */
+  public List<String> inspect(Hash bundle) {
+    return core.with(parts -> parts.describe(id, bundle));
+  }
+
+  /**
+   * Deletes this device's copy of a space from which it was removed.
+   *
+   * @param force whether to go ahead even if that destroys changes that were never saved
+   */
+  public void erase(boolean force) {
+    core.run(() -> core.workspace().erasure().erase(id, force));
+  }
+
+  /** Whether syncs download its documents. See {@link #unfollow}. */
+  public boolean isFollowed() {
+    return core.transact(() -> core.following().coverage().isFollowed(id));
+  }
+
+  /**
+   * Stops downloading this space's documents. What is here can still be read, but not edited. Work
+   * that waits is still uploaded, and grants, removals and keys still arrive.
+   */
+  public void unfollow() {
+    core.run(() -> core.keyring().setFollowed(id, false));
+  }
+
+  /** Undoes {@link #unfollow} and {@link #freeStorage}: the next sync brings everything back. */
+  public void follow() {
+    core.run(() -> core.keyring().setFollowed(id, true));
+  }
+
+  /**
+   * Unfollows the space, and deletes this device's copy of its documents. Refuses while it holds
+   * work, this device's or a shipmate's, that no complete sync has covered.
+   */
+  public void freeStorage() {
+    core.run(() -> new SpaceEviction(core.workspace(), id).run());
+  }
+
+  /** Gives effect to held bundles, on every device. Needs the admin role. */
+  public void admit(Collection<Hash> bundles) {
+    core.run(() -> membership().admit(bundles));
+  }
+
+  /** How many bundles, access records and snapshots have arrived on this device. */
+  public long itemCount() {
+    return core.transact(() -> core.verifiedStore().store().space(id).end().position());
+  }
+
+  /** Visits those items in order of arrival, for audits. The visitor must not edit. */
+  public void inventory(Consumer<Item> visitor) {
+    inventory(0, visitor);
+  }
+
+  /** The same, leaving out the first {@code skipped}, as counted by {@link #itemCount}. */
+  public void inventory(long skipped, Consumer<Item> visitor) {
+    core.run(() -> core.workspace().inventory(id, skipped, visitor));
+  }
+
+  private Membership membership() {
+    return core.workspace().membership(id);
+  }
+}

@@ -1,0 +1,378 @@
+package org.blindrelay.client.documents;
+
+import static java.util.Objects.requireNonNull;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.merge.Leftover;
+import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Deletion;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.StoreException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds one space's unsent changes from the pages that can still be read, and from bundles that
+ * were given up because they need a lost one. Needs the lock.
+ *
+ * <p>A change whose past is whole is kept as it is. One that follows a lost change could never be
+ * applied anywhere, so it is made again if it can stand alone, and is otherwise spelled out.
+ */
+public final class BacklogSalvage {
+  private final Documents documents;
+  private final DocumentSource.Shared shared;
+  private final Engine engine;
+  private final Hash space;
+  private final PublicKey self;
+  private final Consumer<String> notes;
+  private final List<byte[]> pages = new ArrayList<>();
+  private final Map<Topic, String> names = new HashMap<>();
+  private final Map<Topic, List<byte[]>> unusable = new LinkedHashMap<>();
+  private final Set<String> remade = new TreeSet<>();
+  private int lostPages;
+  private int keptChanges;
+  private int remadeChanges;
+
+  public BacklogSalvage(Documents documents, Hash space, PublicKey self, Consumer<String> notes) {
+    this.documents = documents;
+    this.shared = documents.shared;
+    this.engine = shared.verifiedStore().store().engine();
+    this.space = space;
+    this.self = self;
+    this.notes = notes;
+  }
+
+  /** Whether a private row holds unsealed changes, or says whose they are. */
+  public static boolean isBacklogRow(byte[] key) {
+    return Rows.OPEN_BUNDLE.isKindOf(key) || Rows.OPEN_PAGE.isKindOf(key);
+  }
+
+  /** Whether a private row holds what a salvage has kept or spelled out. */
+  public static boolean isKeptWork(byte[] key) {
+    return Rows.LEFTOVERS.isKindOf(key) || Rows.RESCUED.isKindOf(key);
+  }
+
+  /** The spaces that have unsealed changes, readable or not. */
+  public static Set<Hash> spaces(Engine engine) {
+    Set<Hash> spaces = new TreeSet<>();
+    for (Rows rows : List.of(Rows.OPEN_BUNDLE, Rows.OPEN_PAGE)) {
+      keys(engine, rows.key().toBytes()).forEach(key -> spaces.add(Rows.parse(key).hash()));
+    }
+    return spaces;
+  }
+
+  /**
+   * Does nothing unless some of the changes are unreadable, or are another identity's, or bundles
+   * were given up.
+   *
+   * @param readable those of the bundles that can be read, in order
+   */
+  public void run(Set<Hash> givenUp, Iterable<Bundle> readable) {
+    byte[] headKey = Rows.OPEN_BUNDLE.key(space).toBytes();
+    byte[] head = engine.getUnlessDamaged(PRIVATE, headKey);
+    readPages(head == null ? 0 : OpenBundle.pagesNamedBy(head));
+    if (pages.isEmpty() && keys(engine, headKey).isEmpty()) {
+      lostPages = 0; // Sealing deleted them with their head, and missed a mirror.
+    }
+    ChangeContext context = pages.isEmpty() ? null : findContext();
+    boolean isOurs = context == null || context.author().equals(self);
+    if (lostPages == 0 && head != null && isOurs && givenUp.isEmpty()) {
+      return;
+    } else if (context == null && !pages.isEmpty()) {
+      throw new BlindrelayException(
+          "Some unsynced edits can be read, but not decrypted while an access record or key of"
+              + " their space is damaged. Read a shipmate's file of that whole space, and salvage"
+              + " again. Nothing was changed.");
+    }
+    if (lostPages > 0) {
+      notes.accept(lostPages + " of the pages of unsynced edits could not be read, and are lost");
+    }
+    // Snapshots and indexes may show the lost changes.
+    for (Rows rows :
+        List.of(Rows.OPEN_BUNDLE, Rows.OPEN_PAGE, Rows.SNAPSHOT, Rows.SECTION, Rows.CATALOG)) {
+      Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
+    }
+    if (givenUp.contains(OpenBundle.lastSealed(engine, space))) {
+      // An author's bundles may fork, as those of a restored tablet do.
+      engine.write(new Batch().delete(PRIVATE, Rows.LAST_BUNDLE.key(space).toBytes()));
+    }
+    documents.reload();
+    readable.forEach(this::restore);
+    if (context != null) {
+      List<OpenBundle.Stored> changes = new ArrayList<>();
+      pages.forEach(page -> changes.addAll(OpenBundle.decodePage(context, page)));
+      restore(changes, true);
+    }
+    if (context != null || !givenUp.isEmpty()) {
+      notes.accept(keptChanges + " unsynced edits are kept as they were");
+    }
+    if (remadeChanges > 0) {
+      notes.accept(remadeChanges + " that followed lost ones were made again; check " + remade);
+    }
+    keepLeftovers();
+  }
+
+  /** Whether a space's head, or some page that it names, has vanished. */
+  public static boolean lacksRows(Engine engine, Hash space) {
+    byte[] head = engine.getUnlessDamaged(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
+    return head == null
+        || keys(engine, Rows.OPEN_PAGE.key(space).toBytes()).size() < OpenBundle.pagesNamedBy(head);
+  }
+
+  private void readPages(int expected) {
+    List<byte[]> keys = keys(engine, Rows.OPEN_PAGE.key(space).toBytes());
+    for (byte[] key : keys) {
+      Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).ifPresent(pages::add);
+    }
+    lostPages = Math.max(expected, keys.size()) - pages.size();
+  }
+
+  /** A shipmate has all that its own changes follow, so they are only spelled out. */
+  private void restore(Bundle bundle) {
+    List<OpenBundle.Stored> changes = new ArrayList<>();
+    for (Change change : bundle.changes()) {
+      byte[] plaintext = bundle.parts().isEmpty() ? null : decrypt(change);
+      boolean attaches = plaintext != null && ChangeSummary.attaches(plaintext);
+      changes.add(new OpenBundle.Stored(change, List.of(), attaches ? bundle.parts() : List.of()));
+    }
+    restore(changes, bundle.context().author().equals(self));
+  }
+
+  private void restore(List<OpenBundle.Stored> changes, boolean mayMakeAgain) {
+    List<OpenBundle.Stored> orphans = new ArrayList<>();
+    for (OpenBundle.Stored stored : changes) {
+      if (!keep(stored)) {
+        orphans.add(stored);
+      }
+    }
+    keptChanges += changes.size() - orphans.size();
+    for (OpenBundle.Stored orphan : orphans) {
+      Topic topic = orphan.change().document();
+      byte[] plaintext = Optional.ofNullable(decrypt(orphan.change())).orElse(new byte[0]);
+      String name = nameOf(topic, plaintext);
+      if (mayMakeAgain && !orphan.parts().isEmpty()) {
+        rescue(orphan, name != null ? name : "salvaged-" + topic.brief(), plaintext);
+      } else if (mayMakeAgain && name != null && makeAgain(name, plaintext, List.of())) {
+        remade.add(name);
+        remadeChanges++;
+      } else if (!ChangeSummary.isEmpty(plaintext)) {
+        unusable.computeIfAbsent(topic, unused -> new ArrayList<>()).add(plaintext);
+      }
+    }
+  }
+
+  /** Such a change has the only key to its file, so it is kept until it can be made again. */
+  private void rescue(OpenBundle.Stored orphan, String name, byte[] plaintext) {
+    if (makeAgain(name, plaintext, orphan.parts())) {
+      remade.add(name);
+      remadeChanges++;
+    } else {
+      byte[] row = new Encoder().string(name).bytes(plaintext).ids(orphan.parts()).toBytes();
+      byte[] key = Rows.RESCUED.key(space).id(orphan.change().id()).toBytes();
+      engine.write(new Batch().put(PRIVATE, key, row));
+      notes.accept("a file of " + name + " is kept; salvage again once this device may write");
+    }
+  }
+
+  /** Returns whether it did. Only a bundle can go up without some of its chunks. */
+  public boolean sealIfAFileIsDamaged() {
+    SpaceStore stored = shared.verifiedStore().store().space(space);
+    boolean damaged =
+        shared.verifiedStore().reachableParts(space, shared.backlog().roots(space)).stream()
+            .anyMatch(part -> stored.part(part) == null && stored.isDamaged(part));
+    if (damaged) {
+      shared.backlog().seal(space);
+    }
+    return damaged;
+  }
+
+  /** Attaches the files that an earlier salvage had to keep, and returns how many it could. */
+  public int attachRescued() {
+    int attached = 0;
+    for (byte[] key : keys(engine, Rows.RESCUED.key(space).toBytes())) {
+      Decoder in = new Decoder(requireNonNull(engine.get(PRIVATE, key)));
+      String name = in.string();
+      if (makeAgain(name, in.bytes(), in.hashes())) {
+        engine.write(new Batch().delete(PRIVATE, key));
+        notes.accept("a file that an earlier salvage kept is attached to " + name);
+        attached++;
+      }
+    }
+    return attached;
+  }
+
+  /** Whether a salvage has kept files of a space, which deleting its chunks would destroy. */
+  public static boolean keepsFiles(Engine engine, Hash space) {
+    return !keys(engine, Rows.RESCUED.key(space).toBytes()).isEmpty();
+  }
+
+  /** Whether a salvage has kept anything of a space that exists nowhere else. */
+  public static boolean keepsWork(Engine engine, Hash space) {
+    byte[] spelledOut = engine.get(PRIVATE, Rows.LEFTOVERS.key(space).toBytes());
+    return keepsFiles(engine, space) || (spelledOut != null && spelledOut.length > 0);
+  }
+
+  /** Takes a change into the backlog as it is, if it is this device's and its past is whole. */
+  private boolean keep(OpenBundle.Stored stored) {
+    Change change = stored.change();
+    if (!change.context().author().equals(self) || !hasWholePast(change)) {
+      return false;
+    }
+    if (!shared.backlog().append(change, sources(stored), stored.parts())) {
+      shared.backlog().seal(space);
+      return shared.backlog().append(change, sources(stored), stored.parts());
+    }
+    return true;
+  }
+
+  /** Those that it had may be gone. The document's frontier leads to all of its past. */
+  private List<Hash> sources(OpenBundle.Stored stored) {
+    Set<Hash> sources = new TreeSet<>(stored.sources());
+    sources.removeIf(bundle -> !shared.verifiedStore().store().space(space).knows(bundle));
+    sources.addAll(
+        documents.cache.with(
+            new Address(space, stored.change().document()), loaded -> loaded.replay().frontier()));
+    return new ArrayList<>(sources);
+  }
+
+  /** Names the attachments of these documents that lack chunks. */
+  public void reportLostAttachments(Set<Topic> topics) {
+    for (Topic topic : topics) {
+      String name = nameOf(topic, new byte[0]);
+      documents
+          .cache
+          .with(new Address(space, topic), loaded -> loaded.merged().attachments())
+          .forEach(
+              (file, reference) -> {
+                List<Hash> roots = Attachment.decode(reference).content().roots();
+                if (!shared.verifiedStore().missingParts(space, roots).isEmpty()) {
+                  notes.accept(
+                      "check attachment '" + file + "' of " + name + ", and attach it again");
+                }
+              });
+    }
+  }
+
+  /** They stay in the store, so that a report which nobody read loses nothing. */
+  private void keepLeftovers() {
+    if (unusable.isEmpty()) {
+      return;
+    }
+    byte[] key = Rows.LEFTOVERS.key(space).toBytes();
+    Encoder row =
+        new Encoder()
+            .raw(Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).orElse(new byte[0]));
+    unusable.forEach(
+        (topic, plaintexts) -> {
+          String name = names.getOrDefault(topic, "(a document whose name is lost)");
+          Leftover.spellOut(plaintexts).forEach(line -> row.string(name + ": " + line));
+        });
+    engine.write(new Batch().put(PRIVATE, key, row.toBytes()));
+  }
+
+  /** Every edit that a salvage of this device has spelled out. */
+  public static List<String> leftovers(Engine engine) {
+    List<String> lines = new ArrayList<>();
+    engine.scan(
+        PRIVATE,
+        Rows.LEFTOVERS.key().toBytes(),
+        (key, row) -> {
+          for (Decoder in = new Decoder(row); in.remaining() > 0; ) {
+            lines.add(in.string());
+          }
+          return true;
+        });
+    return lines;
+  }
+
+  private boolean hasWholePast(Change change) {
+    return documents.cache.with(
+        new Address(space, change.document()),
+        loaded -> change.dependencies().stream().allMatch(loaded.replay()::contains));
+  }
+
+  private @Nullable String nameOf(Topic topic, byte[] plaintext) {
+    return names.computeIfAbsent(
+        topic,
+        unused ->
+            documents
+                .cache
+                .with(new Address(space, topic), loaded -> loaded.merged().name())
+                .orElseGet(() -> ChangeSummary.name(plaintext).orElse(null)));
+  }
+
+  private boolean makeAgain(String name, byte[] plaintext, List<Hash> parts) {
+    if (!Leftover.standsAlone(plaintext)) {
+      return false;
+    }
+    long before = documents.committer.written();
+    try {
+      documents.committer.commit(
+          new Committer.Request(
+              new Address(space, shared.keyring().topic(space, name)),
+              Leftover.repeat(plaintext).andThen(edit -> edit.name(name)),
+              parts,
+              true,
+              null));
+      return true;
+    } catch (BlindrelayException e) {
+      if (e instanceof StoreException || documents.committer.written() != before) {
+        throw e;
+      }
+      return false; // This device may not write.
+    }
+  }
+
+  /** A change decrypts only under its own author, grant and epoch, so trying them finds them. */
+  private @Nullable ChangeContext findContext() {
+    SpaceAccess access = shared.verifiedStore().access(space);
+    List<PublicKey> authors = new ArrayList<>(List.of(self));
+    authors.addAll(access.rights().everGranted());
+    for (PublicKey author : authors) {
+      for (AccessRecord grant : access.rights().allGrants(author)) {
+        for (AccessRecord epoch : access.epochs()) {
+          ChangeContext context = ChangeContext.of(space, author, grant.id(), epoch.id());
+          if (decrypt(OpenBundle.decodePage(context, pages.get(0)).get(0).change()) != null) {
+            return context;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private byte @Nullable [] decrypt(Change change) {
+    DocumentSource source = new DocumentSource(shared, new Address(space, change.document()));
+    DocumentKey key = source.keys.key(change.context().epoch());
+    return key == null ? null : shared.cipher().decrypt(key, change);
+  }
+
+  private static List<byte[]> keys(Engine engine, byte[] prefix) {
+    List<byte[]> keys = new ArrayList<>();
+    engine.scanKeys(PRIVATE, prefix, Keys.after(prefix), keys::add);
+    return keys;
+  }
+}

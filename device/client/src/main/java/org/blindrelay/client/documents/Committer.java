@@ -1,0 +1,234 @@
+package org.blindrelay.client.documents;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.PieceMark;
+import org.blindrelay.merge.SeenMark;
+import org.blindrelay.merge.SettledMark;
+import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.WriteMark;
+import org.blindrelay.secrets.DocumentKey;
+import org.jspecify.annotations.Nullable;
+
+/** Turns an edit into a stored change. Every reason to refuse comes before the write. */
+final class Committer {
+  /**
+   * One edit.
+   *
+   * @param parts the stored parts of the attachment that it adds
+   * @param evenIfEmpty whether to make a change though nothing differs
+   * @param base the version that it edits, if not whatever is there now
+   */
+  record Request(
+      Address address,
+      Consumer<Transaction> edit,
+      List<Hash> parts,
+      boolean evenIfEmpty,
+      SeenVersion.@Nullable Base base) {}
+
+  private final DocumentSource.Shared shared;
+  private final DocumentCache cache;
+  private final PublicKey self;
+  private boolean roomChecked;
+  private long written;
+
+  Committer(DocumentSource.Shared shared, DocumentCache cache, PublicKey self) {
+    this.shared = shared;
+    this.cache = cache;
+    this.self = self;
+  }
+
+  /** Throws unless this device may write to the space, and has room to. */
+  ChangeContext checkWritable(Hash space) {
+    if (!roomChecked && !shared.verifiedStore().store().engine().hasRoom()) {
+      throw new BlindrelayException(
+          "the disk is full, and the edit was not saved; free some space and make it again");
+    }
+    return shared.keyring().writeContext(space);
+  }
+
+  /** Runs several commits, none of which is refused for a disk that the others nearly filled. */
+  void together(Hash space, Runnable commits) {
+    checkWritable(space);
+    roomChecked = true;
+    try {
+      commits.run();
+    } finally {
+      roomChecked = false;
+    }
+  }
+
+  /** Rises with each change that it tries to store. */
+  long written() {
+    return written;
+  }
+
+  Hash commit(Request request) {
+    if (request.base() == null) {
+      // Otherwise it may have been made already, and is then answered whatever has changed since.
+      checkWritable(request.address().space());
+    }
+    narrowFrontier(request.address());
+    return cache.with(request.address(), document -> commit(request, document));
+  }
+
+  /**
+   * Names a wide frontier in bundles of empty changes. Each of this device's bundles needs the one
+   * before, so the ack of the edit that follows covers them all.
+   */
+  private void narrowFrontier(Address address) {
+    while (cache.with(address, document -> document.replay().hasWideFrontier())) {
+      Request empty = new Request(address, edit -> {}, List.of(), true, null);
+      cache.with(address, document -> commit(empty, document));
+      shared.backlog().seal(address.space());
+    }
+  }
+
+  private Hash commit(Request request, LoadedDocument document) {
+    SeenVersion.Base base = request.base();
+    String tag = base == null ? null : base.tag();
+    if (tag != null) {
+      document.undamaged(); // Another try may be in the damaged bundle.
+    }
+    SeenVersion seen =
+        base == null || base.names(document.merged(), document.held())
+            ? null
+            : SeenVersion.of(document.source, base);
+    Set<Hash> held = seen == null ? document.replay().held() : seen.held;
+    Draft draft =
+        (seen == null ? document.replay().merged() : seen.merged)
+            .edit(request.edit().andThen(edit -> mark(edit, tag, held, document)));
+    if (base != null && base.held() != null) {
+      Hash made =
+          Tries.made(draft, self, seen == null ? document.replay().heldTips() : seen.later());
+      if (made != null) {
+        return made;
+      }
+    }
+    ChangeContext context = checkWritable(request.address().space());
+    if (draft.isEmpty() && !request.evenIfEmpty()) {
+      return new VersionNames(document.source).oneFor(document);
+    }
+    Edit edit = encrypt(draft, context, document);
+    boolean isStored = false;
+    try {
+      if (seen != null) {
+        Replay present = document.replay();
+        present.merged().merge(draft, () -> edit.decrypted().forEach(present::apply));
+      }
+      store(request, edit, held, document, seen);
+      isStored = true;
+    } finally {
+      if (!isStored) {
+        cache.forget(request.address());
+      }
+    }
+    return edit.id();
+  }
+
+  /**
+   * Makes edits of one document's present version into one, in as many changes. Nothing is written
+   * until the results are called, which must be done in order and in this transaction.
+   */
+  List<Supplier<Hash>> prepare(List<Request> requests) {
+    Address address = requests.get(0).address();
+    ChangeContext context = checkWritable(address.space());
+    Function<LoadedDocument, List<Supplier<Hash>>> all = copy -> prepare(requests, context, copy);
+    return requests.size() == 1 ? cache.with(address, all) : cache.withCopy(address, all);
+  }
+
+  private List<Supplier<Hash>> prepare(
+      List<Request> requests, ChangeContext context, LoadedDocument document) {
+    Document merged = document.replay().merged();
+    Set<Hash> held = Set.copyOf(document.replay().held());
+    List<Supplier<Hash>> writes = new ArrayList<>();
+    for (Request request : requests) {
+      boolean isLast = writes.size() == requests.size() - 1;
+      Consumer<Transaction> steps =
+          request.edit().andThen(edit -> mark(edit, null, held, document));
+      Draft draft = merged.edit(isLast ? steps : steps.andThen(PieceMark::add));
+      Edit edit = encrypt(draft, context, document);
+      if (!isLast) {
+        edit.applyTo(merged);
+      }
+      writes.add(() -> cache.with(request.address(), now -> store(request, edit, held, now, null)));
+    }
+    return writes;
+  }
+
+  private Edit encrypt(Draft draft, ChangeContext context, LoadedDocument document) {
+    DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
+    return Edit.of(draft, shared.cipher(), key, context, document.source.address.topic());
+  }
+
+  private Hash store(
+      Request request,
+      Edit edit,
+      Set<Hash> held,
+      LoadedDocument document,
+      @Nullable SeenVersion seen) {
+    new VersionNames(document.source).noteEdit(edit.id(), held, document);
+    LoadedDocument current = document;
+    for (int i = 0; i < edit.changes().size(); i++) {
+      Change change = edit.changes().get(i);
+      List<Hash> parts = change.id().equals(edit.id()) ? request.parts() : List.of();
+      if (!append(current, change, parts, seen)) {
+        shared.backlog().seal(request.address().space());
+        current = cache.with(request.address(), refreshed -> refreshed);
+        if (!append(current, change, parts, seen)) {
+          throw new IllegalStateException("a change does not fit in an empty bundle");
+        }
+      }
+      try {
+        current.committed(edit.decrypted().get(i));
+      } catch (SnapshotException e) {
+        // The change is stored, so the edit must not run again.
+        cache.discardSnapshot(request.address(), e);
+        current = cache.with(request.address(), replayed -> replayed);
+      } catch (TooLargeException e) {
+        cache.forget(request.address());
+        current = cache.with(request.address(), reloaded -> reloaded);
+      }
+    }
+    return edit.id();
+  }
+
+  private static void mark(
+      Transaction edit, @Nullable String tag, Set<Hash> held, LoadedDocument document) {
+    if (tag != null) {
+      WriteMark.add(edit, tag);
+    }
+    if (!held.isEmpty()) {
+      SeenMark.add(edit, held);
+    }
+    try {
+      SettledMark.add(edit, new StoredPast(document.source, false));
+    } catch (StoredPast.Unavailable | TooLargeException e) {
+      // The mark only saves time, so the edit goes without it.
+    }
+  }
+
+  private boolean append(
+      LoadedDocument document, Change change, List<Hash> parts, @Nullable SeenVersion seen) {
+    List<Hash> sources =
+        seen == null
+            ? document.replay().sourcesOf(change.dependencies())
+            : seen.sourcesOf(change.dependencies(), document.replay());
+    written++;
+    return shared.backlog().append(change, sources, parts);
+  }
+}

@@ -1,0 +1,164 @@
+package org.blindrelay.client.documents;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.internal.Keyring;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.LogOrder;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox;
+import org.jspecify.annotations.Nullable;
+
+/** All that a device has stored of one document: its bundles, unsealed changes and keys. */
+final class DocumentSource {
+  private static final int POSITIONS_AT_ONCE = 4096;
+
+  /** What all of a device's documents are read from. */
+  record Shared(
+      VerifiedStore verifiedStore,
+      Outbox outbox,
+      Keyring keyring,
+      ChangeCipher cipher,
+      BundleReader bundles,
+      UnsignedChanges backlog) {}
+
+  final Shared shared;
+  final Address address;
+  final DocumentKeys keys;
+
+  DocumentSource(Shared shared, Address address) {
+    this.shared = shared;
+    this.address = address;
+    this.keys =
+        new DocumentKeys(
+            shared.cipher(),
+            epoch -> {
+              ContentKey key = shared.keyring().key(address.space(), epoch);
+              return key == null ? null : DocumentKey.of(key, address.topic());
+            },
+            new UnmarkedEdits(this)::missedBy);
+  }
+
+  SpaceStore store() {
+    return shared.verifiedStore().store().space(address.space());
+  }
+
+  /**
+   * Visits the document's items after a position in the log, with null for unreadable ones, until
+   * the visitor returns false. Returns the position that it got to.
+   */
+  long visit(long after, BiPredicate<Hash, @Nullable Slice> visitor) {
+    SpaceStore store = store();
+    long last = after;
+    List<Long> positions;
+    do {
+      positions = store.positions(address.topic(), last, POSITIONS_AT_ONCE);
+      for (long position : positions) {
+        Hash id = store.entry(position).id();
+        if (!visitor.test(id, slice(position, id))) {
+          return position;
+        }
+        last = position;
+      }
+    } while (positions.size() == POSITIONS_AT_ONCE);
+    return store.end().position();
+  }
+
+  /** Returns null unless the store holds a readable bundle with that id. */
+  @Nullable Slice slice(Hash bundle) {
+    long position = store().position(bundle);
+    return position == 0 ? null : slice(position, bundle);
+  }
+
+  @Nullable Slice slice(long position, Hash bundle) {
+    return shared.bundles().read(store(), position, bundle, address.topic());
+  }
+
+  /** Whether a bundle is stored, and has changes to the document. */
+  boolean isOfThisDocument(Hash bundle) {
+    long position = store().position(bundle);
+    return position > 0 && store().positions(address.topic(), position - 1, 1).contains(position);
+  }
+
+  List<Change> unsealed() {
+    return shared.backlog().changes(address);
+  }
+
+  /** Those of some unsealed changes whose keys have arrived, as they will read once sealed. */
+  List<org.blindrelay.merge.Change> decryptUnsealed(List<Change> unsealed) {
+    List<org.blindrelay.merge.Change> opened = keys.decryptKnown(unsealed, false);
+    if (!opened.isEmpty() && shared.backlog().isEarlier(address.space())) {
+      opened.replaceAll(keys.marksOfEarlier(unsealed.get(0).context()));
+    }
+    return opened;
+  }
+
+  boolean isHeld(Slice slice) {
+    return shared.keyring().isHeld(slice.bundle(), slice.header());
+  }
+
+  /** Whatever is merged while a record is damaged gets a version of its own, and is redone. */
+  byte[] accessVersion() {
+    return isAccessDamaged() ? new byte[1] : shared.keyring().accessVersion(address.space());
+  }
+
+  boolean isAccessDamaged() {
+    return shared.verifiedStore().isAccessDamaged(address.space());
+  }
+
+  /** Whether a published snapshot's author may still write, and knew of the removals that we do. */
+  boolean isCurrent(PublicKey author, SnapshotHeader header) {
+    Role role = shared.verifiedStore().access(address.space()).rights().role(author);
+    return role != null && role.includes(Role.WRITER) && header.access().equals(settledAccess());
+  }
+
+  /** Names the removals that this device knows of, whatever bundles it holds. */
+  Hash settledAccess() {
+    return SnapshotHeader.accessOf(shared.keyring().settledAccessVersion(address.space()));
+  }
+
+  /** Whether this device holds the bundles that it takes to tell which others are held. */
+  boolean isAccessSettled() {
+    return settledAccess().equals(SnapshotHeader.accessOf(accessVersion()));
+  }
+
+  /** Whether every stored bundle has its whole past before it. */
+  boolean isLogWhole() {
+    return new LogOrder(shared.verifiedStore().store()).isWhole(address.space());
+  }
+
+  String nameOf(PublicKey device) {
+    return shared.keyring().deviceName(address.space(), device);
+  }
+
+  /** The name that the first change to give one does, for a document that cannot be merged. */
+  Optional<String> firstName() {
+    List<String> names = new ArrayList<>();
+    visit(
+        0,
+        (bundle, slice) -> {
+          keys.decryptKnown(slice == null ? List.of() : slice.changes(), false)
+              .forEach(
+                  change ->
+                      ChangeSummary.name(change.plaintext())
+                          .filter(this::isName)
+                          .ifPresent(names::add));
+          return names.isEmpty();
+        });
+    return names.stream().findFirst();
+  }
+
+  boolean isName(String name) {
+    return DocumentNames.isOf(address.topic(), name, shared.keyring().topics(address.space()));
+  }
+}

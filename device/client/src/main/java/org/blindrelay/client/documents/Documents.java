@@ -1,0 +1,264 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.internal.Keyring;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Deletion;
+import org.blindrelay.store.Engine;
+import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.SyncHost;
+import org.jspecify.annotations.Nullable;
+
+/** One device's documents. But for {@link #document}, call its methods under the device's lock. */
+public final class Documents {
+  final DocumentSource.Shared shared;
+  final DocumentCache cache;
+  final Committer committer;
+  final Upkeep upkeep;
+  final Previews previews;
+  final Uploads uploads;
+  final CrossedUndos crossedUndos;
+
+  /** Told of a space when its first bundle arrives. Thread-safe. */
+  final List<Consumer<Hash>> firstBundleListeners = new CopyOnWriteArrayList<>();
+
+  /** Set while an application's edit function runs. */
+  boolean editing;
+
+  private long reloads;
+
+  /** Follows what is added to the holdings from now on, so make only one for them. */
+  public Documents(
+      VerifiedStore verifiedStore,
+      Outbox outbox,
+      Keyring keyring,
+      Signer signer,
+      Random random,
+      int bundleLimit) {
+    Engine engine = verifiedStore.store().engine();
+    UnsignedChanges backlog = new UnsignedChanges(engine, outbox, signer, bundleLimit);
+    shared =
+        new DocumentSource.Shared(
+            verifiedStore, outbox, keyring, new ChangeCipher(random), new BundleReader(), backlog);
+    cache = new DocumentCache(shared);
+    committer = new Committer(shared, cache, signer.publicKey());
+    upkeep = new Upkeep(shared, cache, signer);
+    previews = new Previews(engine);
+    uploads = new Uploads(verifiedStore, signer.publicKey());
+    crossedUndos = new CrossedUndos(this, engine, signer.publicKey());
+    verifiedStore.observe(this::arrived);
+  }
+
+  /** A handle, which takes the host's lock for each call. */
+  public Document document(SyncHost host, Hash space, String name) {
+    return new StoredDocument(this, host, space, name);
+  }
+
+  /** The parts at the top of an attachment. It takes the host's lock. */
+  public List<Hash> attachmentRoots(SyncHost host, Hash space, String document, String name) {
+    return new StoredDocument(this, host, space, document).rootsOf(name);
+  }
+
+  /** Signs every unsealed change into a bundle, and queues the bundles for upload. */
+  public void seal() {
+    shared.backlog().sealAll();
+  }
+
+  public long unsealedChanges() {
+    return shared.backlog().changeCount();
+  }
+
+  public long unsealedChanges(Hash space) {
+    return shared.backlog().changeCount(space);
+  }
+
+  /** How many changes have been decrypted since the device was opened. */
+  public long changesDecrypted() {
+    return shared.cipher().decryptions();
+  }
+
+  /** Does one step of upkeep, and returns whether more is left. */
+  public boolean afterSync() {
+    crossedUndos.due().forEach(crossedUndos::complete);
+    return upkeep.step(false);
+  }
+
+  /** One line for each of a bundle's changes: its document's name, and what it does. */
+  public List<String> describe(Bundle bundle) {
+    Map<Topic, String> names = new HashMap<>();
+    List<String> lines = new ArrayList<>();
+    for (Change change : bundle.changes()) {
+      Address address = new Address(bundle.space(), change.document());
+      DocumentKeys keys = new DocumentSource(shared, address).keys;
+      DocumentKey key = keys.key(change.context().epoch());
+      byte[] plaintext = key == null ? new byte[0] : keys.decrypt(key, change, false).plaintext();
+      String name =
+          names.computeIfAbsent(
+              change.document(),
+              topic ->
+                  nameOf(address)
+                      .orElseGet(() -> ChangeSummary.name(plaintext).orElse(topic.brief())));
+      lines.add(name + ": " + (key == null ? "no key yet" : ChangeSummary.describe(plaintext)));
+    }
+    return lines;
+  }
+
+  private Optional<String> nameOf(Address address) {
+    try {
+      return cache.with(address, loaded -> loaded.merged().name());
+    } catch (TooLargeException e) {
+      return new DocumentSource(shared, address).firstName();
+    }
+  }
+
+  /** The latest bundle that this device is known to have made in a space. */
+  public @Nullable Hash lastOwnBundle(Hash space) {
+    return OpenBundle.lastSealed(shared.verifiedStore().store().engine(), space);
+  }
+
+  /** Deletes this package's rows of a space, unsealed changes included. */
+  public void erase(Hash space) {
+    erase(space, EnumSet.allOf(Rows.class));
+  }
+
+  /** The same, but for what no sync would bring back: leftovers, and the names of versions. */
+  public void free(Hash space) {
+    erase(space, EnumSet.complementOf(EnumSet.of(Rows.LEFTOVERS, Rows.VERSION_NAME)));
+  }
+
+  private void erase(Hash space, Set<Rows> kinds) {
+    Engine engine = shared.verifiedStore().store().engine();
+    for (Rows rows : kinds) {
+      Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
+    }
+    upkeep.forget(space);
+    reload();
+  }
+
+  /** Deletes what was worked out from the order of a space's log. Audits are done again. */
+  public void forgetPositions(Hash space) {
+    Engine engine = shared.verifiedStore().store().engine();
+    Rows.documents(engine, Rows.VERDICT.key(space)).forEach(each -> Upkeep.markDue(engine, each));
+    Batch batch = new Batch();
+    for (Rows rows :
+        List.of(Rows.SNAPSHOT, Rows.SECTION, Rows.VERDICT, Rows.OVERSIZE, Rows.CATALOG)) {
+      batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
+    }
+    engine.write(batch);
+    upkeep.forget(space);
+    upkeep.takeUpDue();
+  }
+
+  /** Forgets what is in memory, after a failed write. */
+  public void reload() {
+    reloads++;
+    cache.clear();
+    upkeep.reload();
+    previews.reload();
+    crossedUndos.reload();
+    shared.backlog().reload();
+    shared.bundles().reload();
+  }
+
+  /** Rises with each {@link #reload}, for other caches of the store to follow. */
+  public long reloads() {
+    return reloads;
+  }
+
+  /** Whether an application's edit function is running. */
+  public boolean isEditing() {
+    return editing;
+  }
+
+  void checkNotEditing() {
+    if (editing) {
+      throw new BlindrelayException(
+          "an edit function called a document; use only the transaction that it is given");
+    }
+  }
+
+  /** Whether it was fetched, and shows less again because removals have changed since. */
+  boolean hasOutdatedPreview(Address address) {
+    return preview(address) == null && previews.documents().contains(address);
+  }
+
+  /** The document's preview, unless the device holds its history. */
+  @Nullable Preview preview(Address address) {
+    return previews.documents().contains(address)
+        ? previews.find(new DocumentSource(shared, address))
+        : null;
+  }
+
+  /**
+   * Reads from the document's preview if it has one, and otherwise from its own state.
+   *
+   * @param whole whether to fail if one of its bundles is damaged
+   */
+  <T> T show(Address address, boolean whole, Function<org.blindrelay.merge.Document, T> reader) {
+    Preview preview = preview(address);
+    if (preview == null) {
+      return cache.with(
+          address, loaded -> reader.apply(whole ? loaded.undamaged() : loaded.merged()));
+    }
+    try {
+      return reader.apply(preview.merge(new DocumentSource(shared, address)));
+    } catch (SnapshotException e) {
+      throw new BlindrelayException("that needs the document's history; sync to get it", e);
+    }
+  }
+
+  /** Whether only access records came before a bundle in its space's log. */
+  private boolean isFirst(Bundle bundle) {
+    return bundle.header().earlierBundles().isEmpty()
+        && shared.verifiedStore().store().space(bundle.space()).end().position()
+            == shared.verifiedStore().access(bundle.space()).records().size() + 1;
+  }
+
+  private void arrived(Item item) {
+    if (item instanceof Bundle bundle) {
+      shared.backlog().arrived(bundle);
+      shared.bundles().arrived(bundle);
+      crossedUndos.arrived(bundle);
+      if (!firstBundleListeners.isEmpty() && isFirst(bundle)) {
+        firstBundleListeners.forEach(listener -> listener.accept(bundle.space()));
+      }
+    }
+    upkeep.arrived(item);
+  }
+
+  /** Runs a call of the public API, which an edit's callback may not make. */
+  <T> T locked(SyncHost host, Supplier<T> action) {
+    return host.transact(
+        () -> {
+          checkNotEditing();
+          return action.get();
+        });
+  }
+}

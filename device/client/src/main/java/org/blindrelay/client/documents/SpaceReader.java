@@ -1,0 +1,346 @@
+package org.blindrelay.client.documents;
+
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Statement;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Conflict;
+import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Past;
+import org.blindrelay.merge.SnapshotException;
+import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** Tells which of a space's documents may have changed, and what they show. Needs the lock. */
+public final class SpaceReader {
+  /**
+   * What a document shows.
+   *
+   * @param name null while no change gives it
+   * @param value null unless it exists, and fits in memory
+   * @param json the value as text, or nothing
+   * @param isTooLarge whether it exists, but its value does not fit
+   * @param digest differs whenever anything that a reader can see does
+   */
+  public record Shown(
+      @Nullable String name,
+      @Nullable JsonObject value,
+      String json,
+      DocumentStatus status,
+      boolean hasConflicts,
+      boolean isTooLarge,
+      Hash digest) {
+    public boolean exists() {
+      return value != null || isTooLarge;
+    }
+
+    /** The same document with so many held bundles, which show in nothing else but are news. */
+    Shown holding(long bundles) {
+      Hash withHeld = new Encoder().id(digest).varint(bundles).hash();
+      return new Shown(name, value, json, status, hasConflicts, isTooLarge, withHeld);
+    }
+
+    /** The same document without its value, as when that is too large to index. */
+    public Shown tooLarge() {
+      return new Shown(name, null, "", status, false, true, digest);
+    }
+  }
+
+  /**
+   * A document that has been read from the store.
+   *
+   * @param size about how many bytes its value has
+   * @param shown needs no lock, and may run on any thread
+   */
+  public record Reading(int size, Supplier<Shown> shown) {}
+
+  private final Documents documents;
+  private final DocumentSource.Shared shared;
+  private final Hash space;
+
+  public SpaceReader(Documents documents, Hash space) {
+    documents.checkNotEditing();
+    this.documents = documents;
+    this.shared = documents.shared;
+    this.space = space;
+  }
+
+  /** What the keys of the space's catalog start with. They are erased with the space. */
+  public static Encoder catalogKey(Hash space) {
+    return Rows.CATALOG.key(space);
+  }
+
+  /**
+   * What the key of each space's declared indexes starts with. The space's id follows. The row
+   * outlasts the space's documents.
+   */
+  public static Encoder indexesKey() {
+    return new Encoder().u8('q').u8('i');
+  }
+
+  /** If a row belongs to a catalog, deletes all of that catalog. */
+  public static void dropCatalogOf(byte[] key, Engine engine) {
+    if (Rows.CATALOG.isKindOf(key)) {
+      dropCatalog(Rows.parse(key).hash(), engine);
+    }
+  }
+
+  public static void dropCatalog(Hash space, Engine engine) {
+    Batch batch = new Batch();
+    batch.deleteAll(engine, Engine.Table.PRIVATE, catalogKey(space).toBytes());
+    engine.write(batch);
+  }
+
+  /** The present view. Its cost follows the outbox and the held bundles, not the log. */
+  public LogView view() {
+    if (shared.verifiedStore().isAccessDamaged(space)) {
+      throw new BlindrelayException(
+          "an access record of this space is damaged on this device; sync to repair it");
+    }
+    BitSet held = new BitSet();
+    shared.keyring().heldBundles(space).forEach(bundle -> held.set(position(bundle)));
+    BitSet unsaved = shared.outbox().saved().unsavedPositions(space);
+    unsaved.andNot(held);
+    List<Hash> lacked = shared.keyring().lackedKeys(space);
+    List<Change> unsealed = shared.backlog().changes(space);
+    Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
+    int end = Math.toIntExact(store().end().position());
+    return new LogView(end, unsaved, held, damaged(), lacked, last, previews());
+  }
+
+  /** The one part of a view that reading documents can change. */
+  public BitSet damaged() {
+    BitSet damaged = new BitSet();
+    for (Store.Damage damage : shared.verifiedStore().store().damage(Integer.MAX_VALUE)) {
+      if (!damage.isPart() && damage.space().equals(space) && !store().isCache(damage.id())) {
+        damaged.set(position(damage.id()));
+      }
+    }
+    return damaged;
+  }
+
+  private Map<Topic, Hash> previews() {
+    Map<Topic, Hash> previews = new LinkedHashMap<>();
+    for (Address document : List.copyOf(documents.previews.documents())) {
+      Preview preview = document.space().equals(space) ? documents.preview(document) : null;
+      if (preview != null) {
+        previews.put(document.topic(), new Encoder().ids(preview.awaited()).hash());
+      }
+    }
+    return previews;
+  }
+
+  /** The documents whose unsealed changes or previews differ between an earlier view and now. */
+  public Set<Topic> changedOutsideLog(LogView earlier, LogView now) {
+    Set<Topic> changed = new LinkedHashSet<>();
+    List<Change> unsealed = shared.backlog().changes(space);
+    Hash seen = earlier.lastUnsealed();
+    boolean keyCame = !now.lackedKeys().containsAll(earlier.lackedKeys());
+    int known = seen == null || keyCame ? 0 : Slice.indexOf(unsealed, seen) + 1;
+    unsealed.subList(known, unsealed.size()).forEach(change -> changed.add(change.document()));
+    if (!earlier.previews().equals(now.previews())) {
+      changed.addAll(earlier.previews().keySet());
+      changed.addAll(now.previews().keySet());
+    }
+    return changed;
+  }
+
+  /** The documents that the item at a position changes: none if it is damaged or no bundle. */
+  public List<Topic> documentsAt(int position) {
+    List<Topic> topics = new ArrayList<>();
+    if (shared.verifiedStore().item(space, position) instanceof Bundle bundle) {
+      shared.bundles().arrived(bundle);
+      topics.addAll(bundle.topics());
+      topics.removeIf(topic -> topic.equals(Topic.ACCESS) || SnapshotIndex.isSnapshotTopic(topic));
+    }
+    return topics;
+  }
+
+  /**
+   * Reads a document. The view must be the present one. Merging a short one is left to the result,
+   * so that many can be merged at once.
+   */
+  public Reading read(Topic document, LogView view) {
+    Reading reading = readValue(document, view);
+    long held =
+        view.held().isEmpty()
+            ? 0
+            : shared
+                .verifiedStore()
+                .store()
+                .space(space)
+                .positions(document, 0, Integer.MAX_VALUE)
+                .stream()
+                .filter(position -> view.held().get(Math.toIntExact(position)))
+                .count();
+    return held == 0 ? reading : new Reading(reading.size, () -> reading.shown.get().holding(held));
+  }
+
+  private Reading readValue(Topic document, LogView view) {
+    Address address = new Address(space, document);
+    DocumentStatus status = status(document, view);
+    boolean isPreview = view.previews().containsKey(document);
+    ShortDocument brief =
+        isPreview || documents.cache.has(address)
+            ? null
+            : ShortDocument.read(new DocumentSource(shared, address));
+    if (brief != null) {
+      return new Reading(
+          brief.bytes(), () -> brief.merge((merged, past) -> show(merged, past, status, false)));
+    }
+    Shown shown = show(address, status, isPreview, view);
+    return new Reading(shown.json().length(), () -> shown);
+  }
+
+  private Shown show(Address address, DocumentStatus status, boolean isPreview, LogView view) {
+    try {
+      Past past = new StoredPast(new DocumentSource(shared, address), isPreview);
+      return documents.show(address, false, merged -> show(merged, past, status, isPreview));
+    } catch (TooLargeException e) {
+      String name = new DocumentSource(shared, address).firstName().orElse(null);
+      return new Shown(
+          name, null, "", status, false, true, new Encoder().varint(view.end()).hash());
+    }
+  }
+
+  private static Shown show(Document merged, Past past, DocumentStatus status, boolean isPreview) {
+    String name = merged.name().orElse(null);
+    boolean exists = name != null && merged.exists() && !merged.isDeleted();
+    JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
+    String json = value == null ? "" : Json.print(value);
+    boolean isListed = value != null || (merged.isDeleted() && !merged.isOutline());
+    List<Conflict> conflicts = isListed ? conflicts(merged, past, isPreview) : List.of();
+    Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
+    seen.string(status.name()).string(conflicts.toString());
+    merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
+    boolean isTooLarge = exists && value == null;
+    return new Shown(name, value, json, status, !conflicts.isEmpty(), isTooLarge, seen.hash());
+  }
+
+  static List<Conflict> conflicts(Document merged, StoredPast past) {
+    return conflicts(merged, past, past.isPreview());
+  }
+
+  /** A conflict that cannot be read just now still counts, as an empty one. */
+  private static List<Conflict> conflicts(Document merged, Past past, boolean isPreview) {
+    try {
+      return merged.conflicts(past);
+    } catch (SnapshotException | StoredPast.Unavailable | TooLargeException e) {
+      if (e instanceof SnapshotException && !isPreview) {
+        throw e;
+      }
+      return List.of(new Conflict("", Conflict.Kind.VALUE, "", -1, List.of()));
+    }
+  }
+
+  /** The value of a document that exists. */
+  public JsonObject valueOf(Topic document) {
+    return documents.show(new Address(space, document), false, merged -> merged.value());
+  }
+
+  /** Why the space's documents may lack some edits, or be other than their history has them. */
+  public List<String> warnings(LogView view) {
+    List<String> warnings = new ArrayList<>();
+    if (!view.damaged().isEmpty()) {
+      warnings.add(
+          "a bundle of the space is damaged here, so edits may be missing; sync to repair it");
+    }
+    if (!view.lackedKeys().isEmpty()) {
+      warnings.add("this device lacks a key of the space, so edits may be missing; sync to get it");
+    }
+    String behind = shared.keyring().whyBehind(space);
+    if (behind != null) {
+      warnings.add("the space " + behind);
+    }
+    if (List.copyOf(documents.previews.documents()).stream()
+        .anyMatch(each -> each.space().equals(space) && documents.hasOutdatedPreview(each))) {
+      warnings.add("what was fetched of some document " + Warnings.OUTDATED);
+    }
+    Set<String> publishers = new TreeSet<>();
+    for (Topic document : view.previews().keySet()) {
+      Preview preview = documents.preview(new Address(space, document));
+      Statement snapshot = preview == null ? null : preview.snapshot();
+      if (snapshot != null) {
+        publishers.add(shared.keyring().deviceName(space, snapshot.author()));
+      }
+    }
+    if (!publishers.isEmpty()) {
+      warnings.add(
+          ("some documents are shown from snapshots by " + String.join(", ", publishers))
+              + ", unchecked and without other edits until a sync brings their history");
+    }
+    return warnings;
+  }
+
+  /** The names of the first few documents with held edits, whether they exist or not. */
+  public List<String> withHeldEdits(LogView view, int limit) {
+    Set<Topic> topics = new LinkedHashSet<>();
+    PrimitiveIterator.OfInt positions = view.held().stream().iterator();
+    while (topics.size() < limit && positions.hasNext()) {
+      topics.addAll(documentsAt(positions.nextInt()));
+    }
+    List<String> names = new ArrayList<>();
+    topics.stream()
+        .limit(limit)
+        .forEach(
+            topic ->
+                new DocumentSource(shared, new Address(space, topic))
+                    .firstName()
+                    .ifPresent(names::add));
+    return names;
+  }
+
+  DocumentStatus status(Topic document, LogView view) {
+    if (!shared.backlog().changes(new Address(space, document)).isEmpty()
+        || view.previews().containsKey(document)
+        || isAmong(document, view.unsaved())) {
+      return DocumentStatus.ON_DEVICE;
+    }
+    return isAmong(document, view.held()) ? DocumentStatus.HELD : DocumentStatus.SAVED;
+  }
+
+  /** Leaps between the set and the document's positions, so it costs the smaller of the two. */
+  private boolean isAmong(Topic document, BitSet positions) {
+    for (int next = positions.nextSetBit(1); next > 0; ) {
+      List<Long> own = store().positions(document, next - 1, 1);
+      if (own.isEmpty()) {
+        return false;
+      }
+      int position = Math.toIntExact(own.get(0));
+      next = positions.nextSetBit(position);
+      if (next == position) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int position(Hash item) {
+    return Math.toIntExact(store().position(item));
+  }
+
+  private SpaceStore store() {
+    return shared.verifiedStore().store().space(space);
+  }
+}

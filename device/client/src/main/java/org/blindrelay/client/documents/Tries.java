@@ -1,0 +1,98 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.Past;
+import org.blindrelay.merge.WriteMark;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether another try of a write was made. A write with an id is known by that alone. One
+ * without is taken for an equal one of the same version only if it is sent as a repeat.
+ */
+final class Tries {
+  private Tries() {}
+
+  /**
+   * The change that another try made, or null. Throws if it cannot tell.
+   *
+   * @param later the changes that may follow the draft's version, held or not
+   */
+  static @Nullable Hash made(Draft draft, PublicKey self, List<Change> later) {
+    List<Change> sealed = draft.seal(self, (dependencies, plaintext) -> Hash.ZERO);
+    Change ours = sealed.get(sealed.size() - 1);
+    List<Hash> heads = new ArrayList<>(ours.dependencies());
+    heads.remove(Hash.ZERO); // Each try joins very many heads by changes of its own.
+    for (Change other : later) {
+      if (other.author().equals(self)
+          && other.dependencies().size() == ours.dependencies().size()
+          && other.dependencies().containsAll(heads)
+          && isSameWrite(ours, other)) {
+        return other.id();
+      }
+    }
+    return null;
+  }
+
+  /** The change that this device made of a version under its tag. It reads the past in pieces. */
+  static Optional<Hash> find(Past past, PublicKey self, SeenVersion.Base base) {
+    List<Hash> found = new ArrayList<>();
+    past.forEach(
+        change -> {
+          if (change.author().equals(self)
+              && change.dependencies().containsAll(base.heads())
+              && Objects.equals(WriteMark.read(change), base.tag())) {
+            found.add(change.id());
+          }
+        });
+    return found.stream().findFirst();
+  }
+
+  /** Makes a write that names no version, unless a row says that this very request has made it. */
+  static Hash once(DocumentSource source, Encoder request, Supplier<Hash> write) {
+    Engine engine = source.shared.verifiedStore().store().engine();
+    byte[] key = Rows.REQUEST.key(source.address).id(request.hash()).toBytes();
+    byte[] made = engine.get(PRIVATE, key);
+    if (made != null) {
+      return Hash.fromBytes(made);
+    }
+    Hash change = write.get();
+    engine.write(new Batch().put(PRIVATE, key, change.toBytes()));
+    return change;
+  }
+
+  private static boolean isSameWrite(Change ours, Change other) {
+    String tag = WriteMark.read(ours);
+    String otherTag = WriteMark.read(other);
+    if (WriteMark.REPEAT.equals(tag)) {
+      return (otherTag == null || otherTag.equals(tag)) && WriteMark.doTheSame(ours, other);
+    }
+    if (tag == null) {
+      if (WriteMark.REPEAT.equals(otherTag) && WriteMark.doTheSame(ours, other)) {
+        throw new BlindrelayException(
+            "a repeat has made this edit of this version already, so it was not made again; if it"
+                + " is another write, give it an id");
+      }
+      return false;
+    }
+    if (tag.equals(otherTag) && !WriteMark.doTheSame(ours, other)) {
+      throw new BlindrelayException(
+          "another edit of this version had that id, so this one was not made; give each write an"
+              + " id of its own");
+    }
+    return tag.equals(otherTag);
+  }
+}

@@ -1,0 +1,174 @@
+package org.blindrelay.client.files;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.blindrelay.client.FileResult;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.MapCodec;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.sync.Waits;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A courier's trips to one gateway after another, until a file is delivered. It needs no key. The
+ * receipts that it writes each follow the map under which they were signed.
+ */
+public final class Delivery {
+  private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
+  private static final int FIRST_PATIENCE_MILLIS = 6000;
+  private static final int PAUSE_MILLIS = 250;
+
+  /** A replica may need a moment to fetch a grant or a bundle from its peers. */
+  private static final int REFUSED_TRIPS_TO_GIVE_UP = 4;
+
+  private final Dialer dialer;
+  private final FrameWriter out;
+  private final @Nullable Duration timeout;
+  private final Set<Hash> acked = new HashSet<>();
+  private final Set<String> troubles = new LinkedHashSet<>();
+
+  /** The Puts of parts alone that a quorum has ever stored, and those that need not go again. */
+  private final BitSet partsStored = new BitSet();
+
+  private final BitSet partsInPlace = new BitSet();
+
+  /** The most that one trip has carried since anything was stored. */
+  private long mostCarried;
+
+  /** As the cluster has it, so that updates fit; and with the latest endorsements seen. */
+  private ClusterMap map;
+
+  private ClusterMap receiptDigests;
+  private long countedFrom = System.nanoTime();
+  private long writtenVersion;
+  private long changes;
+
+  /** With no timeout, it gives up after a minute without progress. */
+  public Delivery(Dialer dialer, ClusterMap map, FrameWriter out, @Nullable Duration timeout) {
+    this.dialer = dialer;
+    this.map = map;
+    this.receiptDigests = map;
+    this.out = out;
+    this.timeout = timeout;
+  }
+
+  public FileResult run(Path file) {
+    if (!FrameReader.firstOfSound(file).hasHello()) {
+      throw new BlindrelayException(
+          file + " holds receipts. Take it back to the device, and run 'file read' there.");
+    }
+    BitSet delivered = new BitSet();
+    int node = ThreadLocalRandom.current().nextInt(map.nodes().size());
+    for (int trips = 0, refused = 0; refused < REFUSED_TRIPS_TO_GIVE_UP; trips++) {
+      do {
+        node = (node + 1) % map.nodes().size();
+      } while (map.isGone(node));
+      troubles.clear();
+      try (Line line = new Line(dialer, map.nodes().get(node));
+          FrameReader reader = new FrameReader(file)) {
+        Trip trip = new Trip(this, map, line, (long) FIRST_PATIENCE_MILLIS << Math.min(trips, 3));
+        if (trip.run(reader, delivered)) {
+          break;
+        }
+        refused = trip.wasRefused() ? refused + 1 : 0;
+      } catch (FormatException e) {
+        troubles.add("node " + node + ": " + e.getMessage());
+      }
+      if (millisLeft() <= PAUSE_MILLIS) {
+        troubles.add(
+            "the delivery ran out of time; try again, with the host's current cluster.json");
+        break;
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS));
+    }
+    writeMap();
+    return new FileResult(FileResult.Kind.RECEIPTS, changes, List.copyOf(troubles));
+  }
+
+  long millisLeft() {
+    Duration limit = timeout == null ? IDLE_LIMIT : timeout;
+    return Waits.millis(limit) - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - countedFrom);
+  }
+
+  void learn(Frame update) {
+    ClusterMap newer = MapCodec.apply(map, update.getMapUpdate().toByteArray());
+    FormatException.check(newer.version() > map.version(), "its cluster map is older");
+    receiptDigests = receiptDigests.follow(newer);
+    map = newer;
+  }
+
+  /** Only a map that receipts were signed under, since a device may refuse an outdated one. */
+  private void writeMap() {
+    if (writtenVersion != map.version()) {
+      writtenVersion = map.version();
+      byte[] plain = MapCodec.encode(map.withoutGeneration());
+      out.accept(Frame.newBuilder().setMapUpdate(Wire.bytes(plain)).build());
+    }
+  }
+
+  boolean hasParts(int number) {
+    return partsInPlace.get(number);
+  }
+
+  /** A replica may lack the parts in these Puts, so the next trip sends them again. */
+  void lacksParts(int from, int to) {
+    partsInPlace.clear(from, to);
+  }
+
+  /** Only a trip that gets further than those before it counts, or failing ones would never end. */
+  void carried(long bytes) {
+    if (bytes > mostCarried) {
+      progressed();
+      mostCarried = bytes;
+    }
+  }
+
+  void storedParts(int number) {
+    partsInPlace.set(number);
+    if (!partsStored.get(number)) {
+      partsStored.set(number);
+      progressed();
+    }
+  }
+
+  void acked(@Nullable Item item) {
+    if (item != null && acked.add(item.id())) {
+      changes += item.changeCount();
+      progressed();
+    }
+  }
+
+  void keep(Map<Integer, Receipt> quorum) {
+    writeMap();
+    quorum.forEach(
+        (node, receipt) ->
+            out.accept(Frame.newBuilder().setNode(node).setReceipt(receipt).build()));
+  }
+
+  void trouble(String message) {
+    troubles.add(message);
+  }
+
+  private void progressed() {
+    mostCarried = 0;
+    if (timeout == null) {
+      countedFrom = System.nanoTime();
+    }
+  }
+}

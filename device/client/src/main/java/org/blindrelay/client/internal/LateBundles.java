@@ -1,0 +1,337 @@
+package org.blindrelay.client.internal;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this device knows of each {@link OpenCase}: which of the items the replicas have called
+ * late, from where on those that have come since it heard are yet to be dated, and which were saved
+ * when it heard. That decides what it asks, warns of and records, but never what it shows.
+ *
+ * <p>A position is stored with the running hash of the log before it, and stands for nothing once
+ * the log has been renumbered, as by freeing, salvage or mending its order.
+ */
+final class LateBundles {
+  static final long NONE = Long.MAX_VALUE;
+
+  /** Nothing counts as saved that lies past so many unsaved items. */
+  private static final int MAX_UNSAVED = 1024;
+
+  /**
+   * What is known of one case.
+   *
+   * @param firstUndated the position from which its items have not been dated, or {@link #NONE}
+   */
+  record Dating(long firstUndated, Set<Hash> late) {}
+
+  /** What the replicas have said of one item. */
+  enum Date {
+    UNKNOWN,
+    EARLY,
+    LATE
+  }
+
+  private final VerifiedStore verifiedStore;
+  private final Engine engine;
+  private final Trust trust;
+  private final Outbox outbox;
+
+  LateBundles(VerifiedStore verifiedStore, Outbox outbox, Trust trust) {
+    this.verifiedStore = verifiedStore;
+    this.engine = verifiedStore.store().engine();
+    this.outbox = outbox;
+    this.trust = trust;
+  }
+
+  /** What is known of one case at one moment. */
+  final class Belief implements Verdict {
+    private final SpaceStore store;
+    private final OpenCase open;
+    private final Dating dating;
+    private final boolean wasEverDated;
+    private @Nullable BitSet unsaved;
+
+    private Belief(Hash space, OpenCase open) {
+      this.store = verifiedStore.store().space(space);
+      this.open = open;
+      this.dating = of(space, open);
+      this.wasEverDated = wasEverDated(space, open);
+    }
+
+    @Override
+    public boolean isLate(Hash item) {
+      return dating.late.contains(item);
+    }
+
+    /**
+     * All of a revoked device's undated items may be, and those of a suspended one that a shipmate
+     * has brought. One that was only fetched has no position.
+     */
+    @Override
+    public boolean mayBeLate(Hash item) {
+      long position = store.position(item);
+      return isLate(item)
+          || position == 0
+          || (position >= dating.firstUndated
+              && (open.kind() == OpenCase.Kind.REVOKED
+                  || (open.kind() == OpenCase.Kind.SUSPENDED && isCarried(item))));
+    }
+
+    boolean isDated(Hash item) {
+      return wasEverDated && store.position(item) < dating.firstUndated;
+    }
+
+    /** Whether the cluster had it, and as far as this device knows in time. */
+    boolean isSure(Hash item) {
+      return !mayBeLate(item) && (!isCarried(item) || (isDated(item) && isSaved(item)));
+    }
+
+    private boolean isSaved(Hash item) {
+      if (unsaved == null) {
+        unsaved = outbox.saved().unsavedPositions(store.id());
+      }
+      return !unsaved.get(Math.toIntExact(store.position(item)));
+    }
+
+    /** Whether any item of the device may be late. */
+    boolean hasDoubts() {
+      return !dating.late.isEmpty()
+          || (dating.firstUndated != NONE
+              && (open.kind() == OpenCase.Kind.REVOKED
+                  || outbox.carriedBundles(store.id()).stream().anyMatch(this::isDoubted)));
+    }
+
+    private boolean isDoubted(Hash item) {
+      return mayBeLate(item)
+          && open.device().equals(authorOf(verifiedStore.item(store.id(), store.position(item))));
+    }
+
+    private boolean isCarried(Hash item) {
+      return outbox.isCarried(store.id(), item);
+    }
+  }
+
+  Belief belief(Hash space, OpenCase open) {
+    return new Belief(space, open);
+  }
+
+  /** Notes an item of the case's device that has just been stored. */
+  void arrived(OpenCase open, Item item) {
+    Dating known = of(item.space(), open);
+    long position = verifiedStore.store().space(item.space()).position(item.id());
+    if (position < known.firstUndated) {
+      save(item.space(), open, new Dating(position, known.late));
+    }
+  }
+
+  Dating of(Hash space, OpenCase open) {
+    byte[] row = engine.get(PRIVATE, key(space, open));
+    Hash record = open.record();
+    if (row != null) {
+      return decode(space, row);
+    }
+    return new Dating(
+        record == null ? NONE : verifiedStore.store().space(space).position(record) + 1, Set.of());
+  }
+
+  private byte[] encode(Hash space, Dating dating) {
+    Encoder out = new Encoder().fixed(dating.firstUndated, Long.BYTES).ids(dating.late);
+    if (dating.firstUndated != NONE && dating.firstUndated > 1) {
+      verifiedStore.store().space(space).entry(dating.firstUndated - 1).after().encode(out);
+    }
+    return out.toBytes();
+  }
+
+  /** Releases up to 0.3.0 stored no hash, so their positions cannot be trusted either. */
+  private Dating decode(Hash space, byte[] row) {
+    Decoder in = new Decoder(row);
+    long firstUndated = in.fixed(Long.BYTES);
+    Set<Hash> late = new TreeSet<>(in.hashes());
+    boolean stands =
+        firstUndated == NONE
+            || (in.remaining() > 0 && verifiedStore.store().space(space).passes(Cursor.decode(in)));
+    return new Dating(stands ? firstUndated : 1, late);
+  }
+
+  boolean awaitsDating(Hash space, OpenCase open) {
+    return !wasEverDated(space, open) || of(space, open).firstUndated != NONE;
+  }
+
+  /** Whether the replicas can date more than they have, since they lack only what is unsaved. */
+  boolean isRipe(Hash space, OpenCase open, BitSet unsaved) {
+    long first = of(space, open).firstUndated;
+    return !wasEverDated(space, open) || (first != NONE && !unsaved.get(Math.toIntExact(first)));
+  }
+
+  private boolean wasEverDated(Hash space, OpenCase open) {
+    return engine.get(PRIVATE, key(space, open)) != null;
+  }
+
+  /** Takes the replicas' word. It says nothing of the items at these positions. */
+  void dated(Hash space, OpenCase open, Collection<Hash> late, BitSet unsaved) {
+    Dating known = of(space, open);
+    Set<Hash> all = new TreeSet<>(known.late);
+    all.addAll(late);
+    SpaceStore store = verifiedStore.store().space(space);
+    long firstUndated =
+        unsaved.stream()
+            .asLongStream()
+            .filter(at -> at >= known.firstUndated)
+            .filter(at -> open.device().equals(authorOf(verifiedStore.item(space, at))))
+            .filter(at -> !all.contains(store.entry(at).id()))
+            .findFirst()
+            .orElse(NONE);
+    save(space, open, new Dating(firstUndated, all));
+  }
+
+  /** Notes what is saved as this device first hears of a decision. None of that can be late. */
+  void heard(Hash space, OpenCase open, Batch batch) {
+    byte[] key = savedKey(space, open);
+    if (engine.get(PRIVATE, key) == null) {
+      SpaceStore store = verifiedStore.store().space(space);
+      long length = outbox.saved().lengthWhenInformed(space);
+      Hash record = open.record();
+      // A removal may have been here long before it failed.
+      length = record == null ? length : Math.min(length, store.position(record));
+      batch.put(PRIVATE, key, encode(space, savedUpTo(store, length, new BitSet())));
+    }
+  }
+
+  /**
+   * The same as it makes the decision, when the whole log is older. Having signed it proves no such
+   * thing: another folder with the same key hears of it together with the late work.
+   */
+  void decided(Hash space, OpenCase open, Batch batch) {
+    byte[] key = savedKey(space, open);
+    if (engine.get(PRIVATE, key) == null) {
+      SpaceStore store = verifiedStore.store().space(space);
+      BitSet unsaved = outbox.saved().unsavedPositions(space);
+      batch.put(PRIVATE, key, encode(space, savedUpTo(store, store.end().position(), unsaved)));
+    }
+  }
+
+  private static Dating savedUpTo(SpaceStore store, long length, BitSet unsaved) {
+    unsaved.set(Math.toIntExact(length + 1));
+    Set<Hash> ids = new TreeSet<>();
+    int at = unsaved.nextSetBit(0);
+    for (; at <= length && ids.size() < MAX_UNSAVED; at = unsaved.nextSetBit(at + 1)) {
+      ids.add(store.entry(at).id());
+    }
+    return new Dating(at, ids);
+  }
+
+  /** For a revocation that has proved void, so that a real one finds nothing noted. */
+  void forget(Hash space, OpenCase open, Batch batch) {
+    Stream.of(key(space, open), savedKey(space, open), unprovedKey(space, open))
+        .filter(key -> engine.get(PRIVATE, key) != null)
+        .forEach(key -> batch.delete(PRIVATE, key));
+  }
+
+  /** Tells the items that were saved when this device heard. */
+  Predicate<Hash> savedBefore(Hash space, OpenCase open) {
+    Dating then = whenHeard(space, open);
+    SpaceStore store = verifiedStore.store().space(space);
+    return id ->
+        store.knows(id) && store.position(id) < then.firstUndated && !then.late.contains(id);
+  }
+
+  private Dating whenHeard(Hash space, OpenCase open) {
+    byte[] row = engine.get(PRIVATE, savedKey(space, open));
+    return row == null ? new Dating(1, Set.of()) : decode(space, row);
+  }
+
+  /**
+   * Call it once the replicas have answered. Notes whether there is work that only that answer
+   * shows to have come in time, and that a restore could therefore make look late.
+   */
+  void noteUnproved(Hash space, OpenCase open) {
+    SpaceStore store = verifiedStore.store().space(space);
+    Dating then = whenHeard(space, open);
+    long first = then.late.stream().mapToLong(store::position).min().orElse(then.firstUndated);
+    Predicate<Hash> isKnown = savedBefore(space, open).or(of(space, open).late::contains);
+    StoredBundles.forEach(
+        store,
+        Math.max(0, first - 1),
+        (id, header) -> {
+          if (header.context().author().equals(open.device())
+              && !isKnown.test(id)
+              && !hasUnproved(space, open)) {
+            note(space, unprovedKey(space, open), Set.of());
+          }
+        });
+  }
+
+  boolean hasUnproved(Hash space, OpenCase open) {
+    return engine.get(PRIVATE, unprovedKey(space, open)) != null;
+  }
+
+  /** For one item that matters although its author's case may be settled. */
+  void noteDate(Hash space, OpenCase open, Hash item, boolean isLate) {
+    note(space, dateKey(space, open, item), isLate ? Set.of(item) : Set.of());
+  }
+
+  Date dateOf(Hash space, OpenCase open, Hash item) {
+    byte[] row = engine.get(PRIVATE, dateKey(space, open, item));
+    if (row == null) {
+      return Date.UNKNOWN;
+    }
+    return decode(space, row).late.isEmpty() ? Date.EARLY : Date.LATE;
+  }
+
+  private void note(Hash space, byte[] key, Set<Hash> ids) {
+    engine.write(new Batch().put(PRIVATE, key, encode(space, new Dating(NONE, ids))));
+  }
+
+  private byte[] savedKey(Hash space, OpenCase open) {
+    return Rows.LATE.key(space, new Encoder().id(cause(open)).string("saved").hash());
+  }
+
+  private byte[] unprovedKey(Hash space, OpenCase open) {
+    return Rows.LATE.key(space, new Encoder().id(cause(open)).string("unproved").hash());
+  }
+
+  private byte[] dateKey(Hash space, OpenCase open, Hash item) {
+    return Rows.LATE.key(space, new Encoder().id(cause(open)).string("date").id(item).hash());
+  }
+
+  /** Of a bundle or an access record. */
+  static @Nullable PublicKey authorOf(@Nullable Item item) {
+    if (item instanceof Bundle bundle) {
+      return bundle.context().author();
+    }
+    return item instanceof Statement record && record.isAccessRecord() ? record.author() : null;
+  }
+
+  private void save(Hash space, OpenCase open, Dating dating) {
+    engine.write(new Batch().put(PRIVATE, key(space, open), encode(space, dating)));
+  }
+
+  private byte[] key(Hash space, OpenCase open) {
+    return Rows.LATE.key(space, cause(open));
+  }
+
+  private Hash cause(OpenCase open) {
+    Hash decision = open.decision(trust.list());
+    return open.record() == null ? decision : new Encoder().id(decision).id(open.device()).hash();
+  }
+}

@@ -1,0 +1,137 @@
+package org.blindrelay.client.internal;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.blindrelay.access.Organization;
+import org.blindrelay.client.documents.Documents;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Verifier;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Store;
+import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.Following;
+import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.RevocationStore;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a device that has joined an organization. Use them only inside a transaction. */
+public final class Workspace {
+  final Engine engine;
+  final Identity identity;
+  final Organization organization;
+  final Random random;
+  final KnownKeys knownKeys;
+  final VerifiedStore verifiedStore;
+  final Outbox outbox;
+  final RevocationStore revocations;
+  final Trust trust;
+  final Quarantine holds;
+  final RevokedMembers revokedMembers;
+  final EpochKeys keys;
+  final Recorder recorder;
+  final DeviceKeyring keyring;
+  final Documents documents;
+  final Spaces spaces;
+  final Following following;
+  final Coverage coverage;
+  final Directory directory;
+  final Administration administration;
+
+  Workspace(
+      Engine engine,
+      Identity identity,
+      Organization organization,
+      Random random,
+      int bundleLimit,
+      Supplier<@Nullable ClusterMap> cluster) {
+    this.engine = engine;
+    this.identity = identity;
+    this.organization = organization;
+    this.random = random;
+    knownKeys = new KnownKeys(engine);
+    verifiedStore = new VerifiedStore(new Store(engine, 0), organization, new Verifier(knownKeys));
+    outbox = new Outbox(verifiedStore, identity.id());
+    revocations = new RevocationStore(verifiedStore);
+    trust = new Trust(verifiedStore, revocations, identity.id());
+    holds = new Quarantine(verifiedStore, outbox, trust, cluster);
+    revokedMembers = new RevokedMembers(this);
+    keys = new EpochKeys(verifiedStore, identity.secrets());
+    recorder = new Recorder(verifiedStore, outbox, keys, trust, identity.signer(), random);
+    spaces = new Spaces(this);
+    following = new Following(verifiedStore, identity.id(), spaces::isKnownMember);
+    coverage = following.coverage();
+    keyring =
+        new DeviceKeyring(verifiedStore, holds, identity.id(), keys, recorder, coverage, trust);
+    documents =
+        new Documents(verifiedStore, outbox, keyring, identity.signer(), random, bundleLimit);
+    directory = new Directory(this);
+    administration = new Administration(this);
+  }
+
+  /** Makes good what damage has left, as far as this device can by itself. */
+  void mend() {
+    verifiedStore.mendFromOwnCopies();
+    new LogMending(this).run();
+  }
+
+  public Spaces spaces() {
+    return spaces;
+  }
+
+  public Membership membership(Hash space) {
+    return new Membership(this, space);
+  }
+
+  public Administration administration() {
+    return administration;
+  }
+
+  public Revoker revoker() {
+    return new Revoker(this);
+  }
+
+  public Erasure erasure() {
+    return new Erasure(this);
+  }
+
+  /** One line for each change of a stored bundle: its document, and what it does. */
+  public List<String> describe(Hash space, Hash bundle) {
+    byte[] body = verifiedStore.store().space(space).body(bundle);
+    if (body == null || !(Item.parseStored(space, body) instanceof Bundle found)) {
+      throw new BlindrelayException("This device holds no bundle " + bundle.brief() + " there.");
+    }
+    return documents.describe(found);
+  }
+
+  public StatusReporter standing() {
+    return new StatusReporter(this);
+  }
+
+  /** Visits the readable items of a space, in order of arrival. */
+  public void inventory(Hash space, Consumer<Item> visitor) {
+    inventory(space, 0, visitor);
+  }
+
+  public void inventory(Hash space, long skipped, Consumer<Item> visitor) {
+    StoredBundles.forEachItem(
+        verifiedStore.store().space(space),
+        skipped,
+        (id, body) -> visitor.accept(Item.parseStored(space, body)));
+  }
+
+  /** Forgets everything that is cached in memory. */
+  void reload() {
+    verifiedStore.reload();
+    outbox.saved().reload();
+    revocations.reload();
+    keyring.reload();
+    documents.reload();
+  }
+}

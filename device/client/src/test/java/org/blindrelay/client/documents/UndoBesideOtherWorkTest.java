@@ -1,0 +1,183 @@
+package org.blindrelay.client.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.google.gson.JsonPrimitive;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Transaction;
+import org.junit.jupiter.api.Test;
+
+/** Undos beside held work, across snapshots, and after corrections. */
+class UndoBesideOtherWorkTest {
+  private final Office office = new Office(1);
+  private final Tablet ada = Tablet.join(office, "ada");
+  private final Tablet bo = Tablet.join(office, "bo");
+  private final Tablet cy = Tablet.join(office, "cy");
+
+  private void start(String json) {
+    ada.report().put(json.replace('\'', '"'));
+    bo.pullFrom(ada);
+    cy.pullFrom(ada);
+  }
+
+  private void meet() {
+    for (int round = 0; round < 2; round++) {
+      ada.pullFrom(bo);
+      bo.pullFrom(ada);
+    }
+  }
+
+  private void assertBothShow(String json) {
+    meet();
+    for (Document report : List.of(ada.report(), bo.report())) {
+      assertThat(Json.print(report.read()).replace('"', '\'')).isEqualTo(json);
+      assertThat(report.conflicts()).isEmpty();
+    }
+  }
+
+  private void hold(Consumer<Transaction> work) {
+    cy.report().edit(work);
+    office.admin.remove(office.space, "cy");
+    ada.pullFrom(cy);
+    meet();
+    assertThat(ada.report().held()).isNotEmpty();
+  }
+
+  @Test
+  void anErasedWordReturnsBesideAHeldOne() {
+    start("{'notes':'Bow plate sound'}");
+    hold(edit -> edit.splice("/notes", 10, 0, "mostly "));
+    ada.report().edit(edit -> edit.splice("/notes", 10, 5, ""));
+    ada.report().undo();
+    assertBothShow("{'notes':'Bow plate sound'}");
+  }
+
+  @Test
+  void anItemThatBothRemovedReturnsBesideAHeldOne() {
+    start("{'l':['dent','rust','crack']}");
+    hold(edit -> edit.insert("/l", 2, new JsonPrimitive("leak")));
+    List.of(ada, bo).forEach(each -> each.report().edit(edit -> edit.remove("/l/2")));
+    meet();
+    List.of(ada, bo).forEach(each -> each.report().undo());
+    assertBothShow("{'l':['dent','rust','crack']}");
+  }
+
+  @Test
+  void typingBesideASettledClashOutlivesTheUndoOfAnotherField() {
+    start("{'notes':'Depth 8 aft','port':'Oslo'}");
+    ada.report().edit(edit -> edit.splice("/notes", 7, 0, "0"));
+    meet();
+    ada.report().undo();
+    bo.report().edit(edit -> edit.splice("/notes", 6, 0, "1"));
+    meet();
+    bo.report().edit(edit -> edit.splice("/notes", 7, 0, ".5 at frame 1"));
+    meet();
+    ada.report().edit(edit -> edit.set("/port", "Bergen"));
+    ada.report().undo();
+    assertBothShow("{'notes':'Depth 1.5 at frame 18 aft','port':'Oslo'}");
+  }
+
+  @Test
+  void undosThatLieInSnapshotsAreCompleted() {
+    start("{'l':['dent','crack'],'mm':12,'n':0}");
+    ada.report().edit(edit -> edit.patch(Json.parse(removeAndSet(11))));
+    bo.report().edit(edit -> edit.patch(Json.parse(removeAndSet(10))));
+    meet();
+    for (Tablet each : List.of(ada, bo)) {
+      each.report().undo();
+      each.count(1100);
+    }
+    assertBothShow("{'l':['dent','crack'],'mm':12,'n':2200}");
+  }
+
+  private static String removeAndSet(int mm) {
+    return ("[{'op':'remove','path':'/l/1'},{'op':'add','path':'/mm','value':" + mm + "}]")
+        .replace('\'', '"');
+  }
+
+  private void crossUndos() {
+    start("{'mm':12}");
+    ada.report().edit(edit -> edit.set("/mm", 11));
+    bo.report().edit(edit -> edit.set("/mm", 10));
+    meet();
+    List.of(ada, bo).forEach(each -> each.report().undo());
+  }
+
+  @Test
+  void aSyncSendsTheCorrectionThatItCalledFor() {
+    crossUndos();
+    try (SnapshotWorker snapshotWorker =
+        new SnapshotWorker(ada.core, () -> fail("it needs no link"))) {
+      SyncResult result =
+          snapshotWorker.sync(
+              SyncOptions.defaults(),
+              options -> {
+                office.carry(bo.core, ada.core);
+                office.carry(ada.core, cy.core);
+                Instant now = Instant.now();
+                return new SyncResult(
+                    now, 0, now, 1, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
+              });
+      assertThat(result.changesSent()).isEqualTo(2);
+    }
+    assertThat(cy.report().get("/mm").orElseThrow().getAsInt()).isEqualTo(12);
+    assertThat(cy.report().conflicts()).isEmpty();
+  }
+
+  @Test
+  void whoeverEditsACrossedDocumentCompletesIt() {
+    crossUndos();
+    List.of(ada, bo).forEach(cy::pullFrom);
+    assertThat(cy.report().conflicts().get(0).values())
+        .anyMatch(outcome -> outcome.value().getAsInt() == 12);
+    cy.report().edit(edit -> edit.set("/port", "Oslo"));
+    cy.keepUp();
+    assertThat(cy.report().get("/mm").orElseThrow().getAsInt()).isEqualTo(12);
+  }
+
+  @Test
+  void anItemThatBothBroughtBackIsOneWithTheEditsOfBoth() {
+    start("{'l':[{'mm':1}]}");
+    ada.report().edit(edit -> edit.remove("/l/0"));
+    bo.report().edit(edit -> edit.set("/l/0/mm", 5));
+    meet();
+    for (Tablet each : List.of(ada, bo)) {
+      each.report().resolve(each.report().conflicts().get(0).id(), 1);
+      each.report().edit(edit -> edit.set(each.equals(ada) ? "/l/0/a" : "/l/0/b", true));
+      each.restart();
+    }
+    assertBothShow("{'l':[{'a':true,'b':true,'mm':5}]}");
+  }
+
+  @Test
+  void anAdmissionCompletesAnUndo() {
+    start("{'notes':'Bow sound'}");
+    cy.report().edit(edit -> edit.splice("/notes", 4, 5, ""));
+    cy.report().undo();
+    ada.report().edit(edit -> edit.splice("/notes", 4, 5, ""));
+    ada.report().undo();
+    hold(edit -> edit.set("/mm", 9));
+    office.carry(ada.core, office.admin);
+    office.admitAll(office.admin);
+    assertBothShow("{'mm':9,'notes':'Bow sound'}");
+  }
+
+  @Test
+  void aValueThatAnUndoBroughtBackGoesWhenItsEditIsHeld() {
+    start("{'mm':12}");
+    cy.report().edit(edit -> edit.set("/mm", 9));
+    ada.pullFrom(cy);
+    ada.report().edit(edit -> edit.set("/mm", 11));
+    ada.report().undo();
+    office.admin.remove(office.space, "cy");
+    assertBothShow("{'mm':12}");
+  }
+}

@@ -1,0 +1,76 @@
+package org.blindrelay.merge;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.blindrelay.merge.PathHistory.Step;
+
+/** Finds the edits that a document's deletion hides although its author had not seen them. */
+final class Deletion {
+  private Deletion() {}
+
+  /** In the total order. The past is read only if a deletion may have missed one. */
+  static SortedSet<Integer> unseenEdits(State state, History history, Steps past) {
+    SortedSet<Integer> unseen = new TreeSet<>(history::compare);
+    List<Integer> deleters = state.deleters();
+    if (deleters.isEmpty()
+        || (state.blind.isEmpty()
+            && history.heads().values().stream()
+                .allMatch(head -> deleters.contains(head.node())))) {
+      return unseen;
+    }
+    state.blind.covers(history, past);
+    past.forEach(
+        operation -> isEdit(operation) || UndoMark.is(operation),
+        change -> {
+          int node = change.get(0).node();
+          if (isEdit(change)
+              && deleters.stream()
+                  .noneMatch(
+                      deleter ->
+                          history.saw(deleter, node)
+                              && !state.blind.missed(deleter, node, history))) {
+            unseen.add(node);
+          }
+        });
+    return unseen;
+  }
+
+  /** A correction only repeats edits, which count for themselves. */
+  private static boolean isEdit(List<Step> change) {
+    UndoMark mark = UndoMark.read(List.of(change.get(change.size() - 1).operation()));
+    boolean edits = change.stream().anyMatch(step -> !step.held() && isEdit(step.operation()));
+    return mark == null
+        ? edits
+        : !mark.tags.isEmpty() && (edits || (mark.isPart && !change.get(0).held()));
+  }
+
+  /** The whole value, with one outcome of a conflict inside it. */
+  static JsonObject valueWith(State state, Conflict inner, Conflict.Value outcome) {
+    JsonObject whole = state.wholeValue().toJson();
+    List<String> steps = Pointer.tokens(inner.pointer());
+    JsonElement parent = whole;
+    for (String step : steps.subList(0, steps.size() - 1)) {
+      parent =
+          parent instanceof JsonArray list
+              ? list.get(Pointer.index(step))
+              : parent.getAsJsonObject().get(step);
+    }
+    String last = steps.get(steps.size() - 1);
+    if (inner.index() >= 0) {
+      parent.getAsJsonArray().asList().add(inner.index(), outcome.value());
+    } else if (parent instanceof JsonArray list) {
+      list.set(Pointer.index(last), outcome.value());
+    } else {
+      parent.getAsJsonObject().add(last, outcome.value());
+    }
+    return whole;
+  }
+
+  private static boolean isEdit(Operation operation) {
+    return operation.kind().hasPath() && !operation.isMark();
+  }
+}

@@ -1,0 +1,44 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.blindrelay.format.Item;
+import org.blindrelay.store.Engine;
+
+/**
+ * Tells listeners of items once they are durable, in the order in which they were stored. All that
+ * stores items on one loop shares one of these, so that none is heard of before its needs.
+ */
+final class Arrivals {
+  private static final int MAX_UNREPORTED_BYTES = 8 * 1024 * 1024;
+
+  private record Arrival(Item item, SyncObserver listener) {}
+
+  private final Engine engine;
+  private final Deque<Arrival> unreported = new ArrayDeque<>();
+  private long unreportedBytes;
+
+  Arrivals(SyncHost host) {
+    this.engine = host.verifiedStore().store().engine();
+  }
+
+  void add(Item item, SyncObserver listener) {
+    unreported.add(new Arrival(item, listener));
+    unreportedBytes += item.encoded().length;
+    if (unreportedBytes > MAX_UNREPORTED_BYTES) {
+      report();
+    }
+  }
+
+  boolean isEmpty() {
+    return unreported.isEmpty();
+  }
+
+  void report() {
+    engine.sync();
+    unreportedBytes = 0;
+    for (Arrival next = unreported.poll(); next != null; next = unreported.poll()) {
+      next.listener.stored(next.item);
+    }
+  }
+}

@@ -1,0 +1,424 @@
+package org.blindrelay.sync;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.time.Instant;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Invariant;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.sync.Outbox.Entry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The port sync. On each link it first moves the bulk both ways, and then runs one {@link Pass}
+ * after another, until a pass needs nothing but its answers. Usually the first is the last.
+ *
+ * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
+ */
+public final class ClusterSync {
+  static final String LATE = "the sync ran out of time";
+  public static final String SLOW_LINK =
+      "the link's round trip is too long to prove that nothing newer has been saved";
+  public static final String SLOW_ROUNDS =
+      "reading every space takes too long to prove that nothing newer has been saved; if this device"
+          + " is in thousands of spaces, have it follow fewer";
+  private static final int MIN_BULK_BYTES = 32 * 1024;
+
+  /** On one link. A single refusal often passes, and is not worth a handshake. */
+  private static final int MAX_ROUNDS_MISSING_REPLICA = 2;
+
+  private static final String CUT_OFF = "it cannot reach the other replicas";
+
+  /** A moment by both of the device's clocks. */
+  public record Moment(Instant time, long nanos) {}
+
+  /**
+   * What the sync runs on.
+   *
+   * @param lastReading the moment at which the loop last told the time
+   * @param wallClock only dates results
+   */
+  public record Environment(
+      Loop loop, Dialer dialer, Supplier<Moment> lastReading, Supplier<Instant> wallClock) {}
+
+  /** What a connection that outlives the sync lends to it. */
+  record Lasting(Connector connector, Arrivals arrivals, BooleanSupplier keptUp) {}
+
+  private final SyncHost host;
+  private final Environment environment;
+  private final SyncRequest options;
+  private final Consumer<SyncOutcome> done;
+  private final Findings findings;
+  private final Tally tally;
+  private final Acks acks;
+  private final boolean staysOnline;
+
+  /** Whether pushes have kept the device current, so that there is no bulk to download. */
+  private final BooleanSupplier keptUp;
+
+  private final long bytesSentBefore;
+  private final long bytesReceivedBefore;
+  private final Connector connector;
+  private final Rounds rounds;
+  private final Deadline deadline;
+  private final Set<String> troubles = new LinkedHashSet<>();
+  private @Nullable Moment completed;
+  private @Nullable Instant currentAsOf;
+  private int notEnrolledReplies;
+  private int roundsMissingReplica;
+  private Stage stage = Stage.CONNECTING;
+  private boolean onlyCaches;
+
+  /** Whether a restore may have come between the last complete sync and this link. */
+  private boolean checksFreed;
+
+  /** Seals the device's changes, and connects. {@code done} is called once. */
+  public static ClusterSync start(
+      SyncHost host, Environment environment, SyncRequest options, Consumer<SyncOutcome> done) {
+    ClusterSync sync = new ClusterSync(null, host, environment, options, done);
+    sync.connector.start(sync.rounds);
+    sync.saveSeal(); // While the link opens.
+    return sync;
+  }
+
+  /** Starts on a connection that outlives the sync, whose owner passes on its events. */
+  static ClusterSync over(
+      Lasting lasting,
+      SyncHost host,
+      Environment environment,
+      SyncRequest options,
+      Consumer<SyncOutcome> done) {
+    ClusterSync sync = new ClusterSync(lasting, host, environment, options, done);
+    sync.saveSeal();
+    if (sync.connector.isConnected()) {
+      sync.rounds.connected();
+    }
+    return sync;
+  }
+
+  private ClusterSync(
+      @Nullable Lasting lasting,
+      SyncHost host,
+      Environment environment,
+      SyncRequest options,
+      Consumer<SyncOutcome> done) {
+    Loop loop = environment.loop;
+    this.host = host;
+    this.environment = environment;
+    this.options = options;
+    this.done = done;
+    this.findings =
+        new Findings(
+            host, lasting != null ? lasting.arrivals : new Arrivals(host), options.listener());
+    this.keptUp = lasting != null ? lasting.keptUp : () -> false;
+    this.tally = findings.tally;
+    this.acks = findings.acks;
+    acks.seal();
+    this.staysOnline = lasting != null;
+    this.connector =
+        lasting != null ? lasting.connector : new Connector(host, loop, environment.dialer);
+    this.rounds = new Rounds(host, loop, tally, connector, new LinkEvents());
+    this.bytesSentBefore = connector.bytesSent();
+    this.bytesReceivedBefore = connector.bytesReceived();
+    this.deadline = new Deadline(loop, options.timeout(), rounds::progress, this::timedOut);
+    host.syncActivity().started(this);
+  }
+
+  /** If the disk fails here, the caller never gets the sync, and so cannot abandon it. */
+  private void saveSeal() {
+    try {
+      tally.makeDurable();
+    } catch (RuntimeException e) {
+      abandon();
+      throw e;
+    }
+  }
+
+  boolean isMoving() {
+    return tally.progress > 0 && connector.isConnected();
+  }
+
+  /** Its present round, if that has moved more than a live edit's would. */
+  @Nullable Round bulkRound() {
+    Round round = rounds.current();
+    return round != null && round.bytes() > MIN_BULK_BYTES ? round : null;
+  }
+
+  Tally tally() {
+    return tally;
+  }
+
+  Connector.Events events() {
+    return rounds;
+  }
+
+  /** Makes a sync that has not yet connected upload snapshots, and do nothing else. */
+  public void sendOnlyCaches() {
+    onlyCaches = true;
+  }
+
+  /** Ends the sync with no result, and without touching the store. */
+  public void abandon() {
+    stage = Stage.ENDED;
+    host.syncActivity().ended(this, tally.progress > 0);
+    rounds.end();
+    deadline.cancel();
+    if (!staysOnline) {
+      connector.stop();
+    }
+  }
+
+  /** Tells the listener of what has been stored so far. */
+  public void report() {
+    tally.makeDurable();
+  }
+
+  /** Ends the sync with no result, but tells the listener of what has been stored. */
+  void interrupt() {
+    abandon();
+    report();
+  }
+
+  private final class LinkEvents implements Rounds.Events {
+    @Override
+    public void connected() {
+      acks.doubtConfirmed();
+      checksFreed = !keptUp.getAsBoolean();
+      if (keptUp.getAsBoolean()) {
+        acks.trustSpacesUnread();
+      }
+      findings.asksAll |= rounds.pacing.hasStalled();
+      if (onlyCaches) {
+        sendCaches();
+      } else {
+        moveBulk();
+      }
+    }
+
+    @Override
+    public void outdated() {
+      if (completed != null) {
+        finish();
+      } else {
+        connected();
+      }
+    }
+
+    @Override
+    public void lost(String reason, boolean notEnrolled) {
+      roundsMissingReplica = 0;
+      troubles.removeIf(trouble -> trouble.startsWith("no link"));
+      troubles.add("no link to the cluster; last tried " + reason);
+      if (completed != null) {
+        finish();
+      } else if (notEnrolled && ++notEnrolledReplies == 2) {
+        giveUp(List.of("the cluster does not accept this device: " + reason));
+      } else {
+        enter(Stage.CONNECTING);
+      }
+    }
+  }
+
+  private void enter(Stage next) {
+    Invariant.hold(stage != Stage.ENDED, "a sync that has ended does nothing more");
+    Invariant.hold(completed == null || next == Stage.CACHES, "only caches follow completion");
+    stage = next;
+  }
+
+  private void startPass() {
+    enter(Stage.PASSES);
+    Topic topic = options.accessOnly() ? Topic.ACCESS : null;
+    new Pass(rounds, findings, topic, new PassEvents()).start(staysOnline);
+  }
+
+  private final class PassEvents implements Pass.Events {
+    private final Instant began = environment.wallClock.get();
+
+    @Override
+    public void completing() {
+      Invariant.hold(stage == Stage.PASSES, "only a pass completes a sync");
+      Invariant.hold(tally.isDurable(), "a sync completes with all that it stored fsynced");
+      completed = environment.lastReading.get();
+    }
+
+    @Override
+    public void completed() {
+      enter(Stage.CACHES);
+      boolean checks = checksFreed && !options.accessOnly();
+      new FreedCheck(rounds.next(), acks, ClusterSync.this::sendCaches)
+          .start(checks ? host.following().coverage().spacesBehind() : List.of());
+    }
+
+    @Override
+    public void late(Round round) {
+      currentAsOf = began;
+      if (!rounds.pacing.leaseRanOut(round)) {
+        if (rounds.pacing.triesNewLink()) {
+          connector.drop("its answers come too late");
+        } else {
+          giveUp(List.of(SLOW_LINK));
+        }
+      } else if (rounds.pacing.isAlwaysLate(round)) {
+        giveUp(List.of(SLOW_ROUNDS));
+      } else {
+        troubles.add("the link is too slow: answers come after their leases have run out");
+        startPass();
+      }
+    }
+
+    @Override
+    public void unfinished(Round round) {
+      troubles.clear();
+      troubles.addAll(round.troubles);
+      findings.asksAll |= !round.troubles.isEmpty();
+      if (round.troubles.isEmpty()) {
+        startPass();
+      } else if (round.gatewayCutOff) {
+        connector.drop(CUT_OFF);
+      } else {
+        // The replica that it cannot reach may be sound, and make a quorum at another gateway.
+        Runnable next =
+            round.missedReplica && ++roundsMissingReplica == MAX_ROUNDS_MISSING_REPLICA
+                ? () -> connector.drop(CUT_OFF)
+                : ClusterSync.this::startPass;
+        rounds.next().after(rounds.pacing.backOffMillis(round), next);
+      }
+    }
+
+    @Override
+    public void failed(List<String> problems) {
+      currentAsOf = null;
+      giveUp(problems);
+    }
+  }
+
+  /**
+   * Uploads, and prefetches meanwhile while the disk has room. A revocation must go first, which
+   * only a pass sees to.
+   */
+  private void moveBulk() {
+    List<Entry> pending = acks.pending(false);
+    if (pending.isEmpty() || !host.revocations().unacked().isEmpty()) {
+      startPass();
+      return;
+    }
+    enter(Stage.BULK);
+    Round round = rounds.next();
+    round.yieldsWhenFull = hasRoom();
+    Set<Hash> spaces =
+        options.accessOnly() || !round.yieldsWhenFull
+            ? new LinkedHashSet<>()
+            : host.following().spaces();
+    Set<Hash> written = new LinkedHashSet<>(spaces);
+    written.retainAll(pending.stream().map(Entry::space).collect(toSet()));
+    ClusterIntake intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
+    Prefetch prefetch =
+        new Prefetch(round, intake, written, () -> round.soon(() -> bulkMoved(round)));
+    Upload upload = send(round, pending, () -> round.soon(prefetch::stop));
+    prefetch.start(keptUp.getAsBoolean() ? Set.of() : spaces, upload);
+  }
+
+  private boolean hasRoom() {
+    return host.verifiedStore().store().engine().hasRoom();
+  }
+
+  private void bulkMoved(Round round) {
+    acks.forgetRejections();
+    host.afterDownload();
+    if (round.gatewayCutOff) {
+      connector.drop(CUT_OFF);
+    } else {
+      startPass();
+    }
+  }
+
+  private Upload send(Round round, List<Entry> entries, Runnable next) {
+    Upload upload = new Upload(round, acks, entries, rounds.manner(round, !findings.asksAll), next);
+    upload.start();
+    rounds.watchForStall(round, upload);
+    return upload;
+  }
+
+  /**
+   * Snapshots and reminders go up after completion, since nobody waits for them. One try is enough.
+   */
+  private void sendCaches() {
+    enter(Stage.CACHES);
+    List<Entry> entries = acks.pending(true);
+    Reminders reminders = new Reminders(host);
+    if (completed != null) {
+      entries.addAll(reminders.takeDue(completed.time));
+    }
+    if (entries.isEmpty()) {
+      finish();
+      return;
+    }
+    Round round = rounds.next();
+    send(round, entries, () -> cachesSent(round.troubles.isEmpty() && reminders.acked()));
+  }
+
+  private void cachesSent(boolean more) {
+    acks.retireConfirmed(false);
+    if (more) {
+      sendCaches();
+    } else {
+      finish();
+    }
+  }
+
+  private void timedOut() {
+    giveUp(lateness());
+  }
+
+  /** Why it has not completed so far. */
+  List<String> lateness() {
+    Set<String> problems = new LinkedHashSet<>(List.of(LATE));
+    problems.addAll(troubles);
+    Round round = rounds.current();
+    if (round != null) {
+      problems.addAll(round.troubles);
+    }
+    problems.addAll(connector.advice());
+    return List.copyOf(problems);
+  }
+
+  private void giveUp(List<String> problems) {
+    finish(completed == null ? problems : List.of());
+  }
+
+  private void finish() {
+    finish(List.of());
+  }
+
+  private void finish(List<String> problems) {
+    if (stage == Stage.ENDED) {
+      return;
+    }
+    abandon();
+    if (completed == null) {
+      host.removals().bearWitness();
+    }
+    host.verifiedStore().store().tidy();
+    tally.makeDurable();
+    done.accept(
+        new SyncOutcome(
+            completed,
+            completed == null ? currentAsOf : completed.time,
+            new Moved(
+                tally.changesSent,
+                tally.changesReceived,
+                connector.bytesSent() - bytesSentBefore,
+                connector.bytesReceived() - bytesReceivedBefore),
+            List.copyOf(problems),
+            List.copyOf(acks.warnings),
+            List.copyOf(acks.losses)));
+  }
+}

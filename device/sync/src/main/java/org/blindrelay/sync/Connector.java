@@ -1,0 +1,310 @@
+package org.blindrelay.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Release;
+import org.blindrelay.wire.ShorterLine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a link to some gateway. From its start until it is stopped, it has a link, or is {@link
+ * Dialling}, or both while the link is in {@link #doubt}. It handles the frames that concern the
+ * link itself, and passes on the rest.
+ */
+final class Connector implements Link.Listener {
+  /** Longer than TCP takes to recover from a loss behind a queue of 10 s. */
+  private static final int MAX_DOUBT_MILLIS = 45_000;
+
+  /** TCP and TLS. */
+  private static final int ROUND_TRIPS_TO_OPEN = 2;
+
+  interface Events {
+    void connected();
+
+    void received(Frame frame);
+
+    /** A link was lost, or could not be opened. Another is on its way. */
+    void lost(String reason, boolean notEnrolled);
+  }
+
+  /** What may be wrong with the open link, for as long as it {@code stands}. */
+  private record Doubt(String reason, BooleanSupplier stands, Loop.Timer limit) {}
+
+  final Calls calls = new Calls();
+  final LinkMonitor monitor;
+  final SignaturePreverifier signaturePreverifier;
+  private final SyncHost host;
+  private final Loop loop;
+  private final Dialling dialling;
+  private final MapNews news;
+  private Runnable onMapChange = () -> {};
+  private @Nullable Events events;
+  private @Nullable Link link;
+  private @Nullable Doubt doubt;
+  private int gateway = -1;
+  private int failedRivals;
+  private long earlierBytesSent;
+  private long earlierBytesReceived;
+
+  Connector(SyncHost host, Loop loop, Dialer dialer) {
+    this.host = host;
+    this.loop = loop;
+    this.monitor = new LinkMonitor(loop, this::fellSilent);
+    this.signaturePreverifier =
+        new SignaturePreverifier(loop, host.verifiedStore().verifier(), this);
+    this.news = new MapNews(host, new NewsEvents());
+    this.dialling = new Dialling(host, loop, dialer, signaturePreverifier, this::retire);
+  }
+
+  /** Sets the one task to run when the device's map may have changed under an open link. */
+  void onMapChange(Runnable task) {
+    onMapChange = task;
+  }
+
+  void doubtMap() {
+    news.doubt();
+  }
+
+  private final class NewsEvents implements MapNews.Events {
+    @Override
+    public void send(Frame.Builder frame) {
+      Connector.this.send(frame);
+    }
+
+    @Override
+    public void drop(String reason) {
+      Connector.this.drop(reason);
+    }
+
+    @Override
+    public void mapChanged() {
+      ClusterMap map = host.map();
+      if (gateway < map.nodes().size() && !map.isGone(gateway)) {
+        onMapChange.run();
+      } else {
+        drop("it has left the cluster");
+      }
+    }
+  }
+
+  /** Starts to connect, and keeps reconnecting until stopped. */
+  void start(Events listener) {
+    events = listener;
+    dialling.start();
+  }
+
+  /** Dials any gateway but this one. -1 is none. */
+  void avoid(int node) {
+    dialling.rotation.avoid(node);
+  }
+
+  boolean isConnected() {
+    return link != null;
+  }
+
+  /**
+   * Tells the gateway that the sync is over. It then pulses less, and is checked less often.
+   *
+   * @param alone whether no other link brings the same pushes
+   */
+  void rest(boolean alone) {
+    monitor.rest(alone);
+    dialling.setResting(true);
+    send(Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true)));
+  }
+
+  /** A sync is about to start. */
+  void wake() {
+    monitor.wake();
+    dialling.setResting(false);
+  }
+
+  long bytesSent() {
+    return earlierBytesSent + (link == null ? 0 : link.bytesSent());
+  }
+
+  long bytesReceived() {
+    return earlierBytesReceived + (link == null ? 0 : link.bytesReceived());
+  }
+
+  private void retire(Link ended) {
+    earlierBytesSent += ended.bytesSent();
+    earlierBytesReceived += ended.bytesReceived();
+  }
+
+  int gateway() {
+    return gateway;
+  }
+
+  long roundTripMillis() {
+    return monitor.roundTripMillis();
+  }
+
+  void send(Frame.Builder frame) {
+    monitor.send(frame);
+  }
+
+  long unsentBytes() {
+    return monitor.unsentBytes();
+  }
+
+  /** Gives up on this gateway, and moves to the next. */
+  void drop(String reason) {
+    drop(reason, false, 0);
+  }
+
+  private void fellSilent() {
+    long heard = bytesReceivedOnLink();
+    doubt("it has gone silent", () -> bytesReceivedOnLink() == heard);
+  }
+
+  private long bytesReceivedOnLink() {
+    return link == null ? 0 : link.bytesReceived();
+  }
+
+  /**
+   * Dials another gateway, and gives this one up only if the doubt still stands when that has
+   * opened. A handshake goes twice through whatever queue holds this link up, so a slow link wins.
+   */
+  void doubt(String reason, BooleanSupplier stands) {
+    if (doubt != null && !doubt.stands.getAsBoolean()) {
+      settleDoubt();
+    }
+    if (link != null && doubt == null) {
+      doubt = new Doubt(reason, stands, loop.after(MAX_DOUBT_MILLIS, this::settleDoubt));
+      failedRivals = 0;
+      dialling.start();
+    }
+  }
+
+  private void settleDoubt() {
+    if (doubt != null && doubt.stands.getAsBoolean()) {
+      dialling.symptoms.stalled(gateway);
+      drop(doubt.reason);
+    } else if (doubt != null) {
+      endDoubt();
+      dialling.stop();
+      dialling.symptoms.forget();
+    }
+  }
+
+  private void endDoubt() {
+    if (doubt != null) {
+      doubt.limit.cancel();
+      doubt = null;
+    }
+  }
+
+  private void drop(String reason, boolean notEnrolled, long retryMillis) {
+    if (link != null) {
+      endDoubt();
+      monitor.stop();
+      link.abort();
+      retire(link);
+      link = null;
+      dialling.restart(retryMillis);
+      requireNonNull(events).lost("node " + gateway + ": " + reason, notEnrolled);
+    }
+  }
+
+  void madeProgress() {
+    dialling.madeProgress();
+  }
+
+  /** What the user might do about a sync that gets nowhere. */
+  List<String> advice() {
+    return dialling.advice();
+  }
+
+  void stop() {
+    endDoubt();
+    monitor.stop();
+    dialling.stop();
+    if (link != null) {
+      link.finish();
+      retire(link);
+      link = null;
+    }
+  }
+
+  @Override
+  public void opened(Link opened, Hash tlsPin) {
+    if (dialling.isAttempt(opened)) {
+      settleDoubt();
+    }
+    Dialling.Attempt attempt = dialling.opened(opened);
+    if (attempt != null) {
+      link = opened;
+      gateway = attempt.node();
+      news.connected();
+      monitor.start(opened, (loop.nowMillis() - attempt.startedAt()) / ROUND_TRIPS_TO_OPEN);
+      requireNonNull(events).connected();
+    }
+  }
+
+  @Override
+  public void received(Link from, Frame frame) {
+    if (!from.equals(link)) {
+      return;
+    }
+    monitor.received(frame);
+    if (doubt != null && !doubt.stands.getAsBoolean()) {
+      settleDoubt();
+    }
+    if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+      host.revocations().turnedAway(frame.getRefusal());
+      drop(Wire.detail(frame.getRefusal()), true, 0);
+    } else if (frame.getRefusal().getReason() == Refusal.Reason.GO_ELSEWHERE) {
+      dialling.rotation.sentOnBy(gateway);
+      drop(Wire.detail(frame.getRefusal()));
+    } else if (frame.hasRefusal() && frame.getRequest() == 0) {
+      long wait = Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random());
+      drop(Wire.detail(frame.getRefusal()), false, wait);
+    } else if (frame.getPulse().hasShorterLine()) {
+      consider(frame.getPulse().getShorterLine());
+    } else if (frame.hasMapUpdate()) {
+      news.updated(frame);
+    } else if (frame.hasRefusal() && frame.getMapVersion() != 0) {
+      if (calls.awaits(frame)) {
+        news.refused(frame.getMapVersion());
+      }
+    } else {
+      if (frame.getRequest() != 0) {
+        dialling.served();
+      }
+      requireNonNull(events).received(frame);
+    }
+  }
+
+  private void consider(ShorterLine other) {
+    if (other.getByMs() > (ROUND_TRIPS_TO_OPEN + 1) * roundTripMillis()) {
+      dialling.rotation.goOnFrom(other.getNode());
+      drop("another gateway's line is shorter");
+    }
+  }
+
+  @Override
+  public void closed(Link closed, String reason) {
+    Dialling.Attempt attempt = dialling.closed(closed);
+    if (attempt != null && link != null) {
+      if (++failedRivals == ClusterMap.REPLICAS) {
+        settleDoubt();
+      }
+    } else if (attempt != null) {
+      requireNonNull(events).lost("node " + attempt.node() + ": " + reason, false);
+    } else if (closed.equals(link)) {
+      drop(reason);
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package org.blindrelay.sync;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Cursor;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
+import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this device's syncs leave out. A space is <em>behind</em> from when it first arrives, or is
+ * unfollowed, until it has been read in full. A bundle that is stored without its attachments is
+ * noted in the same write. Call all but {@link #version} inside a transaction.
+ */
+public final class Coverage {
+  private static final int PREFIX = 'F';
+  private static final int BEHIND = 's';
+  private static final int BARE_BUNDLE = 'a';
+  private static final int FREED_OWN_BUNDLE = 'o';
+  private static final int FREED_HEADS = 'h';
+  private static final int HEADS_OFFERED = 'k';
+
+  /** As many as one request may ask about. */
+  private static final int MAX_FREED_HEADS = 1024;
+
+  private static final byte UNFOLLOWED = 1;
+  private static final byte FOLLOWED_AGAIN = 2;
+  private static final byte UNREAD = 3;
+
+  /** A stored bundle whose attachments may not all be here. */
+  public record Bare(Hash space, Hash bundle) {}
+
+  /** Each is run when the {@link #version} changes. The list is thread-safe. */
+  public final List<Runnable> versionListeners = new CopyOnWriteArrayList<>();
+
+  private final Engine engine;
+  private volatile int version;
+  private boolean metered;
+
+  public Coverage(Engine engine) {
+    this.engine = engine;
+  }
+
+  /** Changes when a running sync must start again, as what it knows of a space no longer holds. */
+  public int version() {
+    return version;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Written only under the device's lock.
+  public void outdateRunningSyncs() {
+    version++;
+    versionListeners.forEach(Runnable::run);
+  }
+
+  public boolean isMetered() {
+    return metered;
+  }
+
+  public void setMetered(boolean now) {
+    metered = now;
+  }
+
+  public boolean isFollowed(Hash space) {
+    return state(space) != UNFOLLOWED;
+  }
+
+  public boolean isBehind(Hash space) {
+    return state(space) != 0;
+  }
+
+  /** Why a space is behind, and what to do, as the rest of a sentence about it. Otherwise null. */
+  public @Nullable String whyBehind(Hash space) {
+    return switch (state(space)) {
+      case 0 -> null;
+      case UNREAD -> "has not been downloaded in full; sync to get what is missing";
+      default -> "was unfollowed; follow it and sync to get what is missing";
+    };
+  }
+
+  private byte state(Hash space) {
+    byte[] row = engine.get(PRIVATE, key(BEHIND).id(space).toBytes());
+    return row == null ? 0 : row[0];
+  }
+
+  public void setFollowed(Hash space, boolean followed) {
+    if (followed != isFollowed(space)) {
+      byte[] state = {followed ? FOLLOWED_AGAIN : UNFOLLOWED};
+      engine.write(new Batch().put(PRIVATE, key(BEHIND).id(space).toBytes(), state));
+      outdateRunningSyncs();
+    }
+  }
+
+  public List<Hash> spacesBehind() {
+    List<Hash> spaces = new ArrayList<>();
+    engine.scan(PRIVATE, key(BEHIND).toBytes(), (key, value) -> spaces.add(ids(key).hash()));
+    return spaces;
+  }
+
+  /** Call it before storing an item from elsewhere. The directory has nothing but its records. */
+  void arriving(Item item, VerifiedStore verifiedStore) {
+    Hash space = item.space();
+    if (item.id().equals(space)
+        && !space.equals(verifiedStore.organization().directory())
+        && !verifiedStore.store().space(space).knows(space)
+        && !isBehind(space)) {
+      engine.write(new Batch().put(PRIVATE, key(BEHIND).id(space).toBytes(), new byte[] {UNREAD}));
+    }
+  }
+
+  /** All that a quorum has of a followed space is here. */
+  void readFromCluster(Hash space) {
+    engine.write(notBehind(new Batch(), space));
+  }
+
+  /**
+   * All that a shipmate has of the space is here, and it is not behind there. That makes a new
+   * member as good as the shipmate. One that unfollowed may have known more.
+   */
+  void readFromShipmate(Hash space) {
+    if (state(space) == UNREAD) {
+      engine.write(notBehind(new Batch(), space));
+    }
+  }
+
+  private static Batch notBehind(Batch batch, Hash space) {
+    batch.delete(PRIVATE, key(HEADS_OFFERED).id(space).toBytes());
+    batch.delete(PRIVATE, key(FREED_HEADS).id(space).toBytes());
+    batch.delete(PRIVATE, key(FREED_OWN_BUNDLE).id(space).toBytes());
+    return batch.delete(PRIVATE, key(BEHIND).id(space).toBytes());
+  }
+
+  /** Remembers, for as long as a freed space is behind, the last bundle that this device made. */
+  public void putFreedOwnBundle(Hash space, Hash bundle) {
+    byte[] key = key(FREED_OWN_BUNDLE).id(space).toBytes();
+    engine.write(new Batch().put(PRIVATE, key, bundle.toBytes()));
+  }
+
+  /** That bundle, unless it is back. It needs all of the device's earlier ones. */
+  public @Nullable Hash freedOwnBundle(SpaceStore space) {
+    byte[] row = engine.get(PRIVATE, key(FREED_OWN_BUNDLE).id(space.id()).toBytes());
+    Hash bundle = row == null || row.length == 0 ? null : Hash.fromBytes(row);
+    return bundle == null || space.holds(bundle) ? null : bundle;
+  }
+
+  /** Remembers, for as long as a freed space is behind, the newest bundles that needed the rest. */
+  public void putFreedHeads(Hash space, List<Hash> oldestFirst) {
+    int from = Math.max(0, oldestFirst.size() - MAX_FREED_HEADS);
+    byte[] row = new Encoder().ids(oldestFirst.subList(from, oldestFirst.size())).toBytes();
+    engine.write(new Batch().put(PRIVATE, key(FREED_HEADS).id(space).toBytes(), row));
+  }
+
+  public List<Hash> freedHeads(Hash space) {
+    byte[] row = engine.get(PRIVATE, key(FREED_HEADS).id(space).toBytes());
+    return row == null || row.length == 0 ? List.of() : new Decoder(row).hashes();
+  }
+
+  /** Whether the outbox has the {@link Heads} of a space's log, as that was when it ended here. */
+  boolean areHeadsOffered(Hash space, Cursor end) {
+    byte[] row = engine.get(PRIVATE, key(HEADS_OFFERED).id(space).toBytes());
+    return Arrays.equals(row, end.hash().toBytes());
+  }
+
+  void putHeadsOffered(Hash space, Cursor end) {
+    engine.write(
+        new Batch().put(PRIVATE, key(HEADS_OFFERED).id(space).toBytes(), end.hash().toBytes()));
+  }
+
+  public Batch putBare(Batch batch, Bare bare) {
+    return batch.put(PRIVATE, key(bare), new byte[0]);
+  }
+
+  public void dropBare(Bare bare) {
+    engine.write(new Batch().delete(PRIVATE, key(bare)));
+  }
+
+  public void dropBare(Batch batch, Hash space) {
+    batch.deleteAll(engine, PRIVATE, key(BARE_BUNDLE).id(space).toBytes());
+  }
+
+  /** If an unreadable row is one of these, writes it again so that a sync leaves nothing out. */
+  public static void mend(byte[] key, Batch batch) {
+    if (key[0] == PREFIX) {
+      batch.put(PRIVATE, key, key[1] == BEHIND ? new byte[] {FOLLOWED_AGAIN} : new byte[0]);
+    }
+  }
+
+  /** For a space that is being erased. */
+  public void forget(Batch batch, Hash space) {
+    dropBare(notBehind(batch, space), space);
+  }
+
+  /** The next bare bundles of the spaces that are followed. */
+  public List<Bare> bareAfter(@Nullable Bare last, int limit) {
+    List<Bare> found = new ArrayList<>();
+    byte[] prefix = key(BARE_BUNDLE).toBytes();
+    engine.scan(
+        PRIVATE,
+        last == null ? prefix : Keys.after(key(last)),
+        Keys.after(prefix),
+        (key, value) -> {
+          Decoder in = ids(key);
+          Bare bare = new Bare(in.hash(), in.hash());
+          if (isFollowed(bare.space)) {
+            found.add(bare);
+          }
+          return found.size() < limit;
+        });
+    return found;
+  }
+
+  private static byte[] key(Bare bare) {
+    return key(BARE_BUNDLE).id(bare.space).id(bare.bundle).toBytes();
+  }
+
+  private static Encoder key(int kind) {
+    return new Encoder().u8(PREFIX).u8(kind);
+  }
+
+  private static Decoder ids(byte[] key) {
+    return new Decoder(key, 2, key.length - 2);
+  }
+}

@@ -1,0 +1,229 @@
+package org.blindrelay.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.reconcile.ClusterDiscovery;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Hellos;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens a link to some gateway. If one is slow to connect, it tries the next as well, and the first
+ * to open wins. If none does, a {@link ClusterDiscovery} looks for a newer map meanwhile.
+ */
+final class Dialling {
+  private static final int HEDGE_MILLIS = 300;
+  private static final int MAX_DOUBLINGS = 5;
+  private static final int MAX_ATTEMPTS_AT_ONCE = 3;
+  private static final int ATTEMPTS_BEFORE_SCOUTING = 5;
+  private static final int SCOUT_EVERY_MILLIS = 250;
+  private static final int MIN_RETRY_MILLIS = 25;
+  private static final int MAX_RETRY_MILLIS = 500;
+  private static final int OUTAGE_FRACTION = 32;
+  private static final int MAX_RESUMED_OUTAGE_MILLIS = 10_000;
+
+  record Attempt(Rotation.Turn turn, long startedAt, Frame hello) {
+    int node() {
+      return turn.node();
+    }
+  }
+
+  final Rotation rotation;
+  final Symptoms symptoms = new Symptoms();
+  private final SyncHost host;
+  private final Loop loop;
+  private final Dialer dialer;
+  private final Link.Listener listener;
+  private final Consumer<Link> retire;
+  private final ClusterDiscovery clusterDiscovery;
+  private final Map<Link, Attempt> attempts = new LinkedHashMap<>();
+  private Loop.@Nullable Timer timer;
+  private int unopened;
+  private int hedges;
+  private int failuresInARow;
+  private long offlineSince;
+  private long syncingSince;
+  private boolean isResting;
+  private boolean hasRested;
+  private boolean wasServed;
+
+  /** {@code listener} hears every link, and {@code retire} is given each that does not win. */
+  Dialling(SyncHost host, Loop loop, Dialer dialer, Link.Listener listener, Consumer<Link> retire) {
+    this.host = host;
+    this.loop = loop;
+    this.dialer = dialer;
+    this.listener = listener;
+    this.retire = retire;
+    this.rotation = new Rotation(host);
+    this.syncingSince = loop.nowMillis();
+    this.clusterDiscovery = new ClusterDiscovery(new Search(), loop, dialer, SCOUT_EVERY_MILLIS);
+  }
+
+  /** Dials now, and goes on until a link opens or it is stopped. */
+  void start() {
+    offlineSince = loop.nowMillis();
+    dial();
+  }
+
+  /** The same after a link was lost, once it has waited at least this long. */
+  void restart(long leastMillis) {
+    offlineSince = loop.nowMillis();
+    dialIn(Math.max(leastMillis, countFailure()));
+  }
+
+  void stop() {
+    cancelTimer();
+    clusterDiscovery.stop();
+    new ArrayList<>(attempts.keySet()).forEach(this::abandon);
+    unopened = 0;
+    hedges = 0;
+  }
+
+  boolean isAttempt(Link link) {
+    return attempts.containsKey(link);
+  }
+
+  /** Stops, and returns the attempt that has won, unless that link had been given up. */
+  @Nullable Attempt opened(Link link) {
+    Attempt attempt = attempts.remove(link);
+    if (attempt != null) {
+      stop();
+      rotation.won(attempt.turn);
+      greet(link, attempt);
+    }
+    return attempt;
+  }
+
+  /** Not before the link is open, since a handshake with a swamped node is part of the wait. */
+  private void greet(Link link, Attempt attempt) {
+    long now = loop.nowMillis();
+    Frame.Builder hello = attempt.hello.toBuilder();
+    hello.setHello(
+        hello.getHello().toBuilder()
+            .setInsist(attempt.turn.insists())
+            .setResumes(wasServed && hasRested && now - offlineSince < MAX_RESUMED_OUTAGE_MILLIS)
+            .setWaitedMs(isResting ? 0 : (int) Math.min(now - syncingSince, Integer.MAX_VALUE))
+            .addAllAlternatives(rotation.alternatives()));
+    link.send(hello.setMapVersion(host.map().version()).build());
+  }
+
+  /** If that link was an attempt, returns it, and dials the next node soon. */
+  @Nullable Attempt closed(Link link) {
+    Attempt attempt = attempts.get(link);
+    if (attempt != null) {
+      abandon(link);
+      // Such an attempt costs little, and waiting should add only a fraction to an outage.
+      long fraction = (loop.nowMillis() - offlineSince) / OUTAGE_FRACTION;
+      dialIn(Math.min(countFailure(), MIN_RETRY_MILLIS + fraction));
+    }
+    return attempt;
+  }
+
+  /** The device has had its wait in line. If it stays online, it asks to skip the next. */
+  void served() {
+    wasServed = true;
+  }
+
+  /** A sync's age is its place in every line, however many links it takes. */
+  void setResting(boolean now) {
+    syncingSince = isResting ? loop.nowMillis() : syncingSince;
+    isResting = now;
+    hasRested |= now;
+  }
+
+  /** The sync got somewhere, so the next failure is retried at once. */
+  void madeProgress() {
+    failuresInARow = 0;
+    rotation.forgetReferrer();
+    symptoms.forget();
+  }
+
+  /** What the user might do about the trouble so far, if it points to anything. */
+  List<String> advice() {
+    attempts.forEach(this::examine);
+    return symptoms.advice(clusterDiscovery.isSearching());
+  }
+
+  private void dial() {
+    if (attempts.size() == MAX_ATTEMPTS_AT_ONCE) {
+      abandon(attempts.keySet().iterator().next());
+    }
+    if (++unopened > ATTEMPTS_BEFORE_SCOUTING) {
+      clusterDiscovery.start();
+    }
+    Rotation.Turn turn = rotation.next();
+    ClusterMap.Node target = host.map().nodes().get(turn.node());
+    Link link = dialer.dial(target.address(), target.tlsPin(), listener);
+    Frame hello = Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin());
+    attempts.put(link, new Attempt(turn, loop.nowMillis(), hello));
+    cancelTimer();
+    timer = loop.after(doubled(HEDGE_MILLIS, hedges), this::hedge);
+  }
+
+  private void hedge() {
+    hedges++;
+    dial();
+  }
+
+  private void dialIn(long millis) {
+    cancelTimer();
+    timer = loop.after(millis, this::dial);
+  }
+
+  /** Returns the wait. The replicas of the busiest space are tried back to back. */
+  private long countFailure() {
+    int waits = ++failuresInARow - ClusterMap.REPLICAS;
+    return waits < 0 ? 0 : Math.min(doubled(MIN_RETRY_MILLIS, waits), MAX_RETRY_MILLIS);
+  }
+
+  private static long doubled(long millis, int times) {
+    return millis << Math.min(times, MAX_DOUBLINGS);
+  }
+
+  private void abandon(Link link) {
+    examine(link, requireNonNull(attempts.remove(link)));
+    link.abort();
+    retire.accept(link);
+  }
+
+  private void examine(Link link, Attempt attempt) {
+    symptoms.unopened(attempt.node(), link, loop.nowMillis() - attempt.startedAt);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private final class Search implements ClusterDiscovery.Seeker {
+    @Override
+    public ClusterMap map() {
+      return host.map();
+    }
+
+    @Override
+    public Random random() {
+      return host.random();
+    }
+
+    @Override
+    public void found(ClusterMap map, int node) {
+      host.adopt(map.withLaterEndorsementsOf(host.map()));
+      clusterDiscovery.stop();
+      rotation.goOnFrom(node);
+      unopened = 0;
+      dial();
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.access.RevocationList;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.reconcile.UploadTokens;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox.Entry;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
+import org.blindrelay.wire.ReceiptQuorum;
+import org.blindrelay.wire.Revocations;
+
+/**
+ * Writes a device's work as the Puts that would upload it, each with a waybill: notices first, and
+ * in each space the access records first. Ahead of those go the revocation list, and the removals
+ * that the cluster has, in case its host hides them from the reader. The receipts that it keeps for
+ * a space's items follow those. Call it without the lock, which it takes in short turns.
+ */
+public final class FileOutput {
+  private static final int ITEMS_PER_TURN = 64;
+
+  private final SyncHost host;
+  private final Consumer<Frame> out;
+  private final Set<String> problems = new LinkedHashSet<>();
+  private Hash listHash = Hash.ZERO;
+  private long changes;
+
+  public FileOutput(SyncHost host, Consumer<Frame> out) {
+    this.host = host;
+    this.out = out;
+  }
+
+  /** Writes what no complete sync has covered, and all of some spaces. */
+  public FileOutcome write(List<Hash> whole) {
+    host.seal();
+    RevocationList list = host.transact(() -> host.revocations().list());
+    listHash = list.hash();
+    out.accept(UploadTokens.pass(host.credential(), host.signer(), list));
+    RevocationWire.pagesFor(Revocations.getDefaultInstance(), list)
+        .forEach(page -> out.accept(page.build()));
+    host.transact(this::savedRemovals).forEach((space, ids) -> writeSpace(space, ids, true));
+    host.transact(() -> select(whole))
+        .forEach(
+            (space, ids) -> {
+              writeSpace(space, ids, false);
+              writeReceipts(space, ids);
+            });
+    return new FileOutcome(changes, List.copyOf(problems));
+  }
+
+  private Map<Hash, List<Hash>> savedRemovals() {
+    Map<Hash, List<Hash>> records = new LinkedHashMap<>();
+    for (Hash space : host.following().spaces()) {
+      List<Hash> ids = host.verifiedStore().access(space).removalsWithPast();
+      if (!ids.isEmpty()) {
+        BitSet unsaved = host.outbox().saved().unsavedPositions(space);
+        ids.removeIf(id -> unsaved.get(Math.toIntExact(stored(space).position(id))));
+        records.put(space, ids);
+      }
+    }
+    return records;
+  }
+
+  /** Each space's items, in the order to write them. */
+  private Map<Hash, List<Hash>> select(List<Hash> whole) {
+    List<Entry> entries = host.outbox().saved().uncovered();
+    // No sync covers these, so they would be in every file from now on.
+    Set<Hash> followed = host.following().spaces();
+    followed.removeIf(space -> !host.following().coverage().isFollowed(space));
+    entries.removeIf(
+        entry ->
+            entry.state() == Outbox.State.ACKED
+                && entry.kind() == Outbox.Kind.BUNDLE
+                && !followed.contains(entry.space()));
+    entries.sort(Comparator.comparing(Entry::kind));
+    Map<Hash, Set<Long>> positions = new LinkedHashMap<>();
+    for (Entry entry : entries) {
+      long position = stored(entry.space()).position(entry.id());
+      if (position != 0) {
+        positions.computeIfAbsent(entry.space(), unused -> new TreeSet<>()).add(position);
+      }
+    }
+    for (Hash space : whole) {
+      String behind = host.following().coverage().whyBehind(space);
+      if (behind != null) {
+        problems.add("space " + host.describe(space) + " " + behind);
+      }
+      Set<Long> all = positions.computeIfAbsent(space, unused -> new TreeSet<>());
+      for (long position = stored(space).end().position(); position > 0; position--) {
+        all.add(position);
+      }
+    }
+    Map<Hash, List<Hash>> items = new LinkedHashMap<>();
+    positions.forEach(
+        (space, wanted) -> {
+          Set<Long> ordered =
+              new LinkedHashSet<>(stored(space).positions(Topic.ACCESS, 0, Integer.MAX_VALUE));
+          ordered.retainAll(wanted);
+          ordered.addAll(wanted);
+          List<Hash> ids = new ArrayList<>();
+          ordered.forEach(position -> ids.add(stored(space).entry(position).id()));
+          items.put(space, ids);
+        });
+    return items;
+  }
+
+  private void writeSpace(Hash space, List<Hash> ids, boolean fromCluster) {
+    Set<Hash> plannedParts = new HashSet<>();
+    boolean partial = host.transact(() -> host.following().coverage().isBehind(space));
+    for (List<Hash> some : Chunks.of(ids, ITEMS_PER_TURN)) {
+      PutPlan plan = host.transact(() -> plan(space, some, plannedParts));
+      while (!plan.isEmpty()) {
+        Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space)).setFromCluster(fromCluster);
+        put.setPartial(partial).setWithContext(true);
+        host.transact(() -> plan.next(put, new ArrayList<>(), true));
+        out.accept(UploadTokens.sign(put, host.signer(), listHash));
+      }
+      if (plan.hasSkipped()) {
+        problems.add(
+            "some work in " + host.describe(space) + " could not be read, and is left out");
+      }
+    }
+  }
+
+  private void writeReceipts(Hash space, List<Hash> ids) {
+    for (List<ReceiptQuorum> some :
+        host.transact(() -> ReceiptExchange.toPassOn(host, space, ids))) {
+      Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space)).setFromCluster(true);
+      out.accept(UploadTokens.sign(put.addAllReceipts(some), host.signer(), listHash));
+    }
+  }
+
+  private PutPlan plan(Hash space, List<Hash> ids, Set<Hash> plannedParts) {
+    VerifiedStore verifiedStore = host.verifiedStore();
+    PutPlan plan = new PutPlan(verifiedStore, space, PutPlan.SMALL_FRAME_BYTES);
+    for (Hash id : ids) {
+      long position = stored(space).position(id);
+      Item item = position == 0 ? null : verifiedStore.item(space, position);
+      if (item == null) {
+        problems.add("item " + id + " of " + host.describe(space) + " is damaged on this device");
+      } else if (!item.isCache()) {
+        if (item instanceof Bundle && !verifiedStore.missingParts(item).isEmpty()) {
+          problems.add("some attachments of " + host.describe(space) + " are not on this device");
+        }
+        List<Hash> parts = verifiedStore.reachableParts(item);
+        parts.removeIf(part -> !stored(space).holdsPart(part) || !plannedParts.add(part));
+        plan.add(item, parts);
+        changes += item.changeCount();
+      }
+    }
+    plan.release();
+    return plan;
+  }
+
+  private SpaceStore stored(Hash space) {
+    return host.verifiedStore().store().space(space);
+  }
+}

@@ -1,0 +1,111 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which spaces a device syncs, as its inbox and the access records that it holds say. The list is
+ * worked out again only when one of those has changed.
+ */
+public final class Following {
+  private final VerifiedStore verifiedStore;
+  private final Coverage coverage;
+  private final PublicKey self;
+  private final Predicate<Hash> knownMember;
+  private Set<Hash> spaces = Set.of();
+  private long listedAtVersion = -1;
+
+  /** {@code knownMember} may say no when it cannot tell without loading the access records. */
+  public Following(VerifiedStore verifiedStore, PublicKey self, Predicate<Hash> knownMember) {
+    this.coverage = new Coverage(verifiedStore.store().engine());
+    this.verifiedStore = verifiedStore;
+    this.self = self;
+    this.knownMember = knownMember;
+  }
+
+  public Coverage coverage() {
+    return coverage;
+  }
+
+  /**
+   * What to read of a space: everything, or if it is not followed its access records. A bundle that
+   * gets no ack may need one that the host has lost, which only reading in full finds out.
+   */
+  @Nullable Topic topic(Hash space, Outbox outbox) {
+    return coverage.isFollowed(space) || outbox.holdsUnackedBundles(space) ? null : Topic.ACCESS;
+  }
+
+  /** Those it is a member of, or may be: the grant has yet to come, or a record is damaged. */
+  Set<Hash> spaces() {
+    if (listedAtVersion != verifiedStore.accessVersion()) {
+      spaces = list();
+      listedAtVersion = verifiedStore.accessVersion();
+    }
+    return new LinkedHashSet<>(spaces);
+  }
+
+  private Set<Hash> list() {
+    Set<Hash> listed = new LinkedHashSet<>();
+    for (Notice notice : inbox(verifiedStore, self)) {
+      Hash space = notice.grantedSpace();
+      if (isMember(space)
+          || !verifiedStore.store().space(space).holds(notice.grant())
+          || verifiedStore.isAccessDamaged(space)) {
+        listed.add(space);
+      }
+    }
+    if (hasDamagedNotice(verifiedStore, self)) {
+      verifiedStore.store().spaces().stream().filter(this::isMember).forEach(listed::add);
+    }
+    return listed;
+  }
+
+  /** All the spaces that a device can have read from the cluster. */
+  static Set<Hash> everGranted(VerifiedStore verifiedStore, PublicKey device) {
+    Set<Hash> granted = new LinkedHashSet<>();
+    inbox(verifiedStore, device).forEach(notice -> granted.add(notice.grantedSpace()));
+    if (hasDamagedNotice(verifiedStore, device)) {
+      verifiedStore.store().spaces().stream()
+          .filter(space -> !verifiedStore.access(space).rights().allGrants(device).isEmpty())
+          .forEach(granted::add);
+    }
+    return granted;
+  }
+
+  /** Only then do the stored spaces have to speak for themselves. */
+  private static boolean hasDamagedNotice(VerifiedStore verifiedStore, PublicKey device) {
+    return !verifiedStore.store().space(Notice.inboxOf(device)).damage(1).isEmpty();
+  }
+
+  /** A device's notices, newest first. */
+  private static List<Notice> inbox(VerifiedStore verifiedStore, PublicKey device) {
+    Hash inbox = Notice.inboxOf(device);
+    List<Notice> notices = new ArrayList<>();
+    for (long position = verifiedStore.store().space(inbox).end().position();
+        position > 0;
+        position--) {
+      if (verifiedStore.item(inbox, position) instanceof Notice notice) {
+        notices.add(notice);
+      }
+    }
+    return notices;
+  }
+
+  boolean isMember(Hash space) {
+    return knownMember.test(space) || verifiedStore.access(space).isMember(self);
+  }
+
+  /** Whether to take a space's documents from a shipmate, and not only its access records. */
+  boolean wantsDocuments(Hash space) {
+    return isMember(space) && coverage.isFollowed(space);
+  }
+}

@@ -1,0 +1,121 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.ReceiptDigests.Vote;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
+
+/**
+ * Asks whether the host still has what the device has freed, since no cursor covers that. It asks
+ * one replica for a space's {@link Heads}, and the others only if that one does not have them all.
+ */
+final class FreedCheck {
+  private static final int PATIENCE_MILLIS = 2000;
+
+  private final Round round;
+  private final Acks acks;
+  private final Runnable done;
+  private final Set<Question> open = new LinkedHashSet<>();
+  private int replies;
+
+  /** {@code done} must end the round. */
+  FreedCheck(Round round, Acks acks, Runnable done) {
+    this.round = round;
+    this.acks = acks;
+    this.done = done;
+  }
+
+  void start(List<Hash> spaces) {
+    for (Hash space : spaces) {
+      List<Hash> heads = round.host.following().coverage().freedHeads(space);
+      if (!heads.isEmpty() && round.host.following().isMember(space)) {
+        open.add(new Question(space, heads));
+      }
+    }
+    if (open.isEmpty()) {
+      done.run();
+      return;
+    }
+    round.onUnreachable(node -> new ArrayList<>(open).forEach(one -> one.failed(node)));
+    open.forEach(Question::askOne);
+    endIfSilent(-1);
+  }
+
+  private void endIfSilent(int repliesBefore) {
+    int now = replies;
+    if (now == repliesBefore) {
+      done.run();
+    } else {
+      round.after(PATIENCE_MILLIS + 2 * round.roundTripMillis, () -> endIfSilent(now));
+    }
+  }
+
+  private final class Question {
+    final Hash space;
+    final List<Hash> heads;
+    final Quorums quorums;
+    final Set<Integer> asked = new HashSet<>();
+    final Set<Integer> over = new HashSet<>();
+    final Map<Vote, Set<Hash>> absences = new LinkedHashMap<>();
+
+    Question(Hash space, List<Hash> heads) {
+      this.space = space;
+      this.heads = heads;
+      this.quorums = round.quorums(space);
+    }
+
+    void askOne() {
+      ask(quorums.members().get(new ReplicaCursors(round, space, null).source()));
+    }
+
+    void ask(int node) {
+      if (asked.add(node)) {
+        Put.Builder query = Put.newBuilder().setSpace(Wire.bytes(space)).setEpoch(quorums.epoch());
+        query.setQuery(true).setOfferedItems(Wire.bytes(heads));
+        round.calls.ask(
+            Frame.newBuilder().setPut(query).setNode(node), reply -> heard(node, reply));
+      }
+    }
+
+    void heard(int node, Frame reply) {
+      replies++;
+      if (open.contains(this) && reply.hasStored()) {
+        Set<Hash> absent = new HashSet<>(Wire.hashes(reply.getStored().getMissingItems()));
+        int slot = quorums.members().indexOf(node);
+        absences.put(new Vote(slot, reply.getStored().getIncarnationsList()), absent);
+        List<Hash> lost = new ArrayList<>(heads);
+        lost.removeIf(id -> !quorums.lack(absences, id));
+        lost.forEach(id -> acks.lostAfterFreeing(space, id));
+        if (absent.isEmpty() || !lost.isEmpty()) {
+          close();
+        }
+      }
+      failed(node);
+    }
+
+    /** That node has not settled it. */
+    void failed(int node) {
+      if (open.contains(this) && asked.contains(node) && over.add(node)) {
+        quorums.members().forEach(this::ask);
+        if (over.size() == asked.size()) {
+          close();
+        }
+      }
+    }
+
+    void close() {
+      if (open.remove(this) && open.isEmpty()) {
+        done.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package org.blindrelay.sync;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Cursor;
+
+/** A space's bundles that no other needs. A replica has those only with all the rest. */
+public final class Heads {
+  private Heads() {}
+
+  /** Oldest first, from some earlier ones on. It reads every bundle. */
+  public static Set<Hash> of(VerifiedStore verifiedStore, Hash space, List<Hash> earlier) {
+    Set<Hash> heads = new LinkedHashSet<>(earlier);
+    long end = verifiedStore.store().space(space).end().position();
+    for (long position = 1; position <= end; position++) {
+      if (verifiedStore.item(space, position) instanceof Bundle bundle) {
+        bundle.needs().forEach(heads::remove);
+        heads.add(bundle.id());
+      }
+    }
+    return heads;
+  }
+
+  /**
+   * Has every sync offer those of a space whose documents it does not read, since no cursor would
+   * show that the host has lost any. It waits until all that is here has been confirmed.
+   */
+  static void keepOffering(SyncHost host, Hash space) {
+    Coverage coverage = host.following().coverage();
+    Cursor end = host.verifiedStore().store().space(space).end();
+    if (!coverage.areHeadsOffered(space, end)
+        && host.outbox().saved().unsaved(space).items() == 0) {
+      of(host.verifiedStore(), space, List.of())
+          .forEach(id -> host.outbox().keepOffering(space, id));
+      coverage.putHeadsOffered(space, end);
+    }
+  }
+}

@@ -1,0 +1,328 @@
+package org.blindrelay.sync;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Verified;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Batch;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Push;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A device that stays online. It runs its syncs one at a time over one connection, keeps a {@link
+ * Standby}, and stores what the replicas push over either. A push that it cannot use as it is
+ * starts a sync, and so does a new connection or a quiet while. Only a sync ever says "up to date".
+ *
+ * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
+ */
+public final class LiveSync {
+  private static final int RENEW_MILLIS = 30_000;
+
+  /** Lets a burst of pushes, and the three copies of each, share one sync. */
+  private static final int GATHER_MILLIS = 10;
+
+  /** A gateway says nothing until it has a whole frame, and a longer one may take its time. */
+  private static final int MAX_DOUBTED_BYTES = 16 << 10;
+
+  /** One wish for a sync. Its timeout counts from when it was made, however long it then waits. */
+  private final class Request {
+    final SyncRequest options;
+    final Consumer<SyncOutcome> done;
+    final long madeAt = environment.loop().nowMillis();
+
+    Request(SyncRequest options, Consumer<SyncOutcome> done) {
+      this.options = options;
+      this.done = done;
+    }
+
+    SyncRequest optionsNow() {
+      Duration timeout = options.timeout();
+      long waited = environment.loop().nowMillis() - madeAt;
+      return timeout == null
+          ? options
+          : options.withTimeout(Duration.ofMillis(Waits.millis(timeout) - waited));
+    }
+  }
+
+  private final SyncHost host;
+  private final ClusterSync.Environment environment;
+  private final SyncObserver listener;
+  private final Standby standby;
+  private final Arrivals arrivals;
+  private final Tally pushed;
+  private final Renewals renewals = new Renewals(RENEW_MILLIS);
+  private final Deque<Request> requests = new ArrayDeque<>();
+  private Connector connector;
+  private @Nullable ClusterSync running;
+  private @Nullable PriorityUpload priorityUpload;
+  private Loop.@Nullable Timer next;
+  private long startedAt;
+  private long changesSynced;
+  private boolean runningUnasked;
+  private boolean behind;
+
+  /** Whether a sync completed on this connection, and every push since then could be used. */
+  private boolean keptUp;
+
+  /** Connects. The listener hears of everything that is acked or stored from now on. */
+  public LiveSync(SyncHost host, ClusterSync.Environment environment, SyncObserver listener) {
+    this.host = host;
+    this.environment = environment;
+    this.listener = listener;
+    this.arrivals = new Arrivals(host);
+    this.pushed = new Tally(arrivals, listener);
+    this.standby = new Standby(host, environment.loop(), this::connect);
+    this.connector = connect(-1);
+  }
+
+  private Connector connect(int avoided) {
+    Connector started = new Connector(host, environment.loop(), environment.dialer());
+    started.avoid(avoided);
+    started.start(new LinkEvents(started));
+    return started;
+  }
+
+  /** Runs a whole sync that starts after this call. */
+  public void sync(SyncRequest options, Consumer<SyncOutcome> done) {
+    Request request = new Request(options, done);
+    requests.add(request);
+    if (running != null && runningUnasked) {
+      running.interrupt();
+      running = null;
+    }
+    startNext();
+    if (options.timeout() != null && requests.contains(request)) {
+      environment.loop().after(Waits.millis(options.timeout()), () -> expire(request));
+    }
+  }
+
+  /** Saves the device's edits soon. A sync that is running sees to that, if it takes long. */
+  public void edited() {
+    if (running == null && requests.isEmpty() && host.hasUnsealed()) {
+      startNext();
+    }
+  }
+
+  private void expire(Request waiting) {
+    if (requests.remove(waiting)) {
+      List<String> problems = running == null ? List.of(ClusterSync.LATE) : running.lateness();
+      waiting.done.accept(SyncOutcome.failed(problems));
+    }
+  }
+
+  /** Forgets every request that is under way. A new connection starts a sync. */
+  public void reconnect() {
+    connector.drop("the spaces to follow have changed");
+  }
+
+  /** Tells the listeners of what has been stored so far. */
+  public void report() {
+    arrivals.report();
+  }
+
+  /** Disconnects, without touching the store. */
+  public void stop() {
+    if (running != null) {
+      running.abandon();
+    }
+    stopOvertaking();
+    connector.stop();
+    standby.stop();
+  }
+
+  private void startNext() {
+    if (running != null) {
+      return;
+    }
+    Request request = requests.poll();
+    runningUnasked = request == null;
+    run(request != null ? request : new Request(SyncRequest.defaults(), result -> {}));
+  }
+
+  private void run(Request request) {
+    behind = false;
+    cancelNext();
+    stopOvertaking();
+    connector.wake();
+    startedAt = environment.loop().nowMillis();
+    long sent = connector.bytesSent();
+    long received = connector.bytesReceived();
+    SyncRequest options =
+        request.optionsNow().withListener(new BothObservers(listener, request.options.listener()));
+    running =
+        ClusterSync.over(
+            new ClusterSync.Lasting(connector, arrivals, () -> keptUp),
+            host,
+            environment,
+            options,
+            r -> ended(request, r));
+    priorityUpload =
+        new PriorityUpload(
+            host, environment.loop(), running, connector, standby, options.listener());
+    next =
+        environment
+            .loop()
+            .after(standby.patienceMillis(connector), () -> swapIfSilent(request, sent, received));
+  }
+
+  /** A sync that has heard nothing yet has nothing to lose by starting again. */
+  private void swapIfSilent(Request request, long sentBefore, long receivedBefore) {
+    if (running != null
+        && connector.isConnected()
+        && connector.bytesReceived() == receivedBefore
+        && connector.bytesSent() + connector.unsentBytes() - sentBefore <= MAX_DOUBTED_BYTES
+        && standby.isReady()) {
+      running.interrupt();
+      connector = standby.swap(connector);
+      run(request);
+    }
+  }
+
+  private void ended(Request request, SyncOutcome result) {
+    running = null;
+    stopOvertaking();
+    changesSynced += result.moved().changesSent() + result.moved().changesReceived();
+    keptUp = result.currentAsOf() != null && !request.options.accessOnly() && !behind;
+    pushed.makeDurable();
+    request.done.accept(result);
+    if (result.currentAsOf() != null) {
+      standby.tend(connector.gateway(), environment.loop().nowMillis() - startedAt);
+    }
+    if (!requests.isEmpty()) {
+      environment.loop().execute(this::startNext);
+      return;
+    }
+    connector.rest(!standby.exists());
+    startAfter(
+        behind ? GATHER_MILLIS : renewals.nextMillis(changesSynced + pushed.changesReceived));
+  }
+
+  private void stopOvertaking() {
+    if (priorityUpload != null) {
+      priorityUpload.stop();
+      priorityUpload = null;
+    }
+  }
+
+  private void fellBehind() {
+    if (!behind && running == null) {
+      startAfter(GATHER_MILLIS);
+    }
+    behind = true;
+    keptUp = false;
+  }
+
+  private void startAfter(long millis) {
+    cancelNext();
+    next = environment.loop().after(millis, this::startNext);
+  }
+
+  private void cancelNext() {
+    if (next != null) {
+      next.cancel();
+    }
+  }
+
+  /** Hears one connector, which may be the standby at one time and the first at another. */
+  private final class LinkEvents implements Connector.Events {
+    private final Connector source;
+
+    LinkEvents(Connector source) {
+      this.source = source;
+    }
+
+    private boolean isStandby() {
+      return !source.equals(connector);
+    }
+
+    @Override
+    public void connected() {
+      if (isStandby()) {
+        standby.connected(source, running != null);
+        tellOvertaking(Connector.Events::connected);
+        return;
+      }
+      listener.connected();
+      keptUp = false;
+      if (running != null) {
+        running.events().connected();
+      } else {
+        startNext();
+      }
+    }
+
+    @Override
+    public void received(Frame frame) {
+      if (frame.hasPush()) {
+        pushed(frame.getPush());
+        frame.getPush().getMoreList().forEach(LiveSync.this::pushed);
+      } else if (isStandby()) {
+        tellOvertaking(events -> events.received(frame));
+      } else if (running != null) {
+        running.events().received(frame);
+      } else if (frame.getPulse().getUnreachableCount() > 0) {
+        fellBehind();
+      }
+    }
+
+    @Override
+    public void lost(String reason, boolean notEnrolled) {
+      if (isStandby()) {
+        tellOvertaking(events -> events.lost(reason, notEnrolled));
+        standby.lost();
+        if (running == null && !standby.exists()) {
+          connector.rest(true);
+        }
+        return;
+      }
+      listener.disconnected(reason);
+      if (running != null) {
+        running.events().lost(reason, notEnrolled);
+      }
+    }
+  }
+
+  private void tellOvertaking(Consumer<Connector.Events> event) {
+    Connector.Events events = priorityUpload == null ? null : priorityUpload.events();
+    if (events != null) {
+      event.accept(events);
+    }
+  }
+
+  private void pushed(Push push) {
+    VerifiedStore verifiedStore = host.verifiedStore();
+    Item item;
+    try {
+      Hash space = Wire.hash(push.getSpace());
+      if (verifiedStore.store().space(space).holds(Wire.hash(push.getId()))) {
+        return;
+      }
+      if (!host.following().coverage().isFollowed(space)) {
+        return;
+      }
+      Verified verified = verifiedStore.verifier().verify(space, push.getItem().toByteArray());
+      item = verified.item();
+      FormatException.check(
+          item instanceof Bundle bundle
+              && host.following().isMember(space)
+              && !host.removals().isInQuestion(space, bundle.context().author()),
+          "only a sync takes this item");
+      verifiedStore.add(verified, new Batch());
+    } catch (FormatException e) {
+      fellBehind();
+      return;
+    }
+    pushed.stored(item);
+    environment.loop().execute(pushed::makeDurable); // Pushes that have arrived share an fsync.
+  }
+}

@@ -1,0 +1,350 @@
+package org.blindrelay.sync;
+
+import static java.util.stream.Collectors.toList;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
+import org.blindrelay.format.Topic;
+import org.blindrelay.format.Verified;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The items that this device must get acked: its own, and those from shipmates.
+ *
+ * <p>An item enters in the same write that stores it. It leaves only when a sync that saw it acked
+ * completes. Until then no saved cursor need cover it, and a host that lost it would go unnoticed,
+ * so every new connection offers it again.
+ */
+public final class Outbox {
+  private static final int PREFIX = 'o';
+
+  /** Bounds the outbox, which is read whole. The next round takes the next so many. */
+  private static final int MAX_CONFIRMED_AT_ONCE = 16_384;
+
+  /** In the order of upload. */
+  enum Kind {
+    NOTICE,
+    ACCESS,
+    BUNDLE,
+    CACHE
+  }
+
+  /** What is known of an item. Only an acked item is {@link Saved}. */
+  enum State {
+    /** This device's own, or a shipmate's. */
+    UNSENT,
+    /** The cluster had it, but now may not. Earlier versions also wrote this for an ack. */
+    DOUBTED,
+    ACKED,
+    /** A quorum lacks what the cluster had. */
+    LOST,
+    /** It came from the cluster, and needs only receipts. */
+    UNCONFIRMED;
+
+    /** Whether the cluster is taken to lack it, so that its ack is news. */
+    boolean isToBeSent() {
+      return this == UNSENT || this == LOST;
+    }
+  }
+
+  /** By the number that a row holds. */
+  private static final List<State> STATES =
+      List.of(State.UNSENT, State.DOUBTED, State.ACKED, State.LOST, State.UNCONFIRMED);
+
+  record Entry(Hash space, Hash id, Kind kind, int changes, State state) {
+    static Entry of(Item item, State state) {
+      return new Entry(item.space(), item.id(), kindOf(item), item.changeCount(), state);
+    }
+
+    private static Kind kindOf(Item item) {
+      if (item instanceof Statement) {
+        return item.topics().contains(Topic.ACCESS) ? Kind.ACCESS : Kind.CACHE;
+      }
+      return item instanceof Notice ? Kind.NOTICE : Kind.BUNDLE;
+    }
+
+    Entry with(State now) {
+      return new Entry(space, id, kind, changes, now);
+    }
+
+    boolean isToBeSent() {
+      return state.isToBeSent();
+    }
+  }
+
+  private final VerifiedStore verifiedStore;
+  private final Saved saved;
+  private final ReceiptStore receipts;
+
+  public Outbox(VerifiedStore verifiedStore, PublicKey self) {
+    this.verifiedStore = verifiedStore;
+    this.saved = new Saved(verifiedStore, this, self);
+    this.receipts = new ReceiptStore(verifiedStore);
+  }
+
+  public ReceiptStore receipts() {
+    return receipts;
+  }
+
+  public Saved saved() {
+    return saved;
+  }
+
+  /** Stores and queues an item that this device made. Its parts must have been added. */
+  public void publish(Item item, Batch alsoWrite) {
+    addNotices(item);
+    verifiedStore.addOwn(item, queue(item, alsoWrite));
+  }
+
+  /** Stores and queues an item from a shipmate, who may never reach the cluster. */
+  void relay(Verified verified) {
+    Item item = verified.item();
+    addNotices(item);
+    verifiedStore.admit(verified, item.isCache() ? new Batch() : queue(item, new Batch()));
+  }
+
+  /** Queues a stored item that the cluster had, but now may not, unless it is queued. */
+  void doubt(Hash space, Hash id) {
+    if (!contains(space, id)) {
+      queueAgain(space, id, State.DOUBTED);
+    }
+  }
+
+  /** A quorum has not listed a stored item, so whatever was said of it before no longer counts. */
+  void unlisted(Hash space, Hash id) {
+    State state = state(space, id);
+    if (state == null || !state.isToBeSent()) {
+      queueAgain(space, id, State.DOUBTED);
+    }
+  }
+
+  /** Has every sync offer a saved item, since no cursor would show that the host has lost it. */
+  void keepOffering(Hash space, Hash id) {
+    if (!contains(space, id) && saved.wasVouchedFor(space, id)) {
+      queueAgain(space, id, State.ACKED);
+    }
+  }
+
+  /** Queues the unconfirmed items among these, so that receipts save them. */
+  void confirm(Hash space, BitSet unvouched) {
+    saved
+        .unconfirmed(space, unvouched)
+        .limit(MAX_CONFIRMED_AT_ONCE)
+        .collect(toList())
+        .forEach(entry -> queueAgain(space, entry.id, State.UNCONFIRMED));
+  }
+
+  private void queueAgain(Hash space, Hash id, State state) {
+    long position = verifiedStore.store().space(space).position(id);
+    Item item = position == 0 ? null : verifiedStore.item(space, position);
+    if (item != null && !item.isCache()) {
+      addNotices(item);
+      engine().write(put(new Batch(), Entry.of(item, state)));
+      saved.recount(space);
+    }
+  }
+
+  /** Queues all of a space's access records, since the cluster denies one of them. */
+  void doubtAccessRecords(Hash space) {
+    SpaceStore stored = verifiedStore.store().space(space);
+    for (long position : stored.positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
+      doubt(space, stored.entry(position).id());
+    }
+  }
+
+  /**
+   * Makes a damaged notice again from its grant, since only its recipient can fetch it. If no
+   * queued grant needs it, it is dropped.
+   */
+  @Nullable Item remake(Entry notice) {
+    for (Entry entry : entries()) {
+      long position = verifiedStore.store().space(entry.space).position(entry.id);
+      Item grant =
+          entry.kind == Kind.ACCESS && position != 0
+              ? verifiedStore.item(entry.space, position)
+              : null;
+      for (Notice remade : grant == null ? List.<Notice>of() : notices(grant)) {
+        if (remade.id().equals(notice.id)) {
+          verifiedStore.admit(verifiedStore.verifier().verify(remade), new Batch());
+          return remade;
+        }
+      }
+    }
+    remove(List.of(notice));
+    return null;
+  }
+
+  /** Null unless the item is queued. */
+  @Nullable State state(Hash space, Hash id) {
+    byte[] key = key(space, id);
+    byte[] value = engine().get(PRIVATE, key);
+    return value == null ? null : decode(key, value).state;
+  }
+
+  public boolean contains(Hash space, Hash id) {
+    return engine().get(PRIVATE, key(space, id)) != null;
+  }
+
+  /**
+   * Call it before queueing the item, so that no crash leaves a grant without its notices. One that
+   * is here already is queued too: it may have come from the only replica that has it.
+   */
+  private void addNotices(Item item) {
+    for (Notice notice : notices(item)) {
+      verifiedStore.admit(verifiedStore.verifier().verify(notice), queue(notice, new Batch()));
+      doubt(notice.space(), notice.id());
+    }
+  }
+
+  /** The notices that must be acked before an item's grants. */
+  private static List<Notice> notices(Item item) {
+    List<Notice> notices = new ArrayList<>();
+    if (item instanceof Statement record && record.isAccessRecord()) {
+      for (PublicKey grantee : SpaceAccess.grantees(record)) {
+        notices.add(new Notice(grantee, record.space(), record.id()));
+      }
+    }
+    return notices;
+  }
+
+  private Batch queue(Item item, Batch batch) {
+    SpaceStore stored = verifiedStore.store().space(item.space());
+    if (!stored.knows(item.id())) {
+      Receipts.dropOfFreed(engine(), batch, item);
+    } else if (stored.holds(item.id()) || contains(item.space(), item.id())) {
+      return batch;
+    }
+    return put(batch, Entry.of(item, State.UNSENT));
+  }
+
+  /** Counts the bundles, access records and notices that the cluster is taken to lack. */
+  public long unsentItems() {
+    return entries().stream().filter(e -> e.isToBeSent() && e.kind != Kind.CACHE).count();
+  }
+
+  /** Whether any work waits for its ack. What is only being confirmed does not. */
+  public boolean holdsUnacked(Hash space) {
+    return unacked(space).anyMatch(entry -> entry.kind != Kind.CACHE);
+  }
+
+  boolean holdsUnackedBundles(Hash space) {
+    return unacked(space).anyMatch(entry -> entry.kind == Kind.BUNDLE);
+  }
+
+  private Stream<Entry> unacked(Hash space) {
+    return entries(space).stream()
+        .filter(entry -> entry.state != State.UNCONFIRMED && entry.state != State.ACKED);
+  }
+
+  /** The bundles of a space that were made here or came from a shipmate, and wait to be listed. */
+  public List<Hash> carriedBundles(Hash space) {
+    List<Hash> ids = new ArrayList<>();
+    entries(space).stream()
+        .filter(entry -> entry.kind == Kind.BUNDLE && entry.state != State.UNCONFIRMED)
+        .forEach(entry -> ids.add(entry.id));
+    return ids;
+  }
+
+  /** Whether an item was made here or came from a shipmate, and no complete sync has covered it. */
+  public boolean isCarried(Hash space, Hash id) {
+    State state = state(space, id);
+    return state == State.UNSENT || state == State.ACKED;
+  }
+
+  /** If an unreadable row was an entry, queues its item again as unacked. */
+  public void requeue(byte[] key) {
+    if (key[0] == PREFIX) {
+      Decoder ids = new Decoder(key, 1, key.length - 1);
+      Entry entry = new Entry(ids.hash(), ids.hash(), Kind.BUNDLE, 0, State.UNSENT);
+      long position = verifiedStore.store().space(entry.space).position(entry.id);
+      Item item = position == 0 ? null : verifiedStore.item(entry.space, position);
+      engine().write(put(new Batch(), item == null ? entry : Entry.of(item, State.UNSENT)));
+      saved.recount(entry.space);
+    }
+  }
+
+  /** The bundles of a space that the cluster is taken to lack. */
+  public Set<Hash> bundlesToBeSent(Hash space) {
+    Set<Hash> ids = new HashSet<>();
+    entries(space).stream()
+        .filter(entry -> entry.kind == Kind.BUNDLE && entry.isToBeSent())
+        .forEach(entry -> ids.add(entry.id));
+    return ids;
+  }
+
+  /** Forgets items that a salvage has taken out of the store. */
+  public void giveUp(Hash space, Set<Hash> ids) {
+    List<Entry> entries = entries(space);
+    entries.removeIf(entry -> !ids.contains(entry.id));
+    remove(entries);
+  }
+
+  /** Forgets a space's items, acked or not. */
+  public void erase(Hash space) {
+    remove(entries(space));
+    saved.recount(space);
+  }
+
+  void remove(List<Entry> entries) {
+    if (!entries.isEmpty()) {
+      Batch batch = new Batch();
+      entries.forEach(entry -> batch.delete(PRIVATE, key(entry.space, entry.id)));
+      engine().write(batch);
+      entries.forEach(entry -> saved.recount(entry.space));
+    }
+  }
+
+  Batch put(Batch batch, Entry entry) {
+    Encoder value = new Encoder().string(entry.kind.name()).varint(entry.changes);
+    return batch.put(
+        PRIVATE, key(entry.space, entry.id), value.u8(STATES.indexOf(entry.state)).toBytes());
+  }
+
+  /** All entries, grouped by space. */
+  List<Entry> entries() {
+    return scan(new Encoder().u8(PREFIX).toBytes());
+  }
+
+  List<Entry> entries(Hash space) {
+    return scan(new Encoder().u8(PREFIX).id(space).toBytes());
+  }
+
+  private List<Entry> scan(byte[] prefix) {
+    List<Entry> entries = new ArrayList<>();
+    engine().scan(PRIVATE, prefix, (key, value) -> entries.add(decode(key, value)));
+    return entries;
+  }
+
+  private static Entry decode(byte[] key, byte[] value) {
+    Decoder ids = new Decoder(key, 1, key.length - 1);
+    Decoder in = new Decoder(value);
+    Kind kind = Kind.valueOf(in.string());
+    int changes = in.varint(Item.MAX_BYTES);
+    return new Entry(ids.hash(), ids.hash(), kind, changes, STATES.get(in.u8()));
+  }
+
+  private static byte[] key(Hash space, Hash id) {
+    return new Encoder().u8(PREFIX).id(space).id(id).toBytes();
+  }
+
+  private Engine engine() {
+    return verifiedStore.store().engine();
+  }
+}

@@ -1,0 +1,326 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.Topic;
+import org.blindrelay.store.Store;
+import org.blindrelay.sync.Outbox.Entry;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Release;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round of upload, download and repair, from its requests to the decision of what comes next.
+ *
+ * <p>A round with nothing to upload takes read leases. The sync completes only if that round's
+ * signed answers named nothing that is not now on disk, and the leases still stand after the fsync.
+ * A round gives its leases up as soon as it has more than a little to fetch, so no bulk transfer
+ * holds one, and no round both holds leases and waits for receipts.
+ */
+final class Pass implements Download.Events {
+  /** How much a round may fetch and still be the last. A fast link moves it within a lease. */
+  private static final int SLOW_LEASED_FETCH_BYTES = 768 * 1024;
+
+  private static final int FAST_LEASED_FETCH_BYTES = 4 * 1024 * 1024;
+
+  /** Hears how the round ended. */
+  interface Events {
+    /** The sync is up to date at this very moment. {@link #completed} follows. */
+    void completing();
+
+    void completed();
+
+    /** All that the answers named is here, but the leases may have run out. */
+    void late(Round round);
+
+    /** Another round is needed. */
+    void unfinished(Round round);
+
+    /** No further round can mend these. */
+    void failed(List<String> problems);
+  }
+
+  private final Rounds rounds;
+  private final Round round;
+  private final SyncHost host;
+  private final Findings findings;
+  private final Acks acks;
+  private final Events events;
+  private final Set<Hash> spaces;
+  private final List<Store.Damage> damage;
+  private final @Nullable Topic topic;
+  private final List<Entry> pending;
+  private final ClusterIntake intake;
+  private final Download download;
+  private final Upload upload;
+  private final RevocationRound revocations;
+  private final int leaseMillis;
+  private LongSupplier sinceSent = () -> Long.MAX_VALUE;
+  private long fetchedBytes;
+  private boolean leased;
+  private int jobsLeft = 3;
+
+  /** Begins the next round. {@code topic} limits what is read. */
+  Pass(Rounds rounds, Findings findings, @Nullable Topic topic, Events events) {
+    this.rounds = rounds;
+    this.round = rounds.next();
+    this.host = round.host;
+    this.findings = findings;
+    this.acks = findings.acks;
+    this.events = events;
+    host.verifiedStore().mendFromOwnCopies();
+    this.spaces = followed();
+    this.damage = findings.damageIn(spaces);
+    damage.addAll(findings.sheets.due());
+    this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
+    this.topic = topic;
+    this.pending = acks.pending(false);
+    download = new Download(round, intake, spaces, topic, !findings.asksAll, this);
+    upload = new Upload(round, acks, pending, rounds.manner(round, false), this::jobDone);
+    revocations = new RevocationRound(round, topic == null);
+    boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
+    leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
+  }
+
+  private Set<Hash> followed() {
+    Set<Hash> all = host.following().spaces();
+    all.add(Notice.inboxOf(host.signer().publicKey()));
+    return all;
+  }
+
+  /** {@code watch} asks the replicas to push what comes later. */
+  void start(boolean watch) {
+    leased = leaseMillis > 0;
+    sinceSent = round.leaseTimer();
+    round.onEnd(this::release);
+    revocations.start();
+    download.start(leaseMillis, watch);
+    upload.start();
+    new Repairs(round, intake, this::jobDone).start(damage);
+    rounds.watchForStall(round, upload);
+    round.timeLink();
+  }
+
+  @Override
+  public void fetching(long bytes) {
+    fetchedBytes += bytes;
+    if (fetchedBytes > (upload.isFast() ? FAST_LEASED_FETCH_BYTES : SLOW_LEASED_FETCH_BYTES)
+        && !rounds.pacing.keepsLeases()) {
+      release();
+    }
+  }
+
+  private void release() {
+    if (leased) {
+      leased = false;
+      round.tell(Frame.newBuilder().setRelease(Release.newBuilder().setNonce(download.nonce())));
+    }
+  }
+
+  @Override
+  public void done() {
+    revocations.afterDownload(leaseMillis > 0 ? download.spaces() : List.of(), this::jobDone);
+  }
+
+  private void jobDone() {
+    if (--jobsLeft == 0) {
+      round.soon(this::decide);
+    }
+  }
+
+  private void decide() {
+    intake.roundEnded();
+    findings.sheets.asked();
+
+    host.afterDownload();
+    if (intake.isOutdated()) {
+      findings.firstLengths.clear();
+      goOn();
+      return;
+    }
+    download.spaces().forEach(each -> findings.rescue.queue(each.space(), each.copies()));
+    boolean accounted = true;
+    for (SpaceDownload each : download.spaces()) {
+      accounted &= acks.refused.containsKey(each.space()) || each.accountForAll(pending);
+    }
+    download.spaces().forEach(this::settleWhatWasHeld);
+    download.spaces().forEach(this::noteIfReadInFull);
+    acks.turnedAwayFrom.clear();
+    download.spaces().stream()
+        .filter(each -> each.isTurnedAway() && each.isComplete())
+        .forEach(each -> acks.turnedAwayFrom.add(each.space()));
+    confirmInSpacesLeft();
+    acks.spacesUnread().forEach(space -> Heads.keepOffering(host, space));
+    findings.closedSpaces.clear();
+    download.spaces().stream()
+        .filter(SpaceDownload::isTurnedAway)
+        .forEach(each -> findings.closedSpaces.add(each.space()));
+    boolean settled =
+        upload.allAcked()
+            && revocations.isSettled()
+            && spaces.containsAll(followed())
+            && acks.pending(false).isEmpty();
+    boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete);
+    if (settled && complete && leaseMillis > 0 && !accounted) {
+      acks.doubtConfirmed();
+      events.unfinished(round);
+    } else if (leased && settled && complete && findings.damageIn(spaces).isEmpty()) {
+      acks.retireConfirmed(topic == null);
+      tryToComplete();
+    } else {
+      if (!leased && leaseMillis > 0 && settled && complete) {
+        rounds.pacing.fetchedTooMuch();
+      }
+      release();
+      round.tally.makeDurable();
+      List<String> problems = settled ? lastingDamage() : List.of();
+      if (problems.isEmpty()) {
+        events.unfinished(round);
+      } else {
+        events.failed(problems);
+      }
+    }
+  }
+
+  /**
+   * What the device held when the sync began must be saved when it ends. If only one replica of the
+   * quorum lists it, or it is not among what was read, that takes receipts.
+   */
+  private void settleWhatWasHeld(SpaceDownload read) {
+    Hash space = read.space();
+    long held = findings.firstLengths.computeIfAbsent(space, unused -> read.lengthWhenAsked());
+    if (!acks.refused.containsKey(space) && read.vouch(leased)) {
+      confirm(space, held);
+    }
+  }
+
+  private void noteIfReadInFull(SpaceDownload read) {
+    Coverage coverage = host.following().coverage();
+    Hash space = read.space();
+    if (read.isReadInFull() && coverage.isBehind(space) && coverage.isFollowed(space)) {
+      Hash lacking = coverage.freedOwnBundle(host.verifiedStore().store().space(space));
+      if (lacking != null) {
+        acks.lostAfterFreeing(space, lacking);
+      }
+      for (Hash head : coverage.freedHeads(space)) {
+        if (!host.verifiedStore().store().space(space).knows(head)) {
+          acks.lostAfterFreeing(space, head);
+        }
+      }
+      coverage.readFromCluster(space);
+    }
+  }
+
+  /**
+   * A device that was removed reads no more, but still gets receipts. Its last bundle needs all its
+   * others, so that one shows whether the host still has them.
+   */
+  private void confirmInSpacesLeft() {
+    for (Hash space : acks.spacesLeft()) {
+      confirm(space, host.verifiedStore().store().space(space).end().position());
+      Hash last = host.lastOwnBundle(space);
+      if (last != null) {
+        host.outbox().keepOffering(space, last);
+      }
+    }
+  }
+
+  private void confirm(Hash space, long upTo) {
+    BitSet unvouched = host.outbox().saved().unvouched(space, 0, upTo);
+    if (topic != null && !unvouched.isEmpty()) {
+      BitSet read = new BitSet();
+      for (long at :
+          host.verifiedStore().store().space(space).positions(topic, 0, Integer.MAX_VALUE)) {
+        read.set(Math.toIntExact(at));
+      }
+      unvouched.and(read);
+    }
+    host.outbox().confirm(space, unvouched);
+  }
+
+  private void goOn() {
+    release();
+    round.tally.makeDurable();
+    events.unfinished(round);
+  }
+
+  private void tryToComplete() {
+    download.spaces().stream()
+        .filter(each -> each.space().equals(Notice.inboxOf(host.signer().publicKey())))
+        .forEach(inbox -> new Reminders(host).heard(inbox.incarnations()));
+    if (publishesOnCatchingUp()) {
+      goOn();
+      return;
+    }
+    List<String> problems = lastingProblems();
+    if (!problems.isEmpty() && findings.sheets.find(spaces, intake)) {
+      goOn();
+      return;
+    }
+    round.tally.makeDurable();
+    boolean inTime = Pacing.stands(leaseMillis, sinceSent.getAsLong());
+    if (inTime && problems.isEmpty()) {
+      events.completing();
+    }
+    release();
+    if (!problems.isEmpty()) {
+      events.failed(problems);
+    } else if (inTime) {
+      events.completed();
+    } else {
+      events.late(round);
+    }
+  }
+
+  private boolean publishesOnCatchingUp() {
+    boolean any = false;
+    for (SpaceDownload each : download.spaces()) {
+      if (each.ask().getTopic().isEmpty()
+          && !each.isTurnedAway()
+          && !acks.refused.containsKey(each.space())) {
+        any |= host.caughtUp(each.space());
+      }
+    }
+    return any;
+  }
+
+  /** Refused work and missing keys. */
+  private List<String> lastingProblems() {
+    List<String> problems = new ArrayList<>(acks.refused.values());
+    for (Hash space : spaces) {
+      List<String> missing = host.missingKeys(space);
+      if (!missing.isEmpty() && host.following().isMember(space)) {
+        problems.addAll(missing);
+      }
+    }
+    return problems;
+  }
+
+  /** Nothing, unless all else is done and two rounds in a row could not get the same objects. */
+  private List<String> lastingDamage() {
+    Set<Hash> lacking = new LinkedHashSet<>(intake.unobtained().keySet());
+    List<String> problems = new ArrayList<>(intake.unobtained().values());
+    for (Store.Damage one : findings.damageIn(spaces)) {
+      if (lacking.add(one.id())) {
+        String what = (one.isPart() ? "part " : "item ") + one.id();
+        boolean workWaits = host.outbox().entries(one.space()).stream().anyMatch(Entry::isToBeSent);
+        problems.add(
+            ("no copy of " + what + " of space " + host.describe(one.space()))
+                + " can be read just now"
+                + (workWaits ? Repairs.OR_SALVAGE : "; try again, or sync a device that has it"));
+      }
+    }
+    if (!findings.lacksAgain(lacking)
+        || !download.spaces().stream().allMatch(SpaceDownload::isExhausted)) {
+      return List.of();
+    }
+    problems.addAll(lastingProblems());
+    return problems;
+  }
+}

@@ -1,0 +1,150 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Pull;
+import org.blindrelay.reconcile.Source;
+import org.blindrelay.store.ReadMark;
+
+/**
+ * The bulk of a download, beside the upload: one replica of each space streams its log from the
+ * device's cursor. Nothing is signed and nothing is decided. If that replica fails or is spared,
+ * one other is tried. Whatever is still missing is left to the leased round.
+ *
+ * <p>While the upload is held up it reads again. Shipmates are then uploading too, and the link's
+ * other direction would stand idle.
+ */
+final class Prefetch {
+  private static final int MIN_GAP_MILLIS = 30;
+  private static final int MAX_GAP_MILLIS = 250;
+
+  /** Of a round trip, for an offer that may go to a further replica than the streams come from. */
+  private static final int HEAD_START_FRACTION = 10;
+
+  /** A request for a stream names what to leave out, on the uplink that is already the limit. */
+  private static final int MAX_NAMED_AGAIN = 64;
+
+  private final Round round;
+  private final ClusterIntake intake;
+  private final Collection<Hash> written;
+  private final Runnable done;
+  private final Deque<Hash> waiting = new ArrayDeque<>();
+  private final Map<Pull, Integer> running = new LinkedHashMap<>();
+  private BooleanSupplier uploadIsHeldUp = () -> false;
+  private long gapMillis = MAX_GAP_MILLIS;
+  private boolean readsAgain;
+  private boolean stopped;
+  private boolean finished;
+
+  /** {@code written} are the spaces to read again. */
+  Prefetch(Round round, ClusterIntake intake, Collection<Hash> written, Runnable done) {
+    this.round = round;
+    this.intake = intake;
+    this.written = written;
+    this.done = done;
+    round.onUnreachable(this::unreachable);
+  }
+
+  /** Call it once the upload has started, so that replies to its offers wait behind no stream. */
+  void start(Collection<Hash> spaces, Upload upload) {
+    uploadIsHeldUp = upload::isHeldUp;
+    if (upload.reserves()) {
+      gapMillis = Math.max(MIN_GAP_MILLIS, Math.min(round.roundTripMillis / 2, MAX_GAP_MILLIS));
+      round.after(round.roundTripMillis / HEAD_START_FRACTION, () -> readUnlessStopped(spaces));
+    } else {
+      read(spaces);
+    }
+  }
+
+  private void read(Collection<Hash> spaces) {
+    waiting.addAll(spaces);
+    intake.shareWindow(Math.min(spaces.size(), Download.MAX_SPACES_FETCHING));
+    advance();
+  }
+
+  /** {@code done} follows, once what is being fetched is here. */
+  void stop() {
+    stopped = true;
+    advance();
+  }
+
+  private void advance() {
+    while (running.size() < Download.MAX_SPACES_FETCHING && !waiting.isEmpty()) {
+      follow(waiting.remove());
+    }
+    if (!running.isEmpty() || finished) {
+      return;
+    } else if (stopped) {
+      finished = true;
+      done.run();
+    } else {
+      round.after(gapMillis, this::readAgain);
+    }
+  }
+
+  private void readAgain() {
+    readsAgain = true;
+    readUnlessStopped(uploadIsHeldUp.getAsBoolean() ? written : List.of());
+  }
+
+  private void readUnlessStopped(Collection<Hash> spaces) {
+    if (!stopped) {
+      read(spaces);
+    }
+  }
+
+  private void follow(Hash space) {
+    if (!round.host.following().coverage().isFollowed(space)) {
+      return;
+    }
+    ReplicaCursors replicaCursors = new ReplicaCursors(round, space, null);
+    follow(space, replicaCursors, replicaCursors.source());
+  }
+
+  private void follow(Hash space, ReplicaCursors replicaCursors, int slot) {
+    int node = round.replicas(space).get(slot);
+    ReadMark mark = replicaCursors.mark(slot);
+    if (mark != null) {
+      long unlisted =
+          intake.verifiedStore().store().space(space).end().position() - mark.listed().size();
+      Source source = (request, replies) -> round.calls.ask(request.setNode(node), replies);
+      Consumer<Pull> ended =
+          over -> {
+            if (over.outcome() == Pull.Outcome.FAILED && slot == replicaCursors.source()) {
+              follow(
+                  space,
+                  replicaCursors,
+                  replicaCursors.furthestBesides(round.replicas(space), node, node));
+            }
+            ended(over);
+          };
+      Pull pull = new Pull(intake, replicaCursors.target(slot), source, ended);
+      running.put(pull, node);
+      pull.followLog(mark, !readsAgain || unlisted <= MAX_NAMED_AGAIN);
+    }
+  }
+
+  private void ended(Pull pull) {
+    running.remove(pull);
+    if (running.isEmpty() || !waiting.isEmpty()) {
+      round.soon(this::advance);
+    }
+  }
+
+  private void unreachable(int node) {
+    new LinkedHashMap<>(running)
+        .forEach(
+            (pull, source) -> {
+              if (source == node) {
+                pull.fail("it is unreachable");
+              }
+            });
+  }
+}

@@ -1,0 +1,90 @@
+package org.blindrelay.sync;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.Pull;
+import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.store.PositionSet;
+import org.blindrelay.store.ReadMark;
+import org.blindrelay.wire.Ask;
+import org.jspecify.annotations.Nullable;
+
+/** How far the device has read each replica of one space, by slot, as of one moment. */
+final class ReplicaCursors {
+  private final List<Pull.Target> targets = new ArrayList<>();
+  private final List<@Nullable ReadMark> marks = new ArrayList<>();
+  private final int source;
+
+  ReplicaCursors(Round round, Hash space, @Nullable Topic topic) {
+    this(round.host, round.quorums(space), round.gateway, space, topic);
+  }
+
+  ReplicaCursors(
+      SyncHost host, Quorums quorums, int gatewayNode, Hash space, @Nullable Topic topic) {
+    for (int slot = 0; slot < quorums.members().size(); slot++) {
+      Pull.Target target = new Pull.Target(space, quorums.node(slot).key(), topic);
+      targets.add(target);
+      marks.add(target.mark(host.verifiedStore().store()));
+    }
+    int gateway = quorums.members().indexOf(gatewayNode);
+    source = gateway >= 0 && marks.get(gateway) != null ? gateway : furthestRead(host);
+  }
+
+  /** Ties go by the device, so that a space's readers spread over its replicas. */
+  private int furthestRead(SyncHost host) {
+    int best = Math.floorMod(host.signer().publicKey().hashCode(), marks.size());
+    for (int slot = 0; slot < marks.size(); slot++) {
+      best = position(slot) > position(best) ? slot : best;
+    }
+    return best;
+  }
+
+  /** Of the replicas on neither of two nodes, the one that has been read furthest. */
+  int furthestBesides(List<Integer> members, int one, int other) {
+    int best = -1;
+    for (int slot = 0; slot < marks.size(); slot++) {
+      boolean allowed = members.get(slot) != one && members.get(slot) != other;
+      best = allowed && (best < 0 || position(slot) > position(best)) ? slot : best;
+    }
+    return best;
+  }
+
+  private long position(int slot) {
+    ReadMark mark = marks.get(slot);
+    return mark == null ? -1 : mark.cursor().position();
+  }
+
+  /** Starts an ask, with a place for each replica. */
+  Ask.Builder ask(long epoch) {
+    Ask.Builder ask = targets.get(source).ask().setEpoch(epoch).setSource(source);
+    marks.forEach(mark -> ask.addPlaces(Pull.place(mark)));
+    return ask;
+  }
+
+  /** The device's items that any of the replicas has listed, and so will not list again. */
+  PositionSet listed() {
+    PositionSet listed = new PositionSet();
+    for (ReadMark mark : marks) {
+      if (mark != null) {
+        listed.addAll(mark.listed());
+      }
+    }
+    return listed;
+  }
+
+  Pull.Target target(int slot) {
+    return targets.get(slot);
+  }
+
+  /** Null if trees must be compared. */
+  @Nullable ReadMark mark(int slot) {
+    return marks.get(slot);
+  }
+
+  /** The replica to take bodies from: the gateway if it can be, since they then cross one link. */
+  int source() {
+    return source;
+  }
+}

@@ -1,0 +1,159 @@
+package org.blindrelay.sync;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.RevocationSync;
+import org.blindrelay.reconcile.RevocationWire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Revocations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round's dealings with revocations: it compares the list with the gateway's, and after the
+ * download completes the removals that are due. The comparison goes out ahead of the read, so a
+ * gateway that says nothing before the read's answers has the same list.
+ */
+final class RevocationRound {
+  private static final int MAX_QUERIES_AT_ONCE = 32;
+
+  private final Round round;
+  private final boolean readsAll;
+  private final RevocationStore store;
+  private final RevocationSync comparison;
+  private final List<RevocationEntry> unacked;
+  private @Nullable Runnable afterComparison;
+  private boolean level = true;
+  private boolean failed;
+  private boolean differs;
+  private boolean comparedAgain;
+  private Predicate<Removals.Due> mayAsk = each -> false;
+  private List<Removals.Due> due = List.of();
+  private int beforeRemovals;
+  private int started;
+  private int ended;
+
+  /** {@code readsAll} says whether the round downloads documents too. */
+  RevocationRound(Round round, boolean readsAll) {
+    this.readsAll = readsAll;
+    this.round = round;
+    this.store = round.host.revocations();
+    this.unacked = store.unacked();
+    this.comparison = new RevocationSync(store, round.calls, this::compared);
+  }
+
+  /** Call it before anything else is sent, so that the replicas know of a revocation first. */
+  void start() {
+    if (unacked.isEmpty()) {
+      comparison.startQuietly();
+    } else {
+      comparison.start(unacked);
+    }
+  }
+
+  private void compared(Frame last) {
+    level = last.hasRevocations() && RevocationWire.isSame(store.list(), last.getRevocations());
+    boolean gatewayIsOld = last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
+    differs = last.hasRevocations() && !level;
+    if (last.hasRevocations()) {
+      if (last.getRevocations().getDoubt() == Revocations.Doubt.SURE) {
+        store.acked(unacked);
+      }
+    } else if (!unacked.isEmpty() || !gatewayIsOld) {
+      failed = true;
+      round.gatewayCutOff = true;
+      String cause = round.refused(round.gateway, last.getRefusal());
+      round.troubles.add(
+          "a revocation is not saved: " + (gatewayIsOld ? "the servers need an upgrade" : cause));
+    }
+    if (afterComparison != null) {
+      afterComparison.run();
+    }
+  }
+
+  /** {@code downloads} must be empty in a round that uploads, and so may bring late items. */
+  void afterDownload(List<SpaceDownload> downloads, Runnable done) {
+    if (comparison.isBusy()) {
+      afterComparison = () -> afterDownload(downloads, done);
+      return;
+    }
+    Set<Hash> read = new HashSet<>();
+    Set<Hash> unread = round.host.following().spaces();
+    for (SpaceDownload each : downloads) {
+      if (level && each.isComplete()) {
+        unread.remove(each.space());
+        if (!each.isTurnedAway()) {
+          read.add(each.space());
+        }
+      }
+    }
+    Removals removals = round.host.removals();
+    if (unread.isEmpty() && read.contains(round.host.verifiedStore().organization().directory())) {
+      if (!comparedAgain && removals.hasUnlisted()) {
+        // The entry may have reached the cluster during the read.
+        comparedAgain = true;
+        afterComparison = () -> afterDownload(downloads, done);
+        new RevocationSync(store, round.calls, this::compared).start(List.of());
+        return;
+      }
+      removals.matchDirectory();
+    }
+    if (!read.isEmpty() && store.unacked().isEmpty()) {
+      store.level();
+      mayAsk =
+          each ->
+              (read.contains(each.space()) || !round.host.following().isMember(each.space()))
+                  && (each.record() != null || !store.list().isRevokedOnlyHere(each.device()));
+      due = removals.due();
+      read.forEach(round.host.outbox().saved()::knewAllDecisions);
+      due.removeIf(mayAsk.negate());
+      beforeRemovals = (int) due.stream().filter(each -> each.record() != null).count();
+      askNext(
+          () -> {
+            if (round.troubles.isEmpty()) {
+              removals.answerWitnesses();
+            }
+            done.run();
+          });
+    } else {
+      askNext(done);
+    }
+  }
+
+  private void askNext(Runnable done) {
+    if (beforeRemovals > 0 && ended == beforeRemovals && !round.troubles.isEmpty()) {
+      due = due.subList(0, ended);
+    }
+    while (started < (ended < beforeRemovals ? beforeRemovals : due.size())
+        && started - ended < MAX_QUERIES_AT_ONCE) {
+      Removals.Due next = due.get(started++);
+      Runnable answered =
+          () -> {
+            ended++;
+            askNext(done);
+          };
+      new CutoffQuery(round, next, readsAll, answered).start();
+    }
+    if (ended == due.size()) {
+      done.run();
+    }
+  }
+
+  /** Whether every revocation here is acked, and carried out as far as this device can. */
+  boolean isSettled() {
+    Removals removals = round.host.removals();
+    if (differs && !removals.due().isEmpty()) {
+      round.troubles.add("the cluster's list of revocations differs from this device's");
+      return false;
+    }
+    return !failed
+        && store.unacked().isEmpty()
+        && (due.isEmpty()
+            || (round.troubles.isEmpty()
+                && removals.due().stream().filter(mayAsk).noneMatch(removals::isRipe)));
+  }
+}

@@ -1,0 +1,76 @@
+package org.blindrelay.sync;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.jspecify.annotations.Nullable;
+
+/** What a sync needs from its device. The other methods are called inside {@link #transact}. */
+public interface SyncHost {
+  /**
+   * Runs work under the device's lock, then syncs the engine if anything was written. If the work
+   * throws, what it has not synced is dropped.
+   */
+  <T> T transact(Supplier<T> work);
+
+  VerifiedStore verifiedStore();
+
+  Outbox outbox();
+
+  Following following();
+
+  RevocationStore revocations();
+
+  Removals removals();
+
+  /** This one needs no transaction. */
+  SyncActivity syncActivity();
+
+  Signer signer();
+
+  /** The proof that the organization enrolled this device. */
+  byte[] credential();
+
+  ClusterMap map();
+
+  /** The map under which old signatures are checked, or null if the device knows no cluster. */
+  @Nullable ClusterMap mapForProofs();
+
+  /** Stores a map that has been checked, in place of the present one. */
+  void adopt(ClusterMap other);
+
+  Random random();
+
+  /** Puts every unsealed change in a bundle, and so in the outbox. */
+  void seal();
+
+  boolean hasUnsealed();
+
+  /** The latest bundle that this device is known to have made in a space. */
+  @Nullable Hash lastOwnBundle(Hash space);
+
+  /** Called when downloads have paused. It may publish key repairs. */
+  void afterDownload();
+
+  /**
+   * Called when the device holds all that a quorum listed of the space, in a read that began after
+   * its own items were acked. Returns whether it published anything, which this sync then uploads.
+   */
+  boolean caughtUp(Hash space);
+
+  /**
+   * Called when an access record is about to go up without some sheets of keys, which the cluster
+   * lacks too. Returns whether it published anything in their place.
+   */
+  boolean replaceSheets(Hash space, Hash record);
+
+  /** A message for each key that this device lacks in a space. */
+  List<String> missingKeys(Hash space);
+
+  /** A space's name if it is known, for messages. */
+  String describe(Hash space);
+}

@@ -1,0 +1,311 @@
+package org.blindrelay.server;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.ClusterConfig.Departure;
+import org.blindrelay.membership.Endangered;
+import org.blindrelay.membership.Plan;
+import org.blindrelay.membership.Trouble;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.server.ClusterLayout.Host;
+import org.blindrelay.server.ClusterStatus.Member;
+import org.blindrelay.transport.Addresses;
+import org.blindrelay.wire.control.Keys;
+import org.blindrelay.wire.control.Order;
+
+/**
+ * The steps of an operator's commands. The cluster carries a decided order out by itself, so the
+ * waiting here can be broken off, and every step can be run again.
+ */
+public final class Administration {
+  private static final Duration POLL = Duration.ofMillis(300);
+
+  private final Operator operator;
+  private final Consumer<String> progress;
+  private final Duration limit;
+
+  /** Takes how long each wait may last. */
+  public Administration(Operator operator, Consumer<String> progress, Duration limit) {
+    this.operator = operator;
+    this.progress = progress;
+    this.limit = limit;
+  }
+
+  /**
+   * Enters new nodes in the map, and lays out a directory for each. Returns their numbers.
+   *
+   * @param replaced nodes to drain in the same decision, so that their partitions move only once.
+   *     They leave once the first new node has come.
+   */
+  public List<Integer> add(List<Host> hosts, List<Integer> replaced) {
+    Path lock = operator.dir().resolve("add.lock");
+    return Disk.locked(lock, "another command that adds nodes", () -> addAlone(hosts, replaced));
+  }
+
+  private List<Integer> addAlone(List<Host> hosts, List<Integer> replaced) {
+    operator.status();
+    List<ClusterMap.Node> known = operator.clusterConfig().map().nodes();
+    if (known.stream().noneMatch(node -> node.zone().isEmpty())
+        && hosts.stream().anyMatch(host -> host.zone().isEmpty())) {
+      throw new BlindrelayException(
+          "this cluster's nodes have zones; name the new node's too, as HOST:PORT/ZONE");
+    }
+    Order.Builder order = Order.newBuilder().addAllDrain(replaced);
+    List<Integer> numbers = new ArrayList<>();
+    for (Host host : hosts) {
+      Addresses.parse(host.address());
+      int number =
+          IntStream.range(0, known.size())
+              .filter(
+                  n ->
+                      !replaced.contains(n)
+                          && wasAdded(known.get(n), host)
+                          && succeeds(n, replaced))
+              .findFirst()
+              .orElse(known.size() + order.getPutCount());
+      if (number >= known.size()) {
+        order.addPut(operator.endorse(number, unused(number).createOnce(host), firstSerial()));
+      }
+      numbers.add(number);
+    }
+    replaced.forEach(node -> order.addDepart(new Departure(node, numbers.get(0)).toWire()));
+    operator.order(order);
+    return numbers;
+  }
+
+  /** Whether an earlier order had that node replace these. */
+  private boolean succeeds(int node, List<Integer> replaced) {
+    return replaced.stream()
+        .allMatch(old -> operator.clusterConfig().departures().contains(new Departure(old, node)));
+  }
+
+  /** Whether an earlier run of the same command got that far. */
+  private boolean wasAdded(ClusterMap.Node node, Host host) {
+    return node.state() == ClusterMap.State.ACTIVE
+        && node.serial() == firstSerial()
+        && node.address().equals(host.address())
+        && node.zone().equals(host.zone());
+  }
+
+  public void drain(List<Integer> nodes) {
+    order(Order.newBuilder().addAllDrain(nodes));
+  }
+
+  /** Drains nodes, and has the cluster retire them once they are empty. */
+  public void remove(List<Integer> nodes) {
+    Order.Builder order = Order.newBuilder().addAllDrain(nodes);
+    nodes.forEach(node -> order.addDepart(new Departure(node, null).toWire()));
+    order(order);
+  }
+
+  public void resume(List<Integer> nodes) {
+    order(Order.newBuilder().addAllResume(nodes));
+  }
+
+  /** Waits for draining nodes to empty, and takes them out for good. They then stop. */
+  public void retire(List<Integer> nodes) {
+    await(status -> areEmpty(nodes) && nodes.stream().noneMatch(n -> sits(n, status)));
+    operator.order(Order.newBuilder().addAllRetire(nodes));
+    nodes.forEach(operator::tell);
+  }
+
+  private static boolean sits(int node, ClusterStatus status) {
+    return !status.node(node).standing().isGone() && status.voters().contains(node);
+  }
+
+  /**
+   * Gives up on nodes, and on whatever only they hold.
+   *
+   * @param acceptLoss whether to go on although acked changes could be lost
+   */
+  public void lose(List<Integer> nodes, boolean acceptLoss) {
+    ClusterStatus status = operator.status();
+    for (int node : nodes) {
+      Member member = status.node(node);
+      if (member.state() != LocalCluster.State.DOWN
+          && (member.state() != LocalCluster.State.OTHER_KEYS || member.pid() != 0)) {
+        throw new BlindrelayException(
+            "node " + node + " still runs; use 'cluster remove', or stop it for good first");
+      }
+    }
+    List<String> risks =
+        new Endangered(operator.clusterConfig().map(), operator.failureDetector(), nodes).reasons();
+    if (!risks.isEmpty() && !acceptLoss) {
+      throw new BlindrelayException(
+          ("declaring " + Trouble.name(nodes) + " lost can lose acked changes:\n  ")
+              + String.join("\n  ", risks)
+              + "\nBring the nodes back, or add --accept-data-loss.");
+    }
+    operator.order(Order.newBuilder().addAllLose(nodes));
+  }
+
+  /** Gives one node a new key and certificate, and waits until it serves under them. */
+  public void rotate(int node) {
+    operator.status().node(node);
+    // The node restarts its replicas, which is safe for the syncs only while all its peers vote.
+    await(status -> status.troubles().isEmpty());
+    ClusterMap.Node old = operator.clusterConfig().map().nodes().get(node);
+    if (old.state().isGone()) {
+      throw new BlindrelayException("node " + node + " has left the cluster; choose another");
+    }
+    ClusterMap.Node fresh = withNewKeys(operator, node);
+    long serial = Math.max(firstSerial(), old.serial()) + 1;
+    operator.order(Order.newBuilder().addPut(operator.endorse(node, fresh, serial)));
+    await(status -> status.node(node).state() == LocalCluster.State.SERVING);
+  }
+
+  static ClusterMap.Node withNewKeys(Operator operator, int node) {
+    ClusterMap.Node old = operator.clusterConfig().map().nodes().get(node);
+    Keys keys = operator.makeKeys(node);
+    PublicKey key = PublicKey.fromBytes(keys.getKey().toByteArray());
+    Hash pin = Wire.hash(keys.getTlsPin());
+    return new ClusterMap.Node(old.address(), old.zone(), key, pin);
+  }
+
+  /** Gives an order, on the newest charter that can be found. */
+  public void order(Order.Builder order) {
+    operator.status();
+    operator.order(order);
+  }
+
+  /**
+   * Waits until the cluster {@link ClusterStatus#isSettled is settled}, and no departure is left.
+   */
+  public void awaitSettled() {
+    await(
+        status ->
+            status.isSettled()
+                && operator.clusterConfig().departures().stream()
+                    .noneMatch(each -> each.isDue(operator.clusterConfig().map())));
+  }
+
+  /** The same, and throws if the cluster has settled by giving up on any of these nodes. */
+  public void awaitJoined(List<Integer> nodes) {
+    awaitSettled();
+    requireActive(nodes);
+  }
+
+  /** Waits until new nodes answer. Throws if the cluster gives up on any first. */
+  public void awaitAnswer(List<Integer> nodes) {
+    await(
+        status ->
+            nodes.stream()
+                .map(status::node)
+                .allMatch(node -> node.answers() || node.standing() != ClusterMap.State.ACTIVE));
+    requireActive(nodes);
+  }
+
+  private void requireActive(List<Integer> nodes) {
+    ClusterStatus status = operator.status();
+    List<Integer> absent =
+        nodes.stream()
+            .filter(node -> status.node(node).standing() != ClusterMap.State.ACTIVE)
+            .toList();
+    if (!absent.isEmpty()) {
+      throw new BlindrelayException(
+          Trouble.name(absent)
+              + " did not answer, and got no partitions; start it, then run 'cluster wait'");
+    }
+  }
+
+  /** Waits until no partition names these nodes, and they have no copy that may be needed. */
+  public void awaitEmpty(List<Integer> nodes) {
+    await(status -> areEmpty(nodes));
+  }
+
+  private boolean areEmpty(List<Integer> nodes) {
+    ClusterConfig clusterConfig = operator.clusterConfig();
+    int[] loads = clusterConfig.loads();
+    List<Integer> left = nodes.stream().filter(node -> loads[node] > 0).toList();
+    if (!left.isEmpty() && Plan.of(clusterConfig.map()).movesLeft(clusterConfig.map()) == 0) {
+      throw new BlindrelayException(
+          ("partitions of " + Trouble.name(left) + " have nowhere to go; ")
+              + "add a node in a zone that their other replicas are not in");
+    }
+    return left.isEmpty()
+        && nodes.stream().noneMatch(operator.failureDetector()::handsOver)
+        && nodes.stream()
+            .noneMatch(
+                node ->
+                    Endangered.byRetiring(node, clusterConfig.map(), operator.failureDetector()));
+  }
+
+  private void await(Predicate<ClusterStatus> done) {
+    long start = System.nanoTime();
+    String shown = "";
+    for (ClusterStatus status = operator.status(); !done.test(status); status = operator.status()) {
+      String line = describe(status);
+      if (!line.equals(shown)) {
+        progress.accept("%4d s  %s".formatted((System.nanoTime() - start) / 1_000_000_000, line));
+        shown = line;
+      }
+      if (Duration.ofNanos(System.nanoTime() - start).compareTo(limit) > 0) {
+        throw new BlindrelayException(
+            "not done yet (" + line + "). The cluster carries on; see 'cluster status'");
+      }
+      Polling.pause(POLL);
+    }
+  }
+
+  private String describe(ClusterStatus status) {
+    StringBuilder line = new StringBuilder();
+    line.append("moves: %d left, %d running".formatted(status.movesLeft(), status.movesRunning()));
+    List<Integer> silent =
+        status.nodes().stream()
+            .filter(node -> !node.answers() && !node.standing().isGone())
+            .map(Member::node)
+            .toList();
+    if (!silent.isEmpty()) {
+      line.append("; no answer from ").append(Trouble.name(silent));
+    }
+    List<Integer> keeping =
+        status.nodes().stream()
+            .filter(node -> node.standing() == ClusterMap.State.DRAINING && node.partitions() == 0)
+            .map(Member::node)
+            .filter(operator.failureDetector()::handsOver)
+            .toList();
+    if (status.movesLeft() == 0 && !keeping.isEmpty()) {
+      line.append("; handing over the copies on ").append(Trouble.name(keeping));
+      line.append(", see 'cluster status'");
+    }
+    List<Integer> needed =
+        status.nodes().stream().filter(Member::needed).map(Member::node).toList();
+    if (!needed.isEmpty()) {
+      line.append("; the only copy of something may be on ").append(Trouble.name(needed));
+      line.append(", see 'cluster status'");
+    }
+    if (status.waiting() > 0) {
+      line.append("; %d partitions wait, see 'cluster status'".formatted(status.waiting()));
+    }
+    if (!status.canChangeMap()) {
+      line.append("; too few voters are ready");
+    }
+    return line.toString();
+  }
+
+  private long firstSerial() {
+    return operator.clusterConfig().map().firstSerial();
+  }
+
+  /** The folder for a new node. */
+  private NodeDirectory unused(int number) {
+    NodeDirectory node = ClusterLayout.node(operator.dir(), number);
+    if (Files.exists(node.path().resolve(NodeDirectory.MAP_FILE))) {
+      throw new BlindrelayException(
+          (node.path() + " belongs to a node from before the cluster was restored; start that")
+              + " node if it has a backup, or else move the folder away");
+    }
+    return node;
+  }
+}

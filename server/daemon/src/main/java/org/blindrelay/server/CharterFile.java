@@ -1,0 +1,125 @@
+package org.blindrelay.server;
+
+import com.google.gson.Gson;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonParser;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.transport.JsonFiles;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest decided charter in a node's or an operator's directory. There is no such file until
+ * the first decision: the charter then follows from cluster.json.
+ */
+final class CharterFile {
+  static final String NAME = "membership.json";
+
+  /** What 'backup confirm' leaves for a node, which may be writing the other file just then. */
+  private static final String CONFIRMED = "confirmed.json";
+
+  private static final Gson GSON = JsonFiles.gson().create();
+
+  private record Text(
+      @Nullable List<Integer> voters,
+      long votersSince,
+      long replaceAfterSeconds,
+      @Nullable List<Integer> absent,
+      @Nullable List<ClusterConfig.Departure> departures,
+      JsonElement map) {}
+
+  private CharterFile() {}
+
+  static ClusterConfig read(Path dir) {
+    ClusterConfig decided = readDecided(dir);
+    ClusterConfig confirmed = Files.exists(dir.resolve(CONFIRMED)) ? read(dir, CONFIRMED) : decided;
+    return confirmed.version() > decided.version() ? confirmed : decided;
+  }
+
+  /** Leaves out what the operator has confirmed, unless the node has gone on from that. */
+  static ClusterConfig readDecided(Path dir) {
+    return read(dir, NAME);
+  }
+
+  /** When the operator last confirmed a restore here, or zero. */
+  static long confirmedAt(Path dir) {
+    return dir.resolve(CONFIRMED).toFile().lastModified();
+  }
+
+  private static ClusterConfig read(Path dir, String name) {
+    Path file = dir.resolve(name);
+    String remedy = "; copy " + NAME + " from any node of the cluster to that name";
+    if (!Files.exists(file)) {
+      ClusterMap map = ClusterMapJson.parse(Disk.read(dir.resolve(NodeDirectory.MAP_FILE)));
+      if (map.version() > 1) {
+        throw new BlindrelayException(dir + " has no " + NAME + remedy);
+      }
+      return ClusterConfig.founding(map);
+    }
+    try {
+      Text text = GSON.fromJson(Disk.read(file), Text.class);
+      FormatException.check(text != null, "it is empty");
+      return new ClusterConfig(
+          ClusterMapJson.parse(String.valueOf(text.map)),
+          numbers(text.voters),
+          text.votersSince,
+          text.replaceAfterSeconds,
+          numbers(text.absent),
+          text.departures == null ? List.of() : numbers(text.departures));
+    } catch (JsonParseException | FormatException e) {
+      throw new BlindrelayException(file + " is damaged (" + e.getMessage() + ")" + remedy, e);
+    }
+  }
+
+  /** Returns after fsync. */
+  static void write(Path dir, ClusterConfig clusterConfig) {
+    write(dir, NAME, clusterConfig);
+  }
+
+  static void writeConfirmed(Path dir, ClusterConfig clusterConfig) {
+    write(dir, CONFIRMED, clusterConfig);
+  }
+
+  private static void write(Path dir, String name, ClusterConfig clusterConfig) {
+    JsonElement map = JsonParser.parseString(ClusterMapJson.print(clusterConfig.map()));
+    Text text =
+        new Text(
+            clusterConfig.voters(),
+            clusterConfig.votersSince(),
+            clusterConfig.replaceAfterSeconds(),
+            clusterConfig.absent(),
+            clusterConfig.departures(),
+            map);
+    Disk.write(dir.resolve(name), GSON.toJson(text) + "\n");
+  }
+
+  /** Also writes the map for devices to pin. */
+  static void publish(Path dir, ClusterConfig clusterConfig) {
+    publish(dir, clusterConfig, dir);
+  }
+
+  /** The same, with the founding keys that the operator's folder knows. */
+  static void publish(Path dir, ClusterConfig clusterConfig, Path operators) {
+    Path earlier = operators.resolve(NodeDirectory.MAP_FILE);
+    String json =
+        ClusterMapJson.printAfter(
+            Files.exists(earlier) ? Disk.read(earlier) : "", clusterConfig.map());
+    write(dir, clusterConfig);
+    Disk.write(dir.resolve(NodeDirectory.MAP_FILE), json);
+  }
+
+  private static <T> List<T> numbers(@Nullable List<T> nodes) {
+    if (nodes == null || nodes.stream().anyMatch(Objects::isNull)) {
+      throw new FormatException("a list of nodes is missing");
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,250 @@
+package org.blindrelay.server;
+
+import java.io.File;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Build;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.consensus.Voter;
+import org.blindrelay.membership.link.Caller;
+import org.blindrelay.membership.link.ConfigStore;
+import org.blindrelay.membership.ratis.DiskChamber;
+import org.blindrelay.membership.steward.MembershipAgent;
+import org.blindrelay.membership.steward.Watch;
+import org.blindrelay.node.Node;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.Health;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.wire.control.Condition;
+import org.blindrelay.wire.control.Keys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a node's {@link MembershipAgent} on a thread of its own, and passes decided maps to the
+ * node. Either can fail and start afresh without the other.
+ */
+final class Membership implements MembershipAgent.Host, AutoCloseable {
+  private static final long RESTART_PAUSE_MILLIS = 2000;
+  private static final long LAG_LIMIT_MILLIS = 500;
+
+  private final NodeDirectory directory;
+  private final NodeConfig config;
+  private final Dialer dialer;
+  private final Supervisor supervisor;
+  private final ConfigStore configStore;
+  private final RestoreMark mark;
+  private final Hindrances hindrances = new Hindrances();
+  private volatile boolean outdated;
+  private volatile @Nullable Run run;
+  private volatile long confirmedAt;
+  private boolean closed;
+
+  Membership(
+      NodeDirectory directory,
+      ClusterConfig clusterConfig,
+      NodeConfig config,
+      Dialer dialer,
+      Supervisor supervisor) {
+    this.directory = directory;
+    this.config = config;
+    this.dialer = dialer;
+    this.supervisor = supervisor;
+    this.configStore = new ConfigStore(clusterConfig, this::keep, this::meet);
+    this.mark = new RestoreMark(directory);
+    if (mark.isSet()) {
+      Log.warn(
+          "this node came from a backup or lost its store, and votes only once others vouch for"
+              + " its map. If the whole cluster was lost, run 'blindrelay backup confirm'");
+    }
+  }
+
+  synchronized void start() {
+    if (!closed) {
+      run = new Run();
+    }
+  }
+
+  /** Whether it has stopped the node, because the map says that it has left or has other keys. */
+  boolean isOutdated() {
+    return outdated;
+  }
+
+  /** Returns the listener for an incoming link, whose first frame says whom it is for. */
+  Link.Listener accept() {
+    return new FirstFrame(
+        frame -> {
+          Run now = run;
+          if (!frame.hasControl()) {
+            return supervisor.accept();
+          }
+          return now == null ? OpenLinks.REFUSER : now.links.track(now.steward.accept());
+        });
+  }
+
+  private void takeConfirmed() {
+    long written = CharterFile.confirmedAt(directory.path());
+    if (written != confirmedAt) {
+      confirmedAt = written;
+      try {
+        configStore.learn(CharterFile.read(directory.path()));
+      } catch (FormatException e) {
+        Log.error("cannot take the confirmed map (" + e.getMessage() + "); confirm again");
+      }
+    }
+  }
+
+  private ClusterConfig meet(ClusterConfig newer) {
+    supervisor.node().map(Node::map).ifPresent(configStore::learn);
+    return configStore.meet(newer, config.self(), Instant.now());
+  }
+
+  private void keep(ClusterConfig clusterConfig) {
+    CharterFile.write(directory.path(), clusterConfig);
+    Log.line("learnt version " + clusterConfig.version() + " of the map");
+    supervisor.adopt(clusterConfig.map());
+    ClusterMap.Node before = config.map().nodes().get(config.self());
+    ClusterMap.Node after = clusterConfig.map().nodes().get(config.self());
+    if (!outdated && (after.state().isGone() || !after.isSameHostAs(before))) {
+      outdated = true;
+      new Thread(supervisor::stopGracefully, "stop").start();
+    }
+    Run now = run;
+    if (now != null) {
+      now.loop.execute(now.steward::charterChanged);
+    }
+  }
+
+  @Override
+  public Condition.Builder condition(boolean withLag) {
+    File disk = directory.data().toFile();
+    return supervisor
+        .node()
+        .map(node -> Watch.describe(node.report()))
+        .orElseGet(Condition::newBuilder)
+        .setLagMillis(withLag ? supervisor.node().map(Membership::lagMillis).orElse(0L) : 0)
+        .setHindrance(supervisor.node().map(hindrances::of).orElse(Condition.Hindrance.UNHINDERED))
+        .addAllUnreachable(supervisor.node().map(Node::unreachable).orElse(List.of()))
+        .setAwaitsAdministrator(supervisor.node().map(Node::awaitsAdministrator).orElse(false))
+        .setUnready(!supervisor.isServing())
+        .setRelease(Build.VERSION)
+        .setDiskFreeBytes(disk.getUsableSpace())
+        .setDiskTotalBytes(disk.getTotalSpace());
+  }
+
+  /** A shard that does not answer in time lags by at least that long. */
+  private static long lagMillis(Node node) {
+    return node.survey()
+        .thenApply(all -> all.stream().mapToLong(Health::lagMillis).max().orElse(0))
+        .completeOnTimeout(LAG_LIMIT_MILLIS, LAG_LIMIT_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  @Override
+  public boolean isServing() {
+    takeConfirmed();
+    supervisor.node().map(Node::map).ifPresent(configStore::learn);
+    supervisor.node().map(Node::scouted).ifPresent(configStore::sight);
+    List<PartitionReport> reports = supervisor.node().map(Node::report).orElse(List.of());
+    boolean serving =
+        !reports.isEmpty()
+            && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
+    if (serving && supervisor.isServing()) {
+      supervisor.proven();
+    }
+    return serving;
+  }
+
+  @Override
+  public Keys makeKeys() {
+    return directory.prepareNextIdentity();
+  }
+
+  @Override
+  public boolean isRestored() {
+    if (mark.isSet()) {
+      return true;
+    }
+    takeConfirmed();
+    return false;
+  }
+
+  @Override
+  public long restoredGeneration() {
+    return mark.generation();
+  }
+
+  @Override
+  public boolean isNovice() {
+    return mark.isNovice();
+  }
+
+  @Override
+  public void settledIn() {
+    mark.settledIn();
+  }
+
+  @Override
+  public void vouchedFor(long version) {
+    mark.clear();
+    supervisor.vouchedFor(version);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    end();
+  }
+
+  private synchronized void end() {
+    Run ending = run;
+    run = null;
+    if (ending != null) {
+      ending.loops.stop();
+      ending.links.abort();
+      ending.steward.close();
+    }
+  }
+
+  private void failed(Throwable cause) {
+    if (cause instanceof BlindrelayException) {
+      Log.error("membership failed, and will start afresh: " + cause.getMessage());
+    } else {
+      Log.bug("membership hit a bug, and will start afresh; please report this", cause);
+    }
+    CompletableFuture.delayedExecutor(RESTART_PAUSE_MILLIS, TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              end();
+              start();
+            });
+  }
+
+  private final class Run {
+    final Loops loops = new Loops(Membership.this::failed);
+    final Loop loop = loops.add("membership");
+    final OpenLinks links = new OpenLinks();
+    final MembershipAgent steward;
+
+    Run() {
+      int self = config.self();
+      Dialer tracked = (address, pin, listener) -> dialer.dial(address, pin, links.track(listener));
+      Caller calls = new Caller(loop, tracked, self, config.signer(), configStore);
+      DiskChamber consensusStorage = new DiskChamber(directory.consensus(), self, loop, calls);
+      Voter.Surroundings world =
+          new Voter.Surroundings(loop, calls, consensusStorage, configStore, new SecureRandom());
+      steward =
+          new MembershipAgent(
+              self, config.map().nodes().get(self).tlsPin(), world, Membership.this);
+      loop.execute(steward::start);
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package org.blindrelay.server;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.NodeEvents;
+import org.blindrelay.host.RevocationCopy;
+import org.blindrelay.node.Node;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.FsyncWatermark;
+import org.blindrelay.store.StoreException;
+import org.blindrelay.store.rocksdb.RocksEngine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node running. When its disk fails or a task throws, everything in memory is dropped, the
+ * store is reopened and a fresh node starts, which catches up as after any restart.
+ */
+final class Supervisor implements Runnable, NodeEvents {
+  private static final long FIRST_PAUSE_MILLIS = 100;
+  private static final long MAX_PAUSE_MILLIS = 5000;
+
+  /** A node that ran for this long is restarted with the shortest pause. */
+  private static final long HEALTHY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Longer than nearly any sync. One that takes longer goes on through another gateway. */
+  private static final Duration SYNCS_END_WITHIN = Duration.ofSeconds(5);
+
+  private final NodeConfig config;
+  private final NodeDirectory directory;
+  private final FsyncWatermark fsyncWatermark;
+  private final NodeSettings settings;
+  private final Meters meters = new Meters();
+  private final Dialer dialer;
+  private final Supplier<Loop> newLoop;
+  private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
+  private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
+  private volatile @Nullable NodeRun current;
+  private volatile ClusterMap newestMap;
+  private volatile long votesFromVersion;
+  private volatile boolean unproven;
+  private volatile boolean leaving;
+  private volatile boolean stopping;
+  private volatile boolean superseded;
+  private volatile boolean storeLost;
+  private boolean hadStore;
+
+  Supervisor(
+      NodeConfig config,
+      NodeDirectory directory,
+      FsyncWatermark fsyncWatermark,
+      Dialer dialer,
+      Supplier<Loop> newLoop) {
+    this.config = config;
+    this.newestMap = config.map();
+    this.directory = directory;
+    this.fsyncWatermark = fsyncWatermark;
+    this.settings = directory.settings();
+    this.dialer = dialer;
+    this.newLoop = newLoop;
+    this.votesFromVersion = new RestoreMark(directory).isSet() ? Long.MAX_VALUE : 0;
+    this.unproven = new RestoreMark(directory).isUnproven();
+  }
+
+  NodeSettings settings() {
+    return settings;
+  }
+
+  Meters meters() {
+    return meters;
+  }
+
+  /** Whether the node votes in all its partitions, has caught up, and is not stopping. */
+  boolean isServing() {
+    return !leaving && node().filter(Node::isCaughtUp).isPresent();
+  }
+
+  /** Completes once the node has first started, or has failed to. */
+  CompletableFuture<Void> firstAttempt() {
+    return firstAttempt;
+  }
+
+  /** Returns after {@link #stop}, with the store closed. */
+  @Override
+  public void run() {
+    Rebuilding rebuilding = new Rebuilding(directory, config);
+    long pause = FIRST_PAUSE_MILLIS;
+    while (!stopping) {
+      long start = System.nanoTime();
+      Throwable failure = runOnce();
+      firstAttempt.complete(null);
+      meters.add(Measure.STORE_REOPENINGS, failure == null ? 0 : 1);
+      if (failure instanceof StoreException) {
+        Log.error("the store failed, and will be reopened: " + failure.getMessage());
+      } else if (failure instanceof VirtualMachineError error) {
+        throw error;
+      } else if (failure != null) {
+        Log.bug("the node hit a bug, and will start afresh; please report this", failure);
+      }
+      pause = System.nanoTime() - start > HEALTHY_NANOS ? FIRST_PAUSE_MILLIS : pause;
+      Polling.until(Duration.ofMillis(pause), () -> stopping);
+      pause = Math.min(MAX_PAUSE_MILLIS, 2 * pause);
+      if (!stopping && (rebuilding.after(failure) || (hadStore && directory.store().isEmpty()))) {
+        storeLost = true;
+        stop();
+      }
+    }
+    if (superseded) {
+      throw SupersededException.record(directory);
+    }
+  }
+
+  /** Whether it stopped because its store has gone, so that the node must start all over. */
+  boolean hasLostStore() {
+    return storeLost;
+  }
+
+  /** Sends devices on to other gateways, lets running syncs end, and then stops. */
+  void stopGracefully() {
+    leaving = true;
+    NodeRun run = current;
+    if (run != null && !stopping) {
+      Log.line("stopping, once the running syncs have ended");
+      CompletableFuture<Void> ended = new CompletableFuture<>();
+      run.node().leave(() -> ended.complete(null));
+      Polling.until(SYNCS_END_WITHIN, () -> ended.isDone() || !run.equals(current));
+    }
+    stop();
+  }
+
+  void stop() {
+    stopping = true;
+    interruption.complete(null);
+  }
+
+  @Override
+  public void log(String line) {
+    Log.line(line);
+  }
+
+  @Override
+  public void measured(Measure what, long amount) {
+    meters.add(what, amount);
+  }
+
+  @Override
+  public Map<String, Long> totals() {
+    return meters.totals();
+  }
+
+  @Override
+  public long votesFromVersion() {
+    return votesFromVersion;
+  }
+
+  @Override
+  public boolean cameFromBackup() {
+    return unproven;
+  }
+
+  @Override
+  public RevocationCopy revocationCopy() {
+    return new RevocationFile(directory);
+  }
+
+  /** The node votes in all that it holds. */
+  void proven() {
+    if (unproven) {
+      new RestoreMark(directory).proven();
+      unproven = false;
+    }
+  }
+
+  /** Lets a node that was restored from a backup vote, once it has this version of the map. */
+  void vouchedFor(long version) {
+    votesFromVersion = Math.min(votesFromVersion, version);
+  }
+
+  /** Gives a decided map to the node, and to any that starts later. */
+  void adopt(ClusterMap map) {
+    newestMap = map;
+    node().ifPresent(node -> node.adopt(map));
+  }
+
+  /** Empty while the store is not open. */
+  Optional<Node> node() {
+    return Optional.ofNullable(current).map(NodeRun::node);
+  }
+
+  @Override
+  public void superseded() {
+    superseded = true;
+    stop();
+  }
+
+  /** Returns what ended the node, or null if it was told to stop. */
+  private @Nullable Throwable runOnce() {
+    CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
+    interruption = ended;
+    try (RocksEngine engine = RocksEngine.open(directory.data());
+        Chores unusedChores = new Chores(engine, directory)) {
+      hadStore = true;
+      new RestoreMark(directory).storeOpened(config.self());
+      reportLoss(engine.lostRows());
+      NodeRun run =
+          new NodeRun(
+              config,
+              meters.timing(SlowDisk.ifAllowed(engine, directory)),
+              fsyncWatermark,
+              dialer,
+              newLoop,
+              this,
+              ended::complete);
+      try {
+        run.start();
+        Optional.ofNullable(settings.scrub()).ifPresent(run.node()::scrub);
+        current = run;
+        run.node().adopt(newestMap);
+        firstAttempt.complete(null);
+        return stopping ? null : ended.join();
+      } finally {
+        current = null;
+        run.stop();
+      }
+    } catch (RuntimeException e) {
+      return e;
+    }
+  }
+
+  private void reportLoss(long rows) {
+    if (rows > 0) {
+      fsyncWatermark.set(new FsyncWatermark.Fsync(0, 0)); // Whatever the store says of itself.
+      meters.add(Measure.ROWS_LOST, rows);
+      Log.error(
+          ("the disk went back: the store's log is damaged, and at least " + rows + " fsynced rows")
+              + " are gone. The node catches up from its peers before it votes; check the disk");
+    }
+  }
+
+  /** Hands a link to the node, or drops it while there is none. */
+  Link.Listener accept() {
+    NodeRun run = current;
+    return run == null ? OpenLinks.REFUSER : run.accept();
+  }
+
+  void behindGateway(Runnable task) {
+    NodeRun run = current;
+    if (run != null) {
+      run.gateway().execute(task);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.blindrelay</groupId>
+    <artifactId>blindrelay-parent</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>blindrelay-gateway</artifactId>
+  <description>Admits devices, and forwards their requests to replicas. No sockets, threads or clocks.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-host</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.blindrelay</groupId>
+      <artifactId>blindrelay-reconcile</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,243 @@
+package org.blindrelay.gateway;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.access.Organization;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Verifier;
+import org.blindrelay.host.KnownRevocations;
+import org.blindrelay.host.Maps;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.NodeEnvironment;
+import org.blindrelay.host.NodeEvents;
+import org.blindrelay.host.TokenBucket;
+import org.blindrelay.reconcile.Hellos;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.reconcile.UploadTokens;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Hello;
+
+/**
+ * Forwards devices' requests to replicas, and the replies back. It decides nothing about the data:
+ * devices count quorums themselves, from signatures.
+ */
+public final class Gateway {
+  private static final int MAX_CONNECTIONS_PER_DEVICE = 8;
+  private static final int MAX_REMEMBERED_DEVICES = 1 << 16;
+
+  /** Enough to keep the shards busy between two looks at the line. */
+  private static final int MAX_BACKLOG_FRAMES = 32;
+
+  public final RevocationService revocations;
+  final Maps maps;
+  final Nodes nodes;
+  final int self;
+  final Loop loop;
+  final Admission admission;
+  final ByteBudget room;
+  final PeerQueueDelays lines = new PeerQueueDelays();
+  final ReplyTimes replyTimes;
+  final Reception reception;
+  final NodeEvents events;
+  private final Organization organization;
+  private final Verifier verifier;
+  private final Map<Long, DeviceSession> sessions = new LinkedHashMap<>();
+  private final Map<PublicKey, List<DeviceSession>> byDevice = new HashMap<>();
+  private final Map<PublicKey, TokenBucket> allowances = new LruMap<>(MAX_REMEMBERED_DEVICES);
+  private Runnable whenEmpty = () -> {};
+  private long lastSession;
+
+  public Gateway(
+      NodeConfig config,
+      NodeEnvironment environment,
+      Maps maps,
+      KnownRevocations known,
+      Verifier verifier,
+      Nodes nodes) {
+    this.maps = maps;
+    this.nodes = nodes;
+    this.self = config.self();
+    this.organization = config.organization();
+    this.verifier = verifier;
+    this.loop = environment.gateway();
+    this.events = environment.events();
+    this.admission = new Admission(loop, new OwnReplicas());
+    this.room =
+        new ByteBudget(
+            loop, self, config.bufferBytes(), maps::current, nodes::isSuspect, this::spares);
+    this.replyTimes = new ReplyTimes();
+    this.reception = new Reception(loop, nodes::isCaughtUp);
+    this.revocations =
+        new RevocationService(
+            self,
+            environment,
+            maps,
+            known,
+            verifier,
+            (node, frame) -> nodes.send(node, nodes.stamp(frame).build()),
+            this::dismissRevoked);
+  }
+
+  /** Starts to keep the revocation list current, without which it serves no device. */
+  public void start() {
+    revocations.lease.renew();
+  }
+
+  /** Sends a device on if it should take another gateway, and says so. Any thread may call. */
+  public boolean turnsAway(Hello hello, Link link) {
+    if (reception.sendsOn(hello)) {
+      sendOn(link);
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * Opens a session, and returns the listener for the link's further frames. Throws {@link
+   * FormatException} unless the first frame proves a device or its courier. Any thread may call.
+   */
+  public Link.Listener open(Frame first, Link link, Hash tlsPin) {
+    Hello hello = first.getHello();
+    if (hello.getCourier()) {
+      return openForCourier(first, link, tlsPin);
+    }
+    PublicKey device = Hellos.device(hello, organization, tlsPin, verifier);
+    Link.Listener onLoop =
+        new LoopListener(loop, new DeviceSession(this, device, device, first, link));
+    onLoop.opened(link, tlsPin);
+    return onLoop;
+  }
+
+  /** A courier acts as the device, but has limits of its own. */
+  private Link.Listener openForCourier(Frame first, Link link, Hash tlsPin) {
+    UploadTokens.Sender sender = UploadTokens.sender(first, organization, verifier);
+    PublicKey device = sender.device();
+    PublicKey account = UploadTokens.account(device);
+    NoticeGate gate =
+        new NoticeGate(
+            maps::current, link, back -> new DeviceSession(this, device, account, first, back));
+    Link.Listener onLoop = new LoopListener(loop, gate);
+    Link.Listener session = new CourierSession(sender, onLoop, verifier);
+    session.opened(link, tlsPin);
+    if (first.getKnownRevocations().getEntriesCount() > 0) {
+      onLoop.received(link, Frame.newBuilder().setRevocations(first.getKnownRevocations()).build());
+    }
+    return session;
+  }
+
+  /** Sends devices on, each once its running sync is over. May be called from any thread. */
+  public void leave(Runnable done) {
+    reception.leave();
+    loop.execute(
+        () -> {
+          whenEmpty = done;
+          new ArrayList<>(sessions.values()).forEach(DeviceSession::leaveUnlessSyncing);
+          noteIfEmpty();
+        });
+  }
+
+  /** Tells a device to take another gateway. May be called from any thread. */
+  void sendOn(Link link) {
+    events.measured(Measure.DEVICES_SENT_ON, 1);
+    reception.sendOn(link);
+  }
+
+  private void dismissRevoked() {
+    new ArrayList<>(sessions.values()).forEach(DeviceSession::leaveIfShutOut);
+  }
+
+  private void noteIfEmpty() {
+    if (sessions.isEmpty()) {
+      whenEmpty.run();
+    }
+  }
+
+  /** Returns the new session's number. */
+  long register(DeviceSession session) {
+    sessions.put(++lastSession, session);
+    List<DeviceSession> same = byDevice.computeIfAbsent(session.account, key -> new ArrayList<>());
+    same.add(session);
+    if (same.size() > MAX_CONNECTIONS_PER_DEVICE) {
+      same.remove(0).link.abort();
+    }
+    return lastSession;
+  }
+
+  void unregister(long number, DeviceSession session) {
+    sessions.remove(number);
+    List<DeviceSession> same = byDevice.get(session.account);
+    if (same != null && same.remove(session) && same.isEmpty()) {
+      byDevice.remove(session.account);
+    }
+    noteIfEmpty();
+  }
+
+  /** What a device may still ask of this gateway, over all its connections. */
+  TokenBucket allowance(PublicKey device) {
+    return allowances.computeIfAbsent(device, key -> RequestCost.allowance(loop.nowMillis()));
+  }
+
+  private final class OwnReplicas implements Admission.Load {
+    @Override
+    public boolean keepsUp() {
+      return nodes.backlogFrames() < MAX_BACKLOG_FRAMES && !spares(self) && !room.isFull();
+    }
+
+    @Override
+    public boolean isSwamped() {
+      return replyTimes.isSwamped(self, loop.nowMillis());
+    }
+
+    @Override
+    public long fsyncMillis() {
+      return nodes.usualFsyncMillis();
+    }
+
+    @Override
+    public boolean hasOlderElsewhere(long waitedMillis) {
+      return lines.haveOlder(waitedMillis, loop.nowMillis());
+    }
+  }
+
+  /** Whether to leave a node out of what others can do as well. */
+  boolean spares(int node) {
+    return nodes.isSuspect(node) || replyTimes.isSlow(node, loop.nowMillis());
+  }
+
+  /** Takes what a node has replied to a request, or has pushed. */
+  public void received(int node, Frame frame) {
+    if (revocations.gossip.received(frame)) {
+      return;
+    }
+    room.replied(node, frame);
+    replyTimes.replied(node, frame, loop.nowMillis());
+    DeviceSession session = sessions.get(frame.getSession());
+    if (session != null) {
+      session.replied(node, frame);
+    }
+  }
+
+  /** Takes note of a request that another gateway has sent this node. Any thread may call. */
+  public void overhear(int node, Frame request) {
+    if (!request.getDevice().isEmpty() && !request.getRelease().getUnwatch()) {
+      lines.heard(node, Integer.toUnsignedLong(request.getLineMs()), loop.nowMillis());
+    }
+  }
+
+  /** Requests to the node may have been lost. */
+  public void lost(int node) {
+    replyTimes.lost(node);
+    room.lost(node);
+    new ArrayList<>(sessions.values()).forEach(session -> session.lost(node));
+    revocations.gossip.lost(node);
+  }
+}

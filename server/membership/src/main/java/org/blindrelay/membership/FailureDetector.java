@@ -1,0 +1,180 @@
+package org.blindrelay.membership;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.wire.control.Condition.Hindrance;
+import org.jspecify.annotations.Nullable;
+
+/** What one observer last heard from each node. A node not yet asked is silent, for no time. */
+public final class FailureDetector {
+  private final Map<Integer, Map<Integer, PartitionReport>> reports = new HashMap<>();
+  private final Map<Integer, Long> silentSince = new HashMap<>();
+  private final Map<Integer, Hindrance> hindrances = new HashMap<>();
+  private final Map<Integer, List<Integer>> unreachable = new HashMap<>();
+  private final Set<Integer> restored = new HashSet<>();
+  private final Set<Integer> unready = new HashSet<>();
+  private final Set<Integer> incompatible = new HashSet<>();
+  private final Set<Integer> otherKeys = new HashSet<>();
+
+  public void heard(int node, List<PartitionReport> report) {
+    Map<Integer, PartitionReport> byPartition = new HashMap<>();
+    report.forEach(one -> byPartition.put(one.partition(), one));
+    reports.put(node, byPartition);
+    silentSince.remove(node);
+  }
+
+  public void setRestored(int node, boolean awaitsVouching) {
+    set(restored, node, awaitsVouching);
+  }
+
+  private static void set(Set<Integer> nodes, int node, boolean member) {
+    if (member) {
+      nodes.add(node);
+    } else {
+      nodes.remove(node);
+    }
+  }
+
+  public void setOtherKeys(int node, boolean showsAnotherCertificate) {
+    set(otherKeys, node, showsAnotherCertificate);
+  }
+
+  /** Whether something answers at the node's address, with a certificate that the map lacks. */
+  public boolean hasOtherKeys(int node) {
+    return otherKeys.contains(node);
+  }
+
+  /** Whether the node answers that it came from a backup, and nobody has vouched for it yet. */
+  boolean isRestored(int node) {
+    return answers(node) && restored.contains(node);
+  }
+
+  public void setUnready(int node, boolean startsOrStops) {
+    set(unready, node, startsOrStops);
+  }
+
+  /** Whether the node votes everywhere, has fetched what it missed, and is not stopping. */
+  public boolean isReady(int node) {
+    return answers(node) && !unready.contains(node);
+  }
+
+  public void setHindrance(int node, Hindrance hindrance) {
+    hindrances.put(node, hindrance);
+  }
+
+  /** What keeps a node that answers from acking, wherever it votes. */
+  public Hindrance hindrance(int node) {
+    return answers(node)
+        ? hindrances.getOrDefault(node, Hindrance.UNHINDERED)
+        : Hindrance.UNHINDERED;
+  }
+
+  boolean isHindered(int node) {
+    return hindrance(node) != Hindrance.UNHINDERED;
+  }
+
+  Set<Integer> hindered() {
+    Set<Integer> nodes = new HashSet<>(hindrances.keySet());
+    nodes.removeIf(node -> !isHindered(node));
+    return nodes;
+  }
+
+  public void setUnreachable(int node, List<Integer> others) {
+    unreachable.put(node, others);
+  }
+
+  public void setIncompatible(int node, boolean speaksAnotherProtocol) {
+    set(incompatible, node, speaksAnotherProtocol);
+  }
+
+  /** Whether the node runs, and yet does not answer, since its protocol is another. */
+  public boolean isIncompatible(int node) {
+    return incompatible.contains(node);
+  }
+
+  /** The node did not answer a question asked at that time, or cannot open its store. */
+  public void missed(int node, long askedMillis) {
+    reports.remove(node);
+    silentSince.putIfAbsent(node, askedMillis);
+  }
+
+  /** For an observer that finds itself cut off, and so knows nothing of the others. */
+  public void forgetSilences() {
+    silentSince.clear();
+  }
+
+  public boolean answers(int node) {
+    return reports.containsKey(node);
+  }
+
+  public long silentMillis(int node, long nowMillis) {
+    return nowMillis - silentSince.getOrDefault(node, nowMillis);
+  }
+
+  public Set<Integer> silent() {
+    return Set.copyOf(silentSince.keySet());
+  }
+
+  public @Nullable PartitionReport report(int node, int partition) {
+    return reports.getOrDefault(node, Map.of()).get(partition);
+  }
+
+  /** Whether the node says that it knows of an object there that it has no sound copy of. */
+  boolean lacks(int node, int partition) {
+    PartitionReport report = report(node, partition);
+    return report != null && report.lacking();
+  }
+
+  /** How many partitions the node says that it has a copy of. */
+  public int holds(int node) {
+    return reports.getOrDefault(node, Map.of()).size();
+  }
+
+  /** Whether it has copies, and can still hand them over and drop them. */
+  public boolean handsOver(int node) {
+    return holds(node) > 0 && hindrance(node) != Hindrance.STUCK;
+  }
+
+  /** Whether the node counts in a partition's quorums, or will once it has heard of this map. */
+  public boolean votes(int node, int partition, ClusterMap map) {
+    PartitionReport report = report(node, partition);
+    return report != null
+        && !map.isGone(node)
+        && report.phase() == PartitionReport.Phase.VOTING
+        && report.epoch() >= map.generation(); // No vote is carried into one.
+  }
+
+  /** Those of these nodes that vote there, could sign a receipt now, and reach each other. */
+  public List<Integer> acking(List<Integer> nodes, int partition, ClusterMap map) {
+    List<Integer> able = new ArrayList<>(nodes);
+    able.removeIf(node -> !votes(node, partition, map) || isHindered(node));
+    while (able.stream().anyMatch(node -> cuts(node, able) > 0)) {
+      able.remove(Collections.max(able, Comparator.comparing(node -> cuts(node, able))));
+    }
+    return able;
+  }
+
+  /** A link that one side can open is enough, and a node that has just started blames nobody. */
+  private long cuts(int node, List<Integer> others) {
+    return unreachable.getOrDefault(node, List.of()).stream()
+        .filter(others::contains)
+        .filter(other -> unreachable.getOrDefault(other, List.of()).contains(node))
+        .count();
+  }
+
+  /** Whether it is known to vote in this map's epoch of the partition. */
+  boolean votesInEpoch(int node, int partition, ClusterMap map) {
+    PartitionReport report = report(node, partition);
+    return report != null
+        && votes(node, partition, map)
+        && report.epoch() == map.partitions().get(partition).epoch();
+  }
+}

@@ -1,0 +1,257 @@
+package org.blindrelay.membership;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.blindrelay.format.Build;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.wire.control.Condition.Hindrance;
+
+/**
+ * Partitions that have fewer than three replicas that vote and can ack, for one reason.
+ *
+ * @param waiting whether they have fewer than two, so that their syncs wait
+ * @param remedy what will happen, or what to do
+ * @param command the arguments of the {@code cluster} command that resolves it, or empty
+ */
+public record Trouble(
+    boolean waiting, List<Integer> partitions, String reason, String remedy, String command) {
+
+  /** The replicas vote, and yet every device is turned away. */
+  public static Trouble awaitingAdministrator(ClusterMap map) {
+    return new Trouble(
+        true,
+        IntStream.range(0, map.partitions().size()).boxed().toList(),
+        "the cluster was restored, and cannot know which devices were revoked since its backups",
+        "have an administrator of the organization sync, best the one who last revoked a device;"
+            + " upgrade it first if it has 0.1.0",
+        "");
+  }
+
+  /**
+   * The nodes and the operator's folder have maps of two histories, so neither takes the other's.
+   */
+  public static Trouble otherHistory(ClusterMap map) {
+    return new Trouble(
+        true,
+        IntStream.range(0, map.partitions().size()).boxed().toList(),
+        "the nodes' map and this folder's do not continue each other, as after a restore, so what is shown here may be wrong",
+        "start every node, and run 'blindrelay backup confirm --operator-key FILE' on one host",
+        "");
+  }
+
+  /** Explains every such partition, those that wait first. */
+  public static List<Trouble> find(ClusterConfig clusterConfig, FailureDetector failureDetector) {
+    Plan plan = Plan.of(clusterConfig.map());
+    boolean outage = isOutage(clusterConfig, failureDetector);
+    Map<Trouble, List<Integer>> found = new LinkedHashMap<>();
+    for (int partition = 0; partition < clusterConfig.map().partitions().size(); partition++) {
+      Standing standing = new Standing(clusterConfig, failureDetector, partition);
+      if (standing.voting < ClusterMap.REPLICAS) {
+        found
+            .computeIfAbsent(standing.explain(plan, outage), unused -> new ArrayList<>())
+            .add(partition);
+      }
+    }
+    List<Trouble> troubles = new ArrayList<>();
+    found.forEach(
+        (t, all) -> troubles.add(new Trouble(t.waiting, all, t.reason, t.remedy, t.command)));
+    troubles.sort(Comparator.comparing(trouble -> !trouble.waiting));
+    return troubles;
+  }
+
+  /** Such as "node 3" or "nodes 3, 4". */
+  public static String name(List<Integer> nodes) {
+    return (nodes.size() == 1 ? "node " : "nodes ")
+        + nodes.stream().sorted().map(String::valueOf).collect(joining(", "));
+  }
+
+  private static boolean isOutage(ClusterConfig clusterConfig, FailureDetector failureDetector) {
+    int[] loads = clusterConfig.loads();
+    long silent = failureDetector.silent().stream().filter(node -> loads[node] > 0).count();
+    return silent > Controller.absentLimit(clusterConfig.map());
+  }
+
+  /** How one partition's replicas are. */
+  private static final class Standing {
+    private final ClusterConfig clusterConfig;
+    private final FailureDetector failureDetector;
+    private final int partition;
+    private final List<Integer> lost = new ArrayList<>();
+    private final List<Integer> silent = new ArrayList<>();
+    private final List<Integer> behind = new ArrayList<>();
+    private final List<Integer> restored = new ArrayList<>();
+    private final List<Integer> incompatible = new ArrayList<>();
+    private final List<Integer> otherKeys = new ArrayList<>();
+    private final List<Integer> full = new ArrayList<>();
+    private final List<Integer> cutOff = new ArrayList<>();
+    private final List<Integer> stuck = new ArrayList<>();
+    private final NavigableSet<Integer> silentOutsiders = new TreeSet<>();
+    private int voting;
+
+    Standing(ClusterConfig clusterConfig, FailureDetector failureDetector, int partition) {
+      this.clusterConfig = clusterConfig;
+      this.failureDetector = failureDetector;
+      this.partition = partition;
+      ClusterMap map = clusterConfig.map();
+      List<Integer> replicas = map.partitions().get(partition).replicas();
+      List<Integer> able = failureDetector.acking(replicas, partition, map);
+      for (int node : replicas) {
+        if (able.contains(node)) {
+          voting++;
+        } else if (!map.isGone(node) && failureDetector.isHindered(node)) {
+          (failureDetector.hindrance(node) == Hindrance.DISK_FULL ? full : stuck).add(node);
+        } else if (failureDetector.votes(node, partition, map)) {
+          cutOff.add(node);
+        } else if (!map.isGone(node) && failureDetector.isRestored(node)) {
+          restored.add(node);
+        } else if (!map.isGone(node) && failureDetector.isIncompatible(node)) {
+          incompatible.add(node);
+        } else if (!map.isGone(node) && failureDetector.hasOtherKeys(node)) {
+          otherKeys.add(node);
+        } else {
+          (map.isGone(node) ? lost : failureDetector.answers(node) ? behind : silent).add(node);
+        }
+        PartitionReport report = failureDetector.report(node, partition);
+        for (int other : report == null ? List.<Integer>of() : report.waitsFor()) {
+          if (!failureDetector.answers(other)
+              && !map.partitions().get(partition).members().contains(other)) {
+            silentOutsiders.add(other);
+          }
+        }
+      }
+    }
+
+    Trouble explain(Plan plan, boolean outage) {
+      if (!incompatible.isEmpty()) {
+        return of(
+            "another protocol than that of blindrelay "
+                + Build.VERSION
+                + " at "
+                + name(incompatible),
+            "upgrade "
+                + name(incompatible)
+                + " to "
+                + Build.VERSION
+                + ", keeping the data. Nothing is lost",
+            "");
+      }
+      if (!otherKeys.isEmpty()) {
+        return of(
+            "another certificate than the map's answers for " + name(otherKeys),
+            "for a node that was restored from before a rotation, run 'blindrelay backup confirm"
+                + " --operator-key FILE' on its host. If it is not the node that answers, start"
+                + " the node at that address, or replace it",
+            "");
+      }
+      if (!restored.isEmpty()) {
+        return of(
+            name(restored)
+                + " came from a backup or lost its store, and too few voters have vouched for the map",
+            "start the voters that were not restored. Only if the whole cluster or most of its voters were"
+                + " lost, run 'blindrelay backup confirm' on one restored node's host",
+            "");
+      }
+      if (!full.isEmpty()) {
+        return of(
+            "the disk is nearly full at " + name(full) + ", so nothing is acked there",
+            "make room on that disk, or add a node",
+            "add");
+      }
+      if (!stuck.isEmpty()) {
+        return of(
+            "the disk hangs, or the process is stuck, at "
+                + name(stuck)
+                + ", so nothing is acked there",
+            "check that disk and the node's log, and restart or replace the node",
+            "");
+      }
+      if (!cutOff.isEmpty()) {
+        return of(
+            "other replicas cannot reach " + name(cutOff) + ", though this machine can",
+            "check the routes and firewalls between the nodes; their logs name the links",
+            "");
+      }
+      if (silent.isEmpty() && !silentOutsiders.isEmpty()) {
+        List<Integer> nodes = List.copyOf(silentOutsiders);
+        return of(
+            ("no answer from " + name(nodes) + ", which may hold more than the restored or empty ")
+                + name(behind),
+            "start "
+                + name(nodes)
+                + ", from its backup if it has one. A node that is gone for good must be declared lost, which takes --accept-data-loss",
+            lose(silentOutsiders));
+      }
+      if (!silent.isEmpty()) {
+        int node = silent.stream().sorted().toList().get(0);
+        String reason = "no answer from " + name(silent);
+        if (voting < 2) {
+          NavigableSet<Integer> dead = new TreeSet<>(silent);
+          List<Integer> voters =
+              clusterConfig.voters().stream().filter(n -> !clusterConfig.map().isGone(n)).toList();
+          if (2 * voters.stream().filter(failureDetector::answers).count() <= voters.size()) {
+            // The order can be decided only if it also names the voters that are missing.
+            voters.stream().filter(n -> !failureDetector.answers(n)).forEach(dead::add);
+          }
+          return of(
+              behind.isEmpty()
+                  ? reason
+                  : reason + ", without which " + name(behind) + " cannot catch up after a restart",
+              ("start " + name(silent) + ". A node that is gone for good")
+                  + " can be declared lost. It may hold the only copy of an acked change, so that"
+                  + " takes --accept-data-loss",
+              lose(dead));
+        }
+        return clusterConfig.map().nodes().get(node).state() == ClusterMap.State.ACTIVE
+            ? of(reason, unlessReplaced(node, outage), "replace --node " + node)
+            : leaving(plan, node, reason);
+      }
+      return behind.isEmpty()
+          ? leaving(plan, lost.get(0), name(lost) + " declared lost")
+          : of(name(behind) + " catching up", "nothing needs doing", "");
+    }
+
+    private static String lose(NavigableSet<Integer> nodes) {
+      return "lost --node " + nodes.stream().map(String::valueOf).collect(joining(","));
+    }
+
+    private String unlessReplaced(int node, boolean outage) {
+      long after = clusterConfig.replaceAfterSeconds();
+      return "start node "
+          + node
+          + ", or replace it"
+          + (after == 0 || outage
+              ? ". That will not happen by itself"
+              : ". After " + after + " s of silence its partitions move, if a zone has room");
+    }
+
+    private Trouble leaving(Plan plan, int node, String reason) {
+      List<Integer> unable =
+          failureDetector.hindered().stream().filter(each -> plan.keeps(partition, each)).toList();
+      if (!unable.isEmpty() && clusterConfig.map().partitions().get(partition).move() == null) {
+        return of(
+            reason
+                + ", and the disk is full or hangs at "
+                + name(unable)
+                + ", where a third copy is due",
+            "it goes to another node if one fits; otherwise make room, or add a node",
+            "add");
+      }
+      return plan.keeps(partition, node)
+          ? of(reason, "no other zone has an active node, so add one", "add")
+          : of(reason, "a third copy is being made, and nothing needs doing", "");
+    }
+
+    private Trouble of(String reason, String remedy, String command) {
+      return new Trouble(voting < 2, List.of(), reason, remedy, command);
+    }
+  }
+}

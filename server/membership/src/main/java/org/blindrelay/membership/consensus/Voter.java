@@ -1,0 +1,341 @@
+package org.blindrelay.membership.consensus;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.link.Calls;
+import org.blindrelay.membership.link.ConfigStore;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.wire.control.Accepted;
+import org.blindrelay.wire.control.Note;
+import org.blindrelay.wire.control.Pledge;
+import org.blindrelay.wire.control.RollCall;
+import org.blindrelay.wire.control.Seating;
+import org.blindrelay.wire.control.Turn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process as one of the voters that a charter names. Raft trusts its members' disks, and a
+ * process cannot tell a good disk from an old one, so no Raft identity outlives a process:
+ *
+ * <ol>
+ *   <li>A voter starts by <em>returning</em>. It claims a turn above any known for its node. More
+ *       than half the voters' number of <em>others</em> record it, leave any sitting with its
+ *       predecessor, and hand over what they accepted. That covers every decision that the
+ *       predecessor took part in, whatever is on this disk. Only then is it <em>sure</em>.
+ *   <li>When there is something to decide, a sure voter <em>convenes</em>: a majority of sure
+ *       voters promise a new ballot and leave any older sitting. They start a new Raft group from
+ *       the most recent of their logs, and it takes a majority of all the voters to decide.
+ * </ol>
+ *
+ * <p>Either step can do without the nodes that the operator has declared lost, if all others reply.
+ */
+public final class Voter {
+  private static final long CALL_MILLIS = 2000;
+  private static final int FIRST_RETRY_MILLIS = 300;
+  private static final int MAX_RETRY_MILLIS = 3000;
+  private static final long LEADERLESS_MILLIS = 6000;
+  private static final long IDLE_MILLIS = 20_000;
+
+  /** Each entry is a whole charter, so a log is kept short by starting another. */
+  private static final int MAX_DECISIONS = 200;
+
+  private static final int NODE_BITS = 16;
+
+  /** What a voter runs on. */
+  public record Surroundings(
+      Loop loop,
+      Calls calls,
+      ConsensusStorage consensusStorage,
+      ConfigStore configStore,
+      Random random) {}
+
+  private final int self;
+  private final List<Integer> voters;
+  private final long since;
+  private final long process;
+  private final Surroundings world;
+  private final Acceptance acceptance;
+  private Turn own = Turn.getDefaultInstance();
+  private Set<Integer> answered = Set.of();
+  private boolean sure;
+  private boolean asking;
+  private boolean closed;
+  private int retryMillis = FIRST_RETRY_MILLIS;
+  private long quietUntil;
+  private long highestBallot;
+  private long ledAt;
+  private long decidedAt;
+  private int decisions;
+  private Accepted examined = Accepted.getDefaultInstance();
+  private long examinedVersion;
+
+  public Voter(int self, ClusterConfig clusterConfig, Surroundings world) {
+    this.self = self;
+    this.voters = clusterConfig.voters();
+    this.since = clusterConfig.votersSince();
+    this.process = world.random.nextLong();
+    this.world = world;
+    this.acceptance = new Acceptance(world.consensusStorage);
+    this.quietUntil = now();
+  }
+
+  /** Whether a charter is still for these voters to follow up. */
+  public boolean decidesAfter(ClusterConfig clusterConfig) {
+    return clusterConfig.votersSince() == since;
+  }
+
+  public boolean isSure() {
+    return sure;
+  }
+
+  public @Nullable ConsensusGroup sitting() {
+    return acceptance.sitting();
+  }
+
+  /** Whether it holds a charter that may have been decided without anyone's hearing of it. */
+  public boolean hasUnfinishedBusiness() {
+    Accepted accepted = acceptance.accepted();
+    if (!accepted.equals(examined)) {
+      examined = accepted;
+      examinedVersion = ClusterConfig.of(accepted.getCharter()).version();
+    }
+    return accepted.getVotersSince() == since
+        && examinedVersion > world.configStore.clusterConfig().version();
+  }
+
+  /**
+   * Call this every so often.
+   *
+   * @param business whether there is something to decide
+   * @param excused the nodes that the operator has given up on
+   */
+  public void tick(boolean business, Set<Integer> excused) {
+    ConsensusGroup sitting = sitting();
+    if (sitting != null) {
+      ledAt = sitting.hasLeader() ? now() : ledAt;
+      if (now() - ledAt > LEADERLESS_MILLIS
+          || now() - decidedAt > IDLE_MILLIS
+          || decisions > MAX_DECISIONS) {
+        acceptance.leave();
+      }
+    } else if (!asking && now() >= quietUntil) {
+      if (!sure) {
+        announce(excused);
+      } else if (business) {
+        convene(excused);
+      }
+    }
+  }
+
+  /** Ends this voter. Whatever it leaves on disk is for its successor to read. */
+  public void close() {
+    closed = true;
+    acceptance.close();
+  }
+
+  public void serve(Note request, Consumer<Note.Builder> reply) {
+    ConsensusGroup sitting = sitting();
+    if (request.hasRollCall() && request.getRollCall().getVotersSince() == since) {
+      reply.accept(Note.newBuilder().setPledge(answer(request.getRollCall())));
+    } else if (request.hasSeating() && sit(request.getSeating())) {
+      reply.accept(Calls.done());
+    } else if (sitting != null
+        && request.getRaft().getBallot() == acceptance.seating().getBallot()) {
+      sitting.receive(request.getRaft(), reply);
+    } else {
+      reply.accept(Calls.failure("node " + self + " is not in that sitting"));
+    }
+  }
+
+  private Pledge.Builder answer(RollCall call) {
+    merge(call.getTurnsMap());
+    ConsensusGroup sitting = sitting();
+    boolean occupied = sitting != null && (sitting.hasLeader() || now() - ledAt < CALL_MILLIS);
+    boolean willSit = sure && !occupied && call.getBallot() > acceptance.promised();
+    if (willSit) {
+      acceptance.promise(call.getBallot());
+      quietUntil = now() + 2 * CALL_MILLIS;
+    } else if (!sure) {
+      quietUntil = Math.min(quietUntil, now() + world.random.nextInt(FIRST_RETRY_MILLIS));
+    }
+    return acceptance.show().setWillSit(willSit);
+  }
+
+  private void merge(Map<Integer, Turn> turns) {
+    acceptance.merge(turns);
+    Turn theirs = turns.getOrDefault(self, own);
+    if (theirs.getNumber() == own.getNumber() && !theirs.equals(own)) {
+      // A predecessor got this number from a voter that was not asked, which would never sit with
+      // us.
+      sure = false;
+      claimAbove(theirs);
+    }
+    sure &= acceptance.turn(self).equals(own);
+  }
+
+  private void announce(Set<Integer> excused) {
+    if (own.getNumber() == 0 || !acceptance.turn(self).equals(own)) {
+      claimAbove(acceptance.turn(self));
+    }
+    ask(
+        0,
+        pledges -> {
+          Turn rival =
+              pledges.values().stream()
+                  .map(pledge -> pledge.getTurnsOrDefault(self, own))
+                  .filter(turn -> !turn.equals(own))
+                  .findFirst()
+                  .orElse(null);
+          if (rival != null) {
+            claimAbove(rival);
+            quietUntil = now();
+          } else if (acceptance.turn(self).equals(own)
+              && (pledges.size() >= majority() || allElseExcused(pledges.keySet(), excused))) {
+            pledges.values().forEach(acceptance::inherit);
+            sure = true;
+            retryMillis = FIRST_RETRY_MILLIS;
+          }
+        });
+  }
+
+  private void claimAbove(Turn other) {
+    long number = Math.max(other.getNumber(), acceptance.turn(self).getNumber()) + 1;
+    own = Turn.newBuilder().setNumber(number).setProcess(process).build();
+    acceptance.merge(Map.of(self, own));
+  }
+
+  private void convene(Set<Integer> excused) {
+    long round = (Math.max(highestBallot, acceptance.promised()) >>> NODE_BITS) + 1;
+    long ballot = round << NODE_BITS | self;
+    acceptance.promise(ballot);
+    ask(
+        ballot,
+        pledges -> {
+          pledges.values().removeIf(pledge -> !pledge.getWillSit());
+          boolean enough =
+              pledges.size() + 1 >= majority() || allElseExcused(pledges.keySet(), excused);
+          if (enough && acceptance.promised() == ballot) {
+            pledges.put(self, acceptance.show().build());
+            seat(ballot, pledges);
+          }
+        });
+  }
+
+  private void seat(long ballot, Map<Integer, Pledge> pledges) {
+    ClusterConfig start = world.configStore.clusterConfig();
+    Accepted latest =
+        pledges.values().stream()
+            .map(Pledge::getAccepted)
+            .max(ConfigStateMachine.RECENCY)
+            .orElseThrow();
+    if (latest.getVotersSince() == since) {
+      ClusterConfig accepted = ClusterConfig.of(latest.getCharter());
+      start = accepted.version() > start.version() ? accepted : start;
+    }
+    Seating.Builder seating =
+        Seating.newBuilder()
+            .setBallot(ballot)
+            .setVotersSince(since)
+            .setQuorum(Math.min(majority(), pledges.size()))
+            .setStart(start.whole());
+    pledges.forEach((node, pledge) -> seating.putMembers(node, pledge.getTurnsOrThrow(node)));
+    if (sit(seating.build())) {
+      retryMillis = FIRST_RETRY_MILLIS;
+      Note.Builder note = Note.newBuilder().setSeating(seating);
+      pledges.keySet().stream()
+          .filter(node -> node != self)
+          .forEach(node -> world.calls.call(node, note, CALL_MILLIS, reply -> {}));
+    }
+  }
+
+  private boolean sit(Seating seating) {
+    merge(seating.getMembersMap());
+    boolean fits =
+        sure
+            && seating.getVotersSince() == since
+            && seating.getBallot() == acceptance.promised()
+            && seating.getBallot() != acceptance.accepted().getBallot()
+            && own.equals(seating.getMembersMap().get(self))
+            && acceptance.areCurrent(seating.getMembersMap());
+    if (fits) {
+      ledAt = now();
+      decidedAt = now();
+      decisions = 0;
+      acceptance.sit(seating, this::decided);
+    }
+    return fits;
+  }
+
+  private void decided(ClusterConfig clusterConfig) {
+    decidedAt = now();
+    decisions++;
+    world.configStore.learn(clusterConfig);
+  }
+
+  /** Calls the roll of the other voters, and goes on once each has replied or is late. */
+  private void ask(long ballot, Consumer<Map<Integer, Pledge>> then) {
+    asking = true;
+    RollCall.Builder call =
+        RollCall.newBuilder()
+            .setVotersSince(since)
+            .setBallot(ballot)
+            .putAllTurns(acceptance.turns());
+    Note.Builder request = Note.newBuilder().setRollCall(call);
+    Map<Integer, Note> replies = new TreeMap<>();
+    for (int node : voters) {
+      if (node != self) {
+        world.calls.call(
+            node,
+            request,
+            CALL_MILLIS,
+            reply -> {
+              replies.put(node, reply);
+              if (replies.size() == voters.size() - 1) {
+                conclude(replies, then);
+              }
+            });
+      }
+    }
+  }
+
+  private void conclude(Map<Integer, Note> replies, Consumer<Map<Integer, Pledge>> then) {
+    if (closed || !decidesAfter(world.configStore.clusterConfig())) {
+      return;
+    }
+    asking = false;
+    quietUntil = Math.max(quietUntil, now() + retryMillis / 2 + world.random.nextInt(retryMillis));
+    retryMillis = Math.min(MAX_RETRY_MILLIS, 2 * retryMillis);
+    Map<Integer, Pledge> pledges = new HashMap<>();
+    replies.forEach(
+        (node, reply) -> {
+          if (reply.hasPledge()) {
+            pledges.put(node, reply.getPledge());
+            merge(reply.getPledge().getTurnsMap());
+            highestBallot = Math.max(highestBallot, reply.getPledge().getPromised());
+          }
+        });
+    answered = Set.copyOf(pledges.keySet());
+    then.accept(pledges);
+  }
+
+  /** Whether every voter but these and this one is both silent and given up on. */
+  private boolean allElseExcused(Set<Integer> present, Set<Integer> excused) {
+    return voters.stream()
+        .filter(node -> node != self && !present.contains(node))
+        .allMatch(node -> excused.contains(node) && !answered.contains(node));
+  }
+
+  private int majority() {
+    return voters.size() / 2 + 1;
+  }
+
+  private long now() {
+    return world.loop.nowMillis();
+  }
+}

@@ -1,0 +1,192 @@
+package org.blindrelay.membership.steward;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.membership.AdminCommands;
+import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.Controller;
+import org.blindrelay.membership.FailureDetector;
+import org.blindrelay.membership.consensus.ConsensusGroup;
+import org.blindrelay.membership.consensus.Voter;
+import org.blindrelay.membership.link.Calls;
+import org.blindrelay.membership.link.ConfigStore;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.wire.control.Condition;
+import org.blindrelay.wire.control.Note;
+import org.blindrelay.wire.control.Order;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voter's work. It surveys the nodes, seldom while all is settled. It calls for a sitting when
+ * the controller or the operator has something to decide, and proposes that if it leads.
+ */
+final class ControllerLoop {
+  private static final long BUSY_TICK_MILLIS = 200;
+  private static final long IDLE_TICK_MILLIS = 1000;
+
+  /** Keeps a voter to 200 questions a second, however large the cluster. */
+  private static final long SURVEY_MILLIS_PER_NODE = 5;
+
+  private static final int SURVEYS_BEFORE_REPLACING = 10;
+
+  /** How long an order keeps a voter at work. The operator repeats it until it is decided. */
+  private static final long ORDER_MILLIS = 10_000;
+
+  /** How long a dead node may still seem to answer: one survey of a large cluster, and its wait. */
+  private static final long STALE_MILLIS = 10_000;
+
+  private record Excuse(long since, long until) {}
+
+  private final Loop loop;
+  private final ConfigStore configStore;
+  private final Voter voter;
+  private final Watch watch;
+  private final Controller controller = new Controller();
+
+  /** The nodes that count as lost already, since that may not be decided without doing so. */
+  private final Map<Integer, Excuse> excuses = new HashMap<>();
+
+  private Loop.@Nullable Timer timer;
+  private long surveyedAt;
+  private long orderedUntil;
+  private long consideredVersion;
+  private boolean news;
+  private boolean work;
+  private boolean business;
+
+  ControllerLoop(int self, Voter.Surroundings world) {
+    this.loop = world.loop();
+    this.configStore = world.configStore();
+    this.voter = new Voter(self, configStore.clusterConfig(), world);
+    this.watch = new Watch(loop, world.calls(), configStore, () -> news = true);
+    this.surveyedAt = loop.nowMillis();
+    this.orderedUntil = loop.nowMillis();
+    this.timer = loop.after(0, this::tick);
+  }
+
+  Voter voter() {
+    return voter;
+  }
+
+  Condition.Seat seat() {
+    ConsensusGroup sitting = voter.sitting();
+    if (sitting == null) {
+      return voter.isSure() ? Condition.Seat.READY : Condition.Seat.RETURNING;
+    }
+    return sitting.lead() == null ? Condition.Seat.SITTING : Condition.Seat.LEADING;
+  }
+
+  void close() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    voter.close();
+  }
+
+  /** Replies "done" only once the order's effect is in a decided charter. */
+  void order(Order order, Consumer<Note.Builder> reply) {
+    ConsensusGroup sitting = voter.sitting();
+    ClusterConfig lead = sitting == null ? null : sitting.lead();
+    if (loop.nowMillis() >= orderedUntil) {
+      watch.survey();
+    }
+    orderedUntil = loop.nowMillis() + ORDER_MILLIS;
+    boolean justDied = false;
+    for (int node : order.getLoseList()) {
+      Excuse earlier = excuses.get(node);
+      long since = earlier == null ? loop.nowMillis() : earlier.since;
+      excuses.put(node, new Excuse(since, orderedUntil));
+      justDied |= watch.failureDetector().answers(node) && loop.nowMillis() - since < STALE_MILLIS;
+    }
+    if (sitting == null || lead == null) {
+      voter.tick(true, excused());
+      reply.accept(Calls.failure(voter.isSure() ? "it does not lead" : "it has not yet returned"));
+      return;
+    }
+    if (justDied) {
+      reply.accept(Calls.failure("it is checking that the lost node is silent"));
+      return;
+    }
+    try {
+      ClusterConfig next = AdminCommands.apply(lead, order, watch.failureDetector());
+      if (next.version() == lead.version()) {
+        reply.accept(Calls.done());
+      } else {
+        sitting.propose(next);
+        reply.accept(Calls.failure("it has proposed the order"));
+      }
+    } catch (FormatException e) {
+      reply.accept(Note.newBuilder().setRefusal(String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void tick() {
+    ClusterConfig clusterConfig = configStore.clusterConfig();
+    if (!voter.decidesAfter(clusterConfig)) {
+      return;
+    }
+    long now = loop.nowMillis();
+    excuses.values().removeIf(excuse -> excuse.until <= now);
+    boolean changed = clusterConfig.version() != consideredVersion;
+    if (changed) {
+      consideredVersion = clusterConfig.version();
+      work = clusterConfig.version() > 1 && controller.hasWork(clusterConfig);
+    }
+    ConsensusGroup sitting = voter.sitting();
+    ClusterConfig lead = sitting == null ? null : sitting.lead();
+    if (now - surveyedAt >= surveyPeriod(clusterConfig, lead != null, changed)) {
+      surveyedAt = now;
+      distrustOwnIsolation(clusterConfig);
+      watch.survey();
+    }
+    if (sitting != null && lead != null) {
+      ClusterConfig next = controller.next(lead, watch.failureDetector(), now);
+      if (next != null) {
+        sitting.propose(next);
+      }
+    } else if (news || changed) {
+      business = controller.next(clusterConfig, watch.failureDetector(), now) != null;
+    }
+    news = false;
+    boolean ordered = now < orderedUntil;
+    voter.tick(
+        ordered || (sitting == null && business) || voter.hasUnfinishedBusiness(), excused());
+    business &= sitting == null;
+    boolean busy = ordered || sitting != null || !voter.isSure();
+    timer = loop.after(busy ? BUSY_TICK_MILLIS : IDLE_TICK_MILLIS, this::tick);
+  }
+
+  private long surveyPeriod(ClusterConfig clusterConfig, boolean leads, boolean changed) {
+    long least = SURVEY_MILLIS_PER_NODE * clusterConfig.map().nodes().size();
+    if (leads || (changed && clusterConfig.version() > 1)) {
+      return least;
+    }
+    if (work || business || voter.sitting() != null) {
+      return Math.max(least, IDLE_TICK_MILLIS);
+    }
+    long after = clusterConfig.replaceAfterSeconds();
+    long patience =
+        Math.min(ClusterConfig.DEFAULT_REPLACE_AFTER_SECONDS, after == 0 ? Long.MAX_VALUE : after);
+    return Math.max(least, 1000 * patience / SURVEYS_BEFORE_REPLACING);
+  }
+
+  /** A voter that hears from few of the others is more likely cut off than they are dead. */
+  private void distrustOwnIsolation(ClusterConfig clusterConfig) {
+    FailureDetector failureDetector = watch.failureDetector();
+    if (2 * clusterConfig.voters().stream().filter(failureDetector::answers).count()
+        < clusterConfig.voters().size()) {
+      failureDetector.forgetSilences();
+    }
+  }
+
+  private Set<Integer> excused() {
+    ClusterConfig clusterConfig = configStore.clusterConfig();
+    return clusterConfig.voters().stream()
+        .filter(node -> clusterConfig.map().isGone(node) || excuses.containsKey(node))
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,120 @@
+package org.blindrelay.membership.steward;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.FailureDetector;
+import org.blindrelay.membership.link.Calls;
+import org.blindrelay.membership.link.ConfigStore;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.wire.control.Condition;
+import org.blindrelay.wire.control.Note;
+
+/** Surveys the nodes for a voter or an operator. Each question also spreads the newer charter. */
+public final class Watch {
+  private static final long ANSWER_MILLIS = 3000;
+
+  /** A thousand handshakes at once would not end in time, and sound nodes would seem silent. */
+  private static final int MAX_OPEN_QUESTIONS = 64;
+
+  private static final List<Phase> PHASES = List.of(Phase.values());
+
+  private final Loop loop;
+  private final Calls calls;
+  private final ConfigStore configStore;
+  private final Runnable onReply;
+  private final FailureDetector failureDetector = new FailureDetector();
+  private final Map<Integer, Note> replies = new HashMap<>();
+  private final Set<Integer> asking = new HashSet<>();
+  private final Queue<Integer> queued = new ArrayDeque<>();
+
+  public Watch(Loop loop, Calls calls, ConfigStore configStore, Runnable onReply) {
+    this.loop = loop;
+    this.calls = calls;
+    this.configStore = configStore;
+    this.onReply = onReply;
+  }
+
+  /** Puts a report in the form in which it travels. */
+  public static Condition.Builder describe(List<PartitionReport> reports) {
+    Condition.Builder condition = Condition.newBuilder().setStoreOpen(true);
+    for (PartitionReport report : reports) {
+      condition.addShares(
+          Condition.Share.newBuilder()
+              .setPartition(report.partition())
+              .setEpoch(report.epoch())
+              .setPhase(PHASES.indexOf(report.phase()))
+              .addAllWaitsFor(report.waitsFor())
+              .setLacking(report.lacking()));
+    }
+    return condition;
+  }
+
+  public FailureDetector failureDetector() {
+    return failureDetector;
+  }
+
+  /** Each node's last reply, or why there was none. */
+  public Map<Integer, Note> replies() {
+    return Map.copyOf(replies);
+  }
+
+  public boolean isIdle() {
+    return asking.isEmpty();
+  }
+
+  /** Asks each present node that has no question open. */
+  public void survey() {
+    ClusterMap map = configStore.clusterConfig().map();
+    for (int node = 0; node < map.nodes().size(); node++) {
+      if (map.isGone(node)) {
+        failureDetector.missed(node, loop.nowMillis());
+      } else if (asking.add(node)) {
+        queued.add(node);
+      }
+    }
+    askNext();
+  }
+
+  private void askNext() {
+    while (!queued.isEmpty() && asking.size() - queued.size() < MAX_OPEN_QUESTIONS) {
+      int node = queued.remove();
+      long now = loop.nowMillis();
+      Note.Builder question = Note.newBuilder().setSurvey(true);
+      calls.call(node, question, ANSWER_MILLIS, reply -> heard(node, now, reply));
+    }
+  }
+
+  private void heard(int node, long askedMillis, Note reply) {
+    asking.remove(node);
+    replies.put(node, reply);
+    failureDetector.setIncompatible(node, reply.getFailure().contains(Link.OTHER_PROTOCOL));
+    failureDetector.setOtherKeys(node, reply.getFailure().contains(Link.OTHER_CERTIFICATE));
+    if (reply.getCondition().getStoreOpen()) {
+      failureDetector.heard(
+          node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
+      failureDetector.setRestored(node, reply.getCondition().getRestored());
+      failureDetector.setUnready(node, reply.getCondition().getUnready());
+      failureDetector.setHindrance(node, reply.getCondition().getHindrance());
+      failureDetector.setUnreachable(node, reply.getCondition().getUnreachableList());
+    } else {
+      failureDetector.missed(node, askedMillis);
+    }
+    askNext();
+    onReply.run();
+  }
+
+  private static PartitionReport read(Condition.Share share) {
+    Phase phase = PHASES.get(Integer.remainderUnsigned(share.getPhase(), PHASES.size()));
+    return new PartitionReport(
+        share.getPartition(), share.getEpoch(), phase, share.getWaitsForList(), share.getLacking());
+  }
+}

@@ -1,0 +1,136 @@
+package org.blindrelay.membership.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.Maps;
+import org.blindrelay.membership.consensus.ModelChamber.Image;
+import org.junit.jupiter.api.Test;
+
+class VoterTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 400);
+  private static final List<ClusterConfig> CLUSTERS =
+      List.of(Maps.ring(3, 1), Maps.ring(4, 1), Maps.ring(6, 1));
+  private static final long RECOVERY_MILLIS = 90_000;
+
+  @Test
+  void noVersionIsDecidedTwiceWhateverHappensToOneDiskAtATime() {
+    LongStream.range(0, SEEDS)
+        .forEach(
+            seed ->
+                assertThatCode(() -> storm(seed)).as("seed %d", seed).doesNotThrowAnyException());
+  }
+
+  @Test
+  void votersThatGaveOneTurnToTwoProcessesStillSit() {
+    storm(21791);
+  }
+
+  @Test
+  void twoVotersDecideWithoutTheThirdUntilOneOfThemRestarts() {
+    Parliament house = new Parliament(1, CLUSTERS.get(0));
+    house.loop.run(5000);
+    house.kill(0);
+    assertThat(decidesAgain(house)).isTrue();
+
+    house.kill(1);
+    house.start(1, house.disk(1));
+    assertThat(decidesAgain(house)).isFalse();
+
+    house.excused.add(0);
+    assertThat(decidesAgain(house)).isTrue();
+  }
+
+  @Test
+  void fourOfFiveVotersComeBackFromAPowerCut() {
+    Parliament house = new Parliament(1, CLUSTERS.get(2));
+    house.loop.run(5000);
+    List.of(0, 1, 2, 3, 4, 5).forEach(house::kill);
+    house.start(1, house.emptyDisk());
+    List.of(2, 3).forEach(node -> house.start(node, house.disk(node)));
+    assertThat(decidesAgain(house)).isFalse();
+
+    house.start(4, house.disk(4));
+    assertThat(decidesAgain(house)).isTrue();
+  }
+
+  private static boolean decidesAgain(Parliament house) {
+    house.loop.run(3000);
+    long before = house.version();
+    for (long waited = 0; waited < RECOVERY_MILLIS && house.version() == before; waited += 1000) {
+      house.loop.run(1000);
+    }
+    return house.version() > before;
+  }
+
+  private static void storm(long seed) {
+    ClusterConfig founding = CLUSTERS.get((int) (seed % CLUSTERS.size()));
+    int nodes = founding.map().nodes().size();
+    Parliament house = new Parliament(seed * 0x9e3779b97f4a7c15L, founding);
+    Random random = house.random;
+    house.loss = random.nextDouble() * 0.1;
+    house.voterChanges = random.nextInt(3) * 0.05;
+    Map<Integer, Image> backups = new HashMap<>();
+    List<Parliament.Member> zombies = new ArrayList<>();
+    int damaged = -1;
+    ClusterConfig damagedAt = founding;
+    for (int step = 0; step < 60; step++) {
+      house.loop.run(random.nextInt(random.nextBoolean() ? 300 : 6000));
+      Parliament.Member healing = house.members.get(damaged);
+      // A zombie can still vote, and then the disk of its successor lacks that vote.
+      boolean whole = zombies.isEmpty() && healing != null && healing.hasRecovered(damagedAt);
+      damaged = whole ? -1 : damaged;
+      int node = random.nextInt(nodes);
+      switch (random.nextInt(9)) {
+        case 0 -> house.kill(node);
+        case 1 -> backups.put(node, house.disk(node));
+        case 2 -> house.cuts.add(List.of(node, random.nextInt(nodes)));
+        case 3 -> house.cuts.clear();
+        case 4 -> {
+          List.copyOf(house.members.keySet()).forEach(house::kill);
+          startAll(house, nodes);
+        }
+        case 5, 6 -> {
+          damaged = damaged < 0 ? node : damaged;
+          damagedAt = house.decided.lastEntry().getValue();
+          if (random.nextBoolean() && house.members.containsKey(damaged)) {
+            zombies.add(house.members.get(damaged));
+          } else {
+            house.kill(damaged);
+          }
+          house.start(damaged, backups.getOrDefault(damaged, house.emptyDisk()));
+        }
+        case 7 -> {
+          if (!zombies.isEmpty()) {
+            zombies.forEach(zombie -> zombie.alive = false);
+            zombies.clear();
+            house.kill(damaged);
+            damagedAt = house.decided.lastEntry().getValue();
+          }
+          startAll(house, nodes);
+        }
+        default -> startAll(house, nodes);
+      }
+    }
+    zombies.forEach(zombie -> zombie.alive = false);
+    house.cuts.clear();
+    house.loss = 0;
+    startAll(house, nodes);
+    assertThat(decidesAgain(house)).as("progress").isTrue();
+  }
+
+  private static void startAll(Parliament house, int nodes) {
+    for (int node = 0; node < nodes; node++) {
+      if (!house.members.containsKey(node)) {
+        house.start(node, house.disk(node));
+      }
+    }
+  }
+}

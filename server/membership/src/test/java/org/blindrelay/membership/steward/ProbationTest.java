@@ -1,0 +1,174 @@
+package org.blindrelay.membership.steward;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.Generation;
+import org.blindrelay.membership.Maps;
+import org.blindrelay.membership.TestLoop;
+import org.blindrelay.membership.consensus.Voter;
+import org.blindrelay.membership.link.Calls;
+import org.blindrelay.membership.link.ConfigStore;
+import org.blindrelay.wire.control.Condition;
+import org.blindrelay.wire.control.Keys;
+import org.blindrelay.wire.control.Note;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that was restored or never had a store, among others that answer as they are told to. */
+class ProbationTest implements MembershipAgent.Host {
+  private static final Condition NOVICE = Condition.newBuilder().setNovice(true).build();
+  private static final Condition RESTORED = Condition.newBuilder().setRestored(true).build();
+  private static final Condition SETTLED = Condition.getDefaultInstance();
+
+  private final TestLoop loop = new TestLoop();
+  private final Map<Integer, Condition> running = new HashMap<>();
+  private final List<Integer> asked = new ArrayList<>();
+  private boolean novice = true;
+  private boolean restored;
+  private long restoredGeneration;
+
+  @Test
+  void anotherNoviceDoesNotMakeItFitToVouchForABackup() {
+    running.put(2, NOVICE);
+    start(Maps.ring(3, 4), 1);
+    loop.run(10_000);
+    running.put(0, RESTORED);
+    loop.run(10_000);
+    assertThat(novice).isTrue();
+
+    running.put(0, SETTLED);
+    loop.run(1000);
+    assertThat(novice).isFalse();
+  }
+
+  @Test
+  void aVoterKnowsANewClusterOnceEveryNodeHasAnsweredAsANovice() {
+    for (int node = 1; node < 199; node++) {
+      running.put(node, NOVICE);
+    }
+    start(Maps.ring(200, 200), 0);
+    loop.run(10_000);
+    assertThat(novice).isTrue();
+
+    running.put(199, NOVICE);
+    loop.run(1000);
+    assertThat(novice).isFalse();
+  }
+
+  @Test
+  void anyOtherNoviceAsksOnlyTheVoters() {
+    ClusterConfig clusterConfig = Maps.ring(200, 200);
+    clusterConfig.voters().forEach(voter -> running.put(voter, NOVICE));
+    start(clusterConfig, 100);
+    loop.run(10_000);
+    assertThat(asked).isSubsetOf(clusterConfig.voters());
+
+    clusterConfig.voters().forEach(voter -> running.put(voter, SETTLED));
+    loop.run(3000);
+    assertThat(novice).isFalse();
+  }
+
+  @Test
+  void aRestoredNodeWaitsForAMajorityOfFiveVoters() {
+    restored = true;
+    List.of(3, 4, 5, 6).forEach(node -> running.put(node, SETTLED));
+    running.put(1, RESTORED);
+    running.put(2, NOVICE);
+    start(Maps.ring(7, 7), 0);
+    loop.run(10_000);
+    assertThat(restored).isTrue();
+
+    running.put(2, SETTLED);
+    loop.run(1000);
+    assertThat(restored).isFalse();
+  }
+
+  @Test
+  void oneOfThreeVotersIsEnoughButNoOtherNodeIs() {
+    restored = true;
+    running.put(3, SETTLED);
+    start(Maps.ring(4, 4), 0);
+    loop.run(10_000);
+    assertThat(restored).isTrue();
+
+    running.put(2, SETTLED);
+    loop.run(1000);
+    assertThat(restored).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anyNodeVouchesForAGenerationThatBeganSinceTheBackup(boolean since) {
+    ClusterConfig first =
+        new Generation(Maps.ring(7, 7), 6, Instant.parse("2026-01-01T00:00:00Z")).build();
+    restored = true;
+    restoredGeneration = since ? 0 : first.version();
+    running.put(6, SETTLED);
+    start(first, 0);
+    loop.run(10_000);
+    assertThat(restored).isEqualTo(!since);
+  }
+
+  private void start(ClusterConfig clusterConfig, int self) {
+    Calls calls =
+        (node, request, timeout, reply) -> {
+          asked.add(node);
+          Condition condition = running.get(node);
+          Note.Builder note =
+              condition == null ? Calls.failure("down") : Note.newBuilder().setCondition(condition);
+          loop.after(10, () -> reply.accept(note.setVersion(1).build()));
+        };
+    ConfigStore configStore = new ConfigStore(clusterConfig, next -> {});
+    Voter.Surroundings world =
+        new Voter.Surroundings(loop, calls, null, configStore, new Random(1));
+    new Probation(self, world, this, () -> {}).ask();
+  }
+
+  @Override
+  public boolean isNovice() {
+    return novice;
+  }
+
+  @Override
+  public void settledIn() {
+    novice = false;
+  }
+
+  @Override
+  public boolean isRestored() {
+    return restored;
+  }
+
+  @Override
+  public long restoredGeneration() {
+    return restoredGeneration;
+  }
+
+  @Override
+  public void vouchedFor(long version) {
+    restored = false;
+  }
+
+  @Override
+  public Condition.Builder condition(boolean withLag) {
+    throw new AssertionError();
+  }
+
+  @Override
+  public boolean isServing() {
+    throw new AssertionError();
+  }
+
+  @Override
+  public Keys makeKeys() {
+    throw new AssertionError();
+  }
+}

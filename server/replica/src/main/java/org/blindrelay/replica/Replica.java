@@ -1,0 +1,459 @@
+package org.blindrelay.replica;
+
+import static org.blindrelay.reconcile.Quorums.NEWCOMER;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.Responder;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.replica.scrub.Scrub;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Store;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Growth;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.ReplicaHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of one partition, for one incarnation.
+ *
+ * <p>It <em>votes</em>, meaning it signs receipts and answers, only after its {@link Startup}. It
+ * answers its peers all along, so that a cluster that restarts whole comes back. It deals only with
+ * those who name its own epoch.
+ */
+final class Replica {
+  private static final String INCARNATIONS = "incarnations";
+
+  /** The lineage, epoch, incarnation and slot in which a process last voted from this disk. */
+  private static final String VOTED = "voted";
+
+  /** Set while the store is one that began empty or came from a backup, and has not voted since. */
+  private static final String UNPROVEN = "unproven";
+
+  /** The map's generation in which it last voted, unless that is the first. */
+  private static final String GENERATION = "generation";
+
+  private static final int TIDY_MILLIS = 1000;
+
+  final Shard shard;
+  final VerifiedStore verifiedStore;
+  final Incarnations incarnations;
+  final Scrub scrub;
+  final Cutoffs cutoffs;
+  final Sheets sheets;
+  final HandoffReceiver handoffReceiver = new HandoffReceiver(this);
+  final int partition;
+  private final long process;
+  private final FeedServer feed;
+  private final Announcer announcer = new Announcer(this);
+  private final List<Follower> followers = new ArrayList<>();
+  private final Startup startup;
+  private final Set<Hash> pullingNow = new HashSet<>();
+  private final boolean resumed;
+  private final boolean unproven;
+  private Quorums quorums;
+  private int slot;
+  private boolean running;
+  private boolean voting;
+  private boolean behind;
+  private boolean tidyDue;
+  private boolean reportedLacking;
+
+  /** {@code process} is a name that no other incarnation has. */
+  Replica(Shard shard, int partition, Quorums quorums, long process) {
+    NodeConfig config = shard.host.config();
+    this.shard = shard;
+    this.partition = partition;
+    this.process = process;
+    this.quorums = quorums;
+    this.slot = quorums.members().indexOf(config.self());
+    Store store = new Store(shard.disk, partition, shard.tails);
+    this.verifiedStore = new VerifiedStore(store, config.organization(), shard.host.verifier());
+    this.scrub = new Scrub(verifiedStore, shard.host.events());
+    this.cutoffs = new Cutoffs(this);
+    this.sheets = new Sheets(verifiedStore);
+    List<Integer> peers = quorums.peersOf(slot);
+    Incarnations saved =
+        new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));
+    this.resumed = continuesFrom(store.meta(VOTED), saved.own());
+    boolean restored = !resumed && shard.host.events().cameFromBackup();
+    // Peers that have since begun empty count from one, and would take a backup's numbers for
+    // those of their successors.
+    this.incarnations =
+        restored ? new Incarnations(quorums.placement(), slot, peers, process, null) : saved;
+    this.unproven =
+        !resumed
+            && (store.meta(INCARNATIONS) == null
+                || Arrays.equals(store.meta(UNPROVEN), new byte[] {1})
+                || restored
+                || (quorums.generation() > 0
+                    && !Arrays.equals(store.meta(GENERATION), generationNote())));
+    if (resumed) {
+      incarnations.resume();
+    }
+    this.feed = new FeedServer(store, shard.loop, process);
+    peers.forEach(peer -> followers.add(new Follower(this, peer)));
+    this.startup = new Startup(this, List.copyOf(followers), this::vote);
+    verifiedStore.observe(this::added);
+  }
+
+  void start() {
+    running = true;
+    if (unproven) {
+      noteUnproven(true);
+    }
+    saveIncarnations();
+    if (!resumed) {
+      noteVoted(new byte[0]);
+    }
+    setBehind(resumed && !followers.isEmpty());
+    followers.forEach(Follower::poll);
+    startup.advance();
+  }
+
+  /** After this it neither speaks nor touches the disk. */
+  void stop() {
+    running = false;
+    setBehind(false);
+    feed.stop();
+    handoffReceiver.clear();
+    followers.forEach(Follower::stop);
+  }
+
+  /**
+   * Goes on into a later epoch, and returns whether it could. One that has yet to vote cannot, as
+   * its peers may have changed; if it had resumed, so will its successor.
+   */
+  boolean carryOn(Quorums next) {
+    int nextSlot = next.members().indexOf(shard.host.config().self());
+    if (!voting || !keepsVote(slot, nextSlot) || next.generation() > quorums.epoch()) {
+      return false;
+    }
+    handoffReceiver.clear();
+    quorums = next;
+    slot = nextSlot;
+    incarnations.reseat(next.placement(), slot);
+    saveIncarnations();
+    noteVoted(votedNote());
+    followers.forEach(Follower::stop);
+    followers.clear();
+    for (int peer : next.peersOf(slot)) {
+      // All that is acked during a move is on two old replicas, so the newcomer has no news.
+      if (peer != NEWCOMER) {
+        followers.add(new Follower(this, peer));
+      }
+    }
+    followers.forEach(Follower::poll);
+    report();
+    return true;
+  }
+
+  /** Into a later epoch. A newcomer's copy counted for one joint epoch only. */
+  private static boolean keepsVote(int before, int now) {
+    return now >= 0 && now != NEWCOMER && (now == before || before == NEWCOMER);
+  }
+
+  /** Whether the process that left this note would still vote, had it only been paused. */
+  private boolean continuesFrom(byte @Nullable [] votedNote, long incarnation) {
+    if (votedNote == null || votedNote.length == 0) {
+      return false;
+    }
+    Decoder note = new Decoder(votedNote);
+    long lineage = note.varint();
+    long epoch = note.varint();
+    return lineage == shard.host.engine().lineage()
+        && note.varint() == incarnation
+        && epoch >= quorums.generation()
+        && (epoch == quorums.epoch()
+            || (epoch < quorums.epoch()
+                && note.remaining() > 0
+                && keepsVote(note.varint(NEWCOMER), slot)));
+  }
+
+  /** Whether its store may lack what only a node that has left the partition still holds. */
+  boolean isUnproven() {
+    return unproven;
+  }
+
+  private void noteUnproven(boolean is) {
+    byte[] note = {(byte) (is ? 1 : 0)};
+    shard.disk.write(verifiedStore.store().putMeta(new Batch(), UNPROVEN, note));
+  }
+
+  private byte[] generationNote() {
+    return new Encoder().varint(quorums.generation()).toBytes();
+  }
+
+  Quorums quorums() {
+    return quorums;
+  }
+
+  int slot() {
+    return slot;
+  }
+
+  Startup startup() {
+    return startup;
+  }
+
+  boolean isVoting() {
+    return running && voting && !incarnations.isSuperseded();
+  }
+
+  /** Whether it carries on for a predecessor that voted, as if that had only been paused. */
+  boolean isResumed() {
+    return resumed;
+  }
+
+  /** Whether it has resumed, and may still lack something that was acked without it. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  private void setBehind(boolean now) {
+    behind = now;
+    shard.host.standing().setBehind(partition, now);
+  }
+
+  /** Whether a frame's sender holds all that its slot has vouched for. */
+  static boolean isSound(ReplicaHeader sender) {
+    return sender.getVoting() || sender.getResumed();
+  }
+
+  private byte[] votedNote() {
+    Encoder note = new Encoder().varint(shard.host.engine().lineage());
+    return note.varint(quorums.epoch()).varint(incarnations.own()).varint(slot).toBytes();
+  }
+
+  private void noteVoted(byte[] note) {
+    shard.disk.write(verifiedStore.store().putMeta(new Batch(), VOTED, note));
+  }
+
+  Health health() {
+    return new Health(
+        isVoting(),
+        followers.stream().mapToLong(Follower::lagMillis).max().orElse(0),
+        verifiedStore.store().damageCount(),
+        scrub.progress(),
+        scrub.millisSincePass());
+  }
+
+  /** Call it when a request arrives, and again before signing if anything ran in between. */
+  void requireVoting(long epoch) {
+    if (epoch != quorums.epoch()) {
+      throw Refused.wrongEpoch();
+    }
+    if (!isVoting()) {
+      throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
+    }
+    shard.slowLane.yieldForAWhile();
+  }
+
+  /** The numbers to put in a receipt or an answer. Read them after the data is durable. */
+  List<Long> incarnations() {
+    return Incarnations.numbers(incarnations.known());
+  }
+
+  /** Fetches what the peers have of a space, ahead of background work. */
+  void pullNow(Hash space) {
+    if (pullingNow.add(space)) {
+      followers.forEach(follower -> follower.pullNow(space));
+      shard.loop.after(Follower.RETRY_MILLIS / 5, () -> pullingNow.remove(space));
+    }
+  }
+
+  void sendToPeer(int node, Frame.Builder frame) {
+    if (!incarnations.isSuperseded()) {
+      ReplicaHeader.Builder header = header().setBackground(frame.getReplica().getBackground());
+      frame.setReplica(quorums.members().contains(node) ? header : header.setOutsider(node));
+      shard.disk.whenDurable(() -> shard.host.sendToPeer().accept(node, frame));
+    }
+  }
+
+  void announce(Growth growth) {
+    followers.forEach(peer -> sendToPeer(peer.node(), Frame.newBuilder().setGrowth(growth)));
+  }
+
+  private ReplicaHeader.Builder header() {
+    return ReplicaHeader.newBuilder()
+        .setPartition(partition)
+        .setEpoch(quorums.epoch())
+        .setSlot(slot)
+        .setProcess(process)
+        .setVoting(voting)
+        .setResumed(resumed)
+        .addAllIncarnations(incarnations.known());
+  }
+
+  /** Takes a peer's request, or its reply to one of ours. */
+  void fromPeer(Frame frame, Consumer<Frame.Builder> unstampedReply) {
+    ReplicaHeader header = frame.getReplica();
+    int from = header.getSlot();
+    if (header.getEpoch() != quorums.epoch()) {
+      unstampedReply.accept(Refused.wrongEpoch().frame());
+      return;
+    }
+    if (running && header.hasOutsider()) {
+      handoffReceiver.fromOutsider(frame, unstampedReply);
+      return;
+    }
+    if (!running
+        || header.getIncarnationsCount() != quorums.members().size()
+        || !quorums.arePeers(slot, from)) {
+      return;
+    }
+    if (incarnations.merge(header.getIncarnationsList())) {
+      incarnationsChanged();
+    }
+    if (incarnations.isSuperseded()) {
+      giveWay();
+      return;
+    }
+    Consumer<Frame.Builder> reply =
+        message ->
+            unstampedReply.accept(
+                message.setReplica(header().setBackground(header.getBackground())));
+    if (frame.hasFollow()) {
+      feed.follow(from, frame.getFollow(), reply);
+      followerOf(from).ifPresent(follower -> follower.sawProcess(header.getProcess()));
+    } else if (frame.hasGrowth()) {
+      followerOf(from)
+          .ifPresent(follower -> follower.heard(header.getProcess(), frame.getGrowth()));
+    } else if (Cutoffs.isAsked(frame)) {
+      shard.refusing(() -> reply.accept(cutoffs.answerPeer(frame.getLocate())), reply);
+    } else if (Responder.serves(frame)) {
+      shard.serveReplica(verifiedStore, partition, frame, reply);
+    } else if (frame.hasFeed() && !incarnations.isEstablished()) {
+      heardWhileStarting(header);
+    } else {
+      shard.calls.deliver(frame);
+    }
+  }
+
+  /** A process that has yet to vote is the later one, and only its predecessor was superseded. */
+  private void giveWay() {
+    if (resumed && !voting) {
+      noteVoted(new byte[0]);
+      shard.seats.startAfresh(partition);
+    } else {
+      shard.host.events().superseded();
+    }
+  }
+
+  private Optional<Follower> followerOf(int peer) {
+    return followers.stream().filter(follower -> follower.slot() == peer).findAny();
+  }
+
+  private void heardWhileStarting(ReplicaHeader header) {
+    if (incarnations.answered(header.getSlot(), header.getIncarnationsList())) {
+      incarnationsChanged();
+    } else if (incarnations.isEstablished()) {
+      followers.forEach(Follower::poll);
+    }
+    report();
+  }
+
+  private void incarnationsChanged() {
+    saveIncarnations();
+    if (!incarnations.isEstablished()) {
+      followers.forEach(Follower::poll);
+    }
+  }
+
+  private void saveIncarnations() {
+    shard.disk.write(
+        verifiedStore.store().putMeta(new Batch(), INCARNATIONS, incarnations.encode()));
+  }
+
+  /** A follower has got further. */
+  void progressed() {
+    // Whatever was acked without this replica is on both of its peers, so one will do.
+    if (behind
+        && (followers.stream().anyMatch(Follower::isCaughtUpWithSoundPeer)
+            || followers.stream().allMatch(Follower::isCaughtUp))) {
+      setBehind(false);
+    }
+    if (!voting) {
+      startup.advance();
+    }
+    reportDamage();
+  }
+
+  private void vote() {
+    voting = running;
+    if (voting) {
+      if (unproven) {
+        noteUnproven(false);
+      }
+      if (unproven && quorums.generation() > 0) {
+        shard.disk.write(verifiedStore.store().putMeta(new Batch(), GENERATION, generationNote()));
+      }
+      noteVoted(votedNote());
+      announcer.start();
+    }
+    report();
+  }
+
+  void report() {
+    if (running) {
+      Phase phase = voting ? Phase.VOTING : startup.phase();
+      List<Integer> waitsFor = voting ? List.of() : startup.waitsFor();
+      reportedLacking = isLacking();
+      shard.report(
+          new PartitionReport(partition, quorums.epoch(), phase, waitsFor, reportedLacking));
+    }
+  }
+
+  /** Whether it knows of an object that it has no sound copy of. */
+  boolean isLacking() {
+    return verifiedStore.store().damageCount() > 0;
+  }
+
+  private void reportDamage() {
+    if (isLacking() != reportedLacking) {
+      report();
+    }
+  }
+
+  /** Runs a task later, unless this replica has stopped by then. */
+  void after(long millis, Runnable task) {
+    shard.loop.after(
+        millis,
+        () -> {
+          if (running) {
+            task.run();
+          }
+        });
+  }
+
+  private void added(Item item) {
+    shard.watchers.added(verifiedStore, item);
+    feed.grew();
+    announcer.added(item);
+    cutoffs.added(item);
+    if (!tidyDue) {
+      tidyDue = true;
+      after(TIDY_MILLIS, this::tidy);
+    }
+  }
+
+  void tidy() {
+    tidyDue = false;
+    verifiedStore.store().tidy();
+    reportDamage();
+  }
+}

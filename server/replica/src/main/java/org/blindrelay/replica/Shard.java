@@ -1,0 +1,249 @@
+package org.blindrelay.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Verifier;
+import org.blindrelay.host.KnownRevocations;
+import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.NodeEvents;
+import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.Responder;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.replica.scrub.Scrub;
+import org.blindrelay.replica.scrub.ScrubPolicy;
+import org.blindrelay.replica.scrub.Scrubber;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.LogTails;
+import org.blindrelay.store.StoreException;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.NodeStatus;
+import org.blindrelay.wire.Refusal;
+
+/** One loop, and the replicas that run on it. They share its fsyncs, leases and background work. */
+final class Shard {
+  private static final int BUSY_RETRY_MILLIS = 500;
+  private static final int LOG_TAIL_BYTES = 8 * 1024 * 1024;
+
+  /**
+   * What all of a node's shards share.
+   *
+   * @param process a random name for this run of the node
+   */
+  record Host(
+      NodeConfig config,
+      long process,
+      MarkedEngine engine,
+      NodeEvents events,
+      BiConsumer<Integer, Frame.Builder> sendToPeer,
+      BooleanSupplier pullsAreHeld,
+      Standing standing,
+      Verifier verifier,
+      KnownRevocations revocations,
+      GrantSurvey grants) {}
+
+  final Host host;
+  final Loop loop;
+  final GroupCommit disk;
+  final LogTails tails = new LogTails(LOG_TAIL_BYTES);
+  final Leases leases;
+  final ReceiptContexts contexts;
+  final Watchers watchers;
+  final Reservations reservations;
+  final Calls calls = new Calls();
+  final PullQueue pulls;
+  final SlowLane slowLane;
+  final ReplicaManager seats;
+  final Lanes lanes;
+  private long deviceRequests;
+
+  Shard(Host host, Loop loop, Engine engine, DiskSyncer syncer) {
+    this.host = host;
+    this.loop = loop;
+    this.disk = new GroupCommit(engine, syncer, loop);
+    this.leases = new Leases(loop, host.events);
+    this.contexts = new ReceiptContexts(host.revocations);
+    this.watchers = new Watchers(loop, disk);
+    this.reservations = new Reservations(loop);
+    this.slowLane = new SlowLane(loop);
+    this.pulls = new PullQueue(loop, () -> slowLane.isEmpty() && !host.pullsAreHeld.getAsBoolean());
+    this.seats = new ReplicaManager(this, host.config.map());
+    this.lanes = new Lanes(loop, disk, host.config.bufferBytes());
+  }
+
+  /** Publishes a report once what it claims is durable. */
+  void report(PartitionReport report) {
+    disk.whenDurable(() -> host.standing.put(report));
+  }
+
+  /** Starts to scrub the replicas that vote. Call it from the loop. */
+  void scrub(ScrubPolicy policy) {
+    Supplier<List<Scrub>> scrubs =
+        () -> seats.replicas().stream().filter(Replica::isVoting).map(each -> each.scrub).toList();
+    new Scrubber(loop, policy, scrubs, () -> deviceRequests).start();
+  }
+
+  /** Queues a frame for one of this shard's partitions. May be called from any thread. */
+  void offer(Frame frame, Consumer<Frame.Builder> reply) {
+    if (!lanes.offer(frame, () -> sort(frame, reply)) && !frame.hasReplica()) {
+      refuseBusy(reply);
+    }
+  }
+
+  /** The same for its share of a Read. */
+  void offer(Frame read, Consumer<Frame.Builder> reply, JointAnswer answer) {
+    if (!lanes.offer(read, () -> read(read, reply, answer))) {
+      refuseBusy(reply);
+      answer.add(List.of());
+    }
+  }
+
+  private static void refuseBusy(Consumer<Frame.Builder> reply) {
+    reply.accept(Wire.busy("the server is overloaded", BUSY_RETRY_MILLIS));
+  }
+
+  private void read(Frame frame, Consumer<Frame.Builder> reply, JointAnswer answer) {
+    deviceRequests++;
+    refusing(
+        () ->
+            new Reads(this, standingDevice(frame), frame, answer.idsPerShard, reply)
+                .answer(answer::add),
+        refusal -> {
+          reply.accept(refusal);
+          answer.add(List.of());
+        });
+  }
+
+  private PublicKey standingDevice(Frame frame) {
+    PublicKey device = PublicKey.fromBytes(frame.getDevice().toByteArray());
+    if (host.revocations.list().isRevoked(device)) {
+      // Its gateway has yet to hear, or the request was already on its way.
+      throw new Refused(Refusal.Reason.UNAUTHENTICATED, "the device was revoked");
+    }
+    return device;
+  }
+
+  private void sort(Frame frame, Consumer<Frame.Builder> reply) {
+    if (isCopying(frame)) {
+      slowLane.add(frame.getSerializedSize(), () -> handle(frame, reply));
+    } else {
+      handle(frame, reply);
+    }
+  }
+
+  /** Whether a frame is part of a pull by a replica that may have much to copy. */
+  private boolean isCopying(Frame frame) {
+    if (!frame.hasReplica() || frame.hasFollow() || frame.hasFeed()) {
+      return false;
+    } else if (frame.getReplica().getBackground()) {
+      return true;
+    }
+    Replica replica = seats.replica(frame.getReplica().getPartition());
+    return Responder.serves(frame)
+        ? !Replica.isSound(frame.getReplica())
+        : replica != null && !replica.isVoting() && !replica.isResumed();
+  }
+
+  private void handle(Frame frame, Consumer<Frame.Builder> unsyncedReply) {
+    Consumer<Frame.Builder> reply =
+        message -> disk.whenDurable(() -> unsyncedReply.accept(message));
+    Replica replica = frame.hasReplica() ? seats.replica(frame.getReplica().getPartition()) : null;
+    if (frame.hasNotices()) {
+      calls.deliver(frame);
+    } else if (replica != null) {
+      replica.fromPeer(frame, reply);
+    } else if (frame.getReplica().hasOutsider()) {
+      seats.fromReplica(frame, reply);
+    } else if (frame.hasReplica()) {
+      reply.accept(Refused.wrongEpoch().frame());
+    } else {
+      deviceRequests++;
+      refusing(() -> serve(frame, reply), reply);
+    }
+  }
+
+  private void serve(Frame frame, Consumer<Frame.Builder> reply) {
+    if (frame.getRelease().getUnwatch()) {
+      watchers.unwatch(frame);
+    } else if (frame.hasRelease()) {
+      leases.release(frame.getRelease().getNonce());
+    } else if (frame.hasInspect()) {
+      Hash space = spaceOf(frame);
+      List<Hash> missing = new ArrayList<>(Wire.hashes(frame.getInspect().getItems()));
+      missing.removeIf(replica(space).verifiedStore.store().space(space)::holds);
+      NodeStatus.Builder status = NodeStatus.newBuilder().setMissingItems(Wire.bytes(missing));
+      disk.whenDurable(() -> reply.accept(Frame.newBuilder().setNodeStatus(status)));
+    } else {
+      PublicKey device = standingDevice(frame);
+      if (Cutoffs.isAsked(frame)) {
+        reply.accept(replica(spaceOf(frame)).cutoffs.answer(device, frame.getLocate()));
+      } else if (frame.hasPut() && !host.revocations.isCurrent()) {
+        // It would take a late item for an early one.
+        throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
+      } else if (frame.hasPut()) {
+        new Writes(replica(spaceOf(frame)), device, frame.getPut(), reply).accept();
+      } else if (frame.hasLocate() && !replica(spaceOf(frame)).isVoting()) {
+        // A reader takes any two lists to name all that was acked.
+        throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
+      } else {
+        // Nothing is vouched for here, so a replica that is catching up may serve it too.
+        new Responder(replica(spaceOf(frame)).verifiedStore, device).serve(frame, reply);
+      }
+    }
+  }
+
+  /** Serves a replica's pull from this node's copy of its partition. */
+  void serveReplica(
+      VerifiedStore verifiedStore, int partition, Frame frame, Consumer<Frame.Builder> reply) {
+    refusing(
+        () -> {
+          if (host.config.map().partitionNumber(Responder.spaceOf(frame)) == partition) {
+            new Responder(verifiedStore, null).serve(frame, reply);
+          }
+        },
+        reply);
+  }
+
+  /**
+   * Serves a request. Whatever was wrong with it goes back to its sender, and harms nobody else.
+   */
+  void refusing(Runnable serve, Consumer<Frame.Builder> reply) {
+    try {
+      serve.run();
+    } catch (Refused e) {
+      reply.accept(e.frame());
+    } catch (FormatException e) {
+      reply.accept(Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage())));
+    } catch (StoreException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      host.events.log("a request failed: " + e + " at " + List.of(e.getStackTrace()));
+      seats.replicas().forEach(replica -> replica.verifiedStore.reload());
+      reply.accept(Wire.refusal(Refusal.Reason.MALFORMED, "the server could not handle a request"));
+    }
+  }
+
+  Replica replica(Hash space) {
+    Replica replica = seats.replica(host.config.map().partitionNumber(space));
+    if (replica == null) {
+      throw Refused.wrongEpoch();
+    }
+    return replica;
+  }
+
+  static Hash spaceOf(Frame frame) {
+    if (frame.hasPut()) {
+      return Wire.hash(frame.getPut().getSpace());
+    }
+    return frame.hasInspect() ? Wire.hash(frame.getInspect().getSpace()) : Responder.spaceOf(frame);
+  }
+}

@@ -1,0 +1,159 @@
+package org.blindrelay.replica;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Responder;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Push;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The online devices to which a shard pushes new items. A push promises nothing and may be lost. A
+ * device has one replica push to each of its two links, so losing one of them delays nobody.
+ */
+final class Watchers {
+  /** Devices renew within six minutes. This only clears away those whose gateway died. */
+  private static final int EXPIRY_MILLIS = 15 * 60_000;
+
+  private static final int MAX_PUSHED_BYTES = 16 * 1024;
+  private static final int MAX_BATCH = 32;
+  private static final int MAX_SPACES_PER_WATCHER = 16_384;
+
+  private record Connection(int gateway, long session) {
+    static Connection of(Frame request) {
+      return new Connection(request.getNode(), request.getSession());
+    }
+  }
+
+  private static final class Watcher {
+    final PublicKey device;
+    final Set<Hash> spaces = new LinkedHashSet<>();
+    Consumer<Frame.Builder> reply = frame -> {};
+    Loop.@Nullable Timer expiry;
+    boolean takesBatches;
+
+    Watcher(PublicKey device) {
+      this.device = device;
+    }
+  }
+
+  private final Loop loop;
+  private final GroupCommit disk;
+
+  /** What the running task has added to watched spaces. */
+  private final Map<Hash, List<Item>> added = new LinkedHashMap<>();
+
+  private final Map<Connection, Watcher> byConnection = new HashMap<>();
+  private final Map<Hash, Set<Watcher>> bySpace = new HashMap<>();
+
+  Watchers(Loop loop, GroupCommit disk) {
+    this.disk = disk;
+    this.loop = loop;
+  }
+
+  /** {@code spaces} says of each whether this replica is to push it. */
+  void watch(
+      Frame request, PublicKey device, Map<Hash, Boolean> spaces, Consumer<Frame.Builder> reply) {
+    Connection connection = Connection.of(request);
+    Watcher earlier = byConnection.get(connection);
+    if (earlier != null && !earlier.device.equals(device)) {
+      remove(connection); // Its gateway has restarted, and numbers its sessions afresh.
+    }
+    Watcher watcher = byConnection.computeIfAbsent(connection, unused -> new Watcher(device));
+    watcher.reply = reply;
+    watcher.takesBatches = request.getRead().getQuorumOnly();
+    if (watcher.expiry != null) {
+      watcher.expiry.cancel();
+    }
+    watcher.expiry = loop.after(EXPIRY_MILLIS, () -> remove(connection));
+    spaces.forEach(
+        (space, pushes) -> {
+          if (!pushes && watcher.spaces.remove(space)) {
+            unindex(space, watcher);
+          } else if (pushes
+              && watcher.spaces.size() < MAX_SPACES_PER_WATCHER
+              && watcher.spaces.add(space)) {
+            bySpace.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(watcher);
+          }
+        });
+  }
+
+  void unwatch(Frame request) {
+    remove(Connection.of(request));
+  }
+
+  private void remove(Connection connection) {
+    Watcher watcher = byConnection.remove(connection);
+    if (watcher == null) {
+      return;
+    }
+    if (watcher.expiry != null) {
+      watcher.expiry.cancel();
+    }
+    watcher.spaces.forEach(space -> unindex(space, watcher));
+  }
+
+  private void unindex(Hash space, Watcher watcher) {
+    Set<Watcher> others = bySpace.get(space);
+    if (others != null && others.remove(watcher) && others.isEmpty()) {
+      bySpace.remove(space);
+    }
+  }
+
+  /** The items of one Put go in one frame, once they are durable. */
+  void added(VerifiedStore verifiedStore, Item item) {
+    if (!bySpace.containsKey(item.space())) {
+      return;
+    }
+    List<Item> items = added.computeIfAbsent(item.space(), unused -> new ArrayList<>());
+    items.add(item);
+    if (items.size() == 1) {
+      loop.execute(
+          () -> {
+            added.remove(item.space());
+            disk.whenDurable(() -> push(verifiedStore, item.space(), items));
+          });
+    }
+  }
+
+  private void push(VerifiedStore verifiedStore, Hash space, List<Item> items) {
+    List<Push> pushes = items.stream().map(Watchers::pushOf).toList();
+    for (Watcher watcher : List.copyOf(bySpace.getOrDefault(space, Set.of()))) {
+      if (new Responder(verifiedStore, watcher.device).mayRead(space)) {
+        List<Push> others = new ArrayList<>();
+        for (int i = 0; i < items.size(); i++) {
+          if (!(items.get(i) instanceof Bundle bundle
+              && bundle.context().author().equals(watcher.device))) {
+            others.add(pushes.get(i));
+          }
+        }
+        for (List<Push> batch : Chunks.of(others, watcher.takesBatches ? MAX_BATCH : 1)) {
+          Push.Builder push = batch.get(0).toBuilder().addAllMore(batch.subList(1, batch.size()));
+          watcher.reply.accept(Frame.newBuilder().setPush(push));
+        }
+      }
+    }
+  }
+
+  private static Push pushOf(Item item) {
+    Push.Builder push = Push.newBuilder().setSpace(Wire.bytes(item.space()));
+    if (item.encoded().length <= MAX_PUSHED_BYTES && item.parts().isEmpty()) {
+      push.setItem(Wire.bytes(item.encoded()));
+    }
+    return push.setId(Wire.bytes(item.id())).build();
+  }
+}

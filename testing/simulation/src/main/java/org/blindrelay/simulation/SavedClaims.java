@@ -1,0 +1,89 @@
+package org.blindrelay.simulation;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.simulation.check.Ledger;
+import org.blindrelay.simulation.machine.Violation;
+import org.blindrelay.store.LogEntry;
+import org.blindrelay.store.SpaceStore;
+
+/** Compares what a device calls saved with the servers' disks. Call it in a transaction. */
+final class SavedClaims {
+  private final Tablet.Run run;
+  private final World world;
+
+  SavedClaims(Tablet.Run run) {
+    this.run = run;
+    this.world = run.tablet().world;
+  }
+
+  /** P1: two replicas of its partition must have fsynced whatever counts as saved. */
+  void checkSaved() {
+    if (!world.scenario.host().keepsAcks()) {
+      return;
+    }
+    for (Hash space : world.spaces) {
+      BitSet unsaved = unsaved(space);
+      List<Server> replicas = everReplicasOf(space);
+      for (LogEntry each : stored(space).log(0, Integer.MAX_VALUE)) {
+        Ledger.Entry entry = world.ledger.get(each.id());
+        if (entry == null) {
+          throw new Violation("P2: " + run.tablet() + " holds " + each.id().brief() + " unseen");
+        } else if (!unsaved.get(Math.toIntExact(each.position()))
+            && replicas.stream().filter(one -> one.everFsynced(entry.body())).count() < 2) {
+          throw new Violation("P1: " + run.tablet() + " calls " + entry.name() + " saved too soon");
+        }
+      }
+    }
+  }
+
+  private List<Server> everReplicasOf(Hash space) {
+    Set<Integer> nodes = new HashSet<>();
+    world.maps.forEach(map -> nodes.addAll(map.partitionOf(space).members()));
+    return world.servers.stream().filter(server -> nodes.contains(server.node())).toList();
+  }
+
+  /** The length of each space's log. */
+  Map<Hash, Long> held() {
+    Map<Hash, Long> lengths = new HashMap<>();
+    world.spaces.forEach(space -> lengths.put(space, stored(space).end().position()));
+    return lengths;
+  }
+
+  /** A device that is up to date must call saved all that it held when it was asked to sync. */
+  void checkAllSaved(Map<Hash, Long> held) {
+    for (Hash space : world.spaces) {
+      SpaceStore stored = stored(space);
+      BitSet unsaved = unsaved(space).get(0, Math.toIntExact(held.getOrDefault(space, 0L) + 1));
+      for (int position : unsaved.stream().toArray()) {
+        Hash id = stored.entry(position).id();
+        if (stored.holds(id) && !stored.isCache(id)) {
+          throw new Violation(run.tablet() + " is up to date, but " + id.brief() + " is not saved");
+        }
+      }
+    }
+  }
+
+  boolean isStored(Hash space, Hash item) {
+    return stored(space).position(item) != 0;
+  }
+
+  boolean isSaved(Item item) {
+    long position = stored(item.space()).position(item.id());
+    return position != 0 && !unsaved(item.space()).get(Math.toIntExact(position));
+  }
+
+  private BitSet unsaved(Hash space) {
+    return run.core.outbox().saved().unsavedPositions(space);
+  }
+
+  private SpaceStore stored(Hash space) {
+    return run.core.verifiedStore().store().space(space);
+  }
+}

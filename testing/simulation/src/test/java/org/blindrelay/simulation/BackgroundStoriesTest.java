@@ -1,0 +1,130 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.Quay.sends;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.time.Duration;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.sync.Background.State;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Anna syncs in the background, and never asks for a sync. All times are simulated. */
+class BackgroundStoriesTest {
+  private final Quay quay = new Quay(HONEST, 3, 20 * MILLI);
+  private final Hash space = quay.found(quay.anna, quay.ben);
+  private BackgroundRun anna;
+  private int framesSent;
+
+  @BeforeEach
+  void start() {
+    quay.world.tablets.forEach(quay::upToDate);
+    anna = BackgroundRun.start(quay.anna.run(), Duration.ofMinutes(2), Duration.ofMinutes(5));
+    quay.loses = (from, frame) -> sends(quay.anna, from) && ++framesSent < 0;
+    await(SECOND, State.UP_TO_DATE);
+  }
+
+  @Test
+  void editsTravelBothWaysWithinASecond() {
+    quay.edit(quay.anna, space, 1);
+    quay.scheduler.sleep(SECOND);
+    assertThat(anna.hasUnsent()).isFalse();
+
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(SECOND);
+    assertThat(items(quay.anna)).isEqualTo(items(quay.ben));
+    assertThat(anna.status().state()).isEqualTo(State.UP_TO_DATE);
+  }
+
+  @Test
+  void anEditMadeDuringASyncGoesWithTheNextAtOnce() {
+    quay.edit(quay.anna, space, 1);
+    assertThat(quay.scheduler.await(SECOND, () -> quay.anna.run().syncing)).isTrue();
+    quay.anna.run().act(run -> quay.edit(quay.anna, space, 1));
+    quay.scheduler.sleep(SECOND);
+    assertThat(anna.hasUnsent()).isFalse();
+  }
+
+  @Test
+  void aPushIsConfirmedAsSavedWithinASecondOrTwo() {
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(2 * SECOND);
+    assertThat(report(quay.anna).status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(anna.status().state()).isEqualTo(State.UP_TO_DATE);
+  }
+
+  /** The other two never get the upload, nor hear of it from the first. */
+  @Test
+  void aPushThatOneReplicaAloneHasIsNotSavedAndStartsASync() {
+    for (Server only : quay.world.servers) {
+      quay.loses =
+          (from, frame) ->
+              (frame.hasPut() || frame.hasObjects())
+                  && quay.world.tabletOf(from.other().program()) == null
+                  && quay.world.tabletOf(from.program()) == null
+                  && !from.other().program().equals(only.program());
+      quay.edit(quay.ben, space, 1);
+      Uplink.sync(
+          quay.ben.run(), SyncOptions.defaults().withTimeout(Duration.ofMillis(300)), r -> {});
+      if (quay.scheduler.await(SECOND / 2, () -> items(quay.anna) == items(quay.ben))) {
+        break;
+      }
+    }
+    assertThat(items(quay.anna)).isEqualTo(items(quay.ben));
+    assertThat(core(quay.anna).status().unackedChanges()).isPositive();
+    await(SECOND, State.RENEWING);
+  }
+
+  private Document report(Tablet tablet) {
+    return Reader.open(tablet.run(), new Edits.Place(space, "report"));
+  }
+
+  @Test
+  void offlineItSendsNothing() {
+    anna.setOnline(false);
+    await(SECOND, State.OFFLINE);
+    framesSent = 0;
+    quay.edit(quay.anna, space, 1);
+    quay.scheduler.sleep(100 * SECOND);
+    assertThat(framesSent).isZero();
+
+    anna.setOnline(true);
+    await(SECOND, State.UP_TO_DATE);
+    assertThat(anna.hasUnsent()).isFalse();
+  }
+
+  @Test
+  void afterAFailureItDialsNobodyUntilItsWaitIsOverThoughAnEditIsMade() {
+    long backAt = quay.scheduler.now() + 40 * SECOND;
+    quay.world.servers.forEach(server -> server.kill(backAt));
+    await(100 * SECOND, State.WAITING);
+    assertThat(anna.status().problems()).isNotEmpty();
+    framesSent = 0;
+    quay.edit(quay.anna, space, 1);
+    quay.scheduler.sleep(55 * SECOND);
+    assertThat(framesSent).isZero();
+
+    await(80 * SECOND, State.UP_TO_DATE);
+    assertThat(anna.hasUnsent()).isFalse();
+    assertThat(anna.status().problems()).isEmpty();
+  }
+
+  private void await(long patience, State state) {
+    quay.scheduler.await(patience, () -> anna.status().state() == state);
+    assertThat(anna.status().state()).isEqualTo(state);
+  }
+
+  private long items(Tablet tablet) {
+    return core(tablet).verifiedStore().store().space(space).end().position();
+  }
+}

@@ -1,0 +1,122 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+  private static final int SEEDS = 600;
+  private static final int SEEDS_WITH_MOVES = 60;
+
+  @Test
+  void promisesHoldAndEveryKindOfFaultOccurs() {
+    Sweep sweep = new Sweep(5, failed -> {});
+
+    sweep.run(1, SEEDS, Math.min(4, Runtime.getRuntime().availableProcessors()));
+
+    assertThat(sweep.failures())
+        .as("replay one with: testing/simulation/run trace SEED")
+        .map(failed -> "seed " + failed.seed() + ": " + failed.violation())
+        .isEmpty();
+    assertThat(sweep.counts().get("sync completed")).isGreaterThan(10L * SEEDS);
+    assertThat(sweep.counts())
+        .containsKeys(
+            "frames: LOSE",
+            "frames: DELAY",
+            "frames: DUPLICATE",
+            "frames: RESET",
+            "partition",
+            "one-way partition",
+            "server paused",
+            "server killed",
+            "server loses power during an fsync",
+            "server killed while another is down",
+            "server disk wiped",
+            "server disk rolled back by seconds",
+            "server disk rolled back",
+            "server disk full",
+            "server exit on a failed write",
+            "server body rots",
+            "scrub finds damage",
+            "part reclaimed",
+            "old process outlives its replacement",
+            "server's mark deleted",
+            "server moves back",
+            "server exit when superseded",
+            "replica rebuilt",
+            "whole cluster loses power",
+            "whole cluster rolled back",
+            "device crashes",
+            "device sleeps",
+            "device cloned",
+            "device restored",
+            "device write failed",
+            "device body rots",
+            "attachment",
+            "peer sync done",
+            "subscription",
+            "background sync",
+            "background sync tries again",
+            "grant",
+            "removal",
+            "a remover's upload breaks off",
+            "demotion",
+            "admission",
+            "lie: altered ANSWER",
+            "lie: altered OBJECTS",
+            "lie: altered RECEIPT",
+            "lie: a whole quorum's stale answers",
+            "lie: receipts for a dropped upload");
+  }
+
+  @Test
+  void promisesHoldWhilePartitionsMove() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_MOVES, SEEDS_WITH_MOVES, threads);
+
+    assertThat(sweep.failures())
+        .as("replay one with: testing/simulation/run trace SEED")
+        .map(failed -> "seed " + failed.seed() + ": " + failed.violation())
+        .isEmpty();
+    assertThat(sweep.counts().get("move finished")).isGreaterThan(2L * SEEDS_WITH_MOVES);
+    assertThat(sweep.counts())
+        .containsKeys(
+            "move called off",
+            "node added",
+            "node retired",
+            "node declared lost",
+            "node's keys rotated",
+            "server dies for good",
+            "server disk wiped",
+            "server disk rolled back",
+            "map authority down",
+            "calm with the authority down",
+            "tablet has an old map");
+  }
+
+  /** In these, an old process and a lagging replica once set off a false warning of loss. */
+  @ParameterizedTest
+  @ValueSource(longs = {21730, 54418, 65693, 67386, 89673})
+  void seedsThatOnceFailedPass(long seed) {
+    assertThat(Simulation.run(seed, null).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 100000000, 100000001})
+  void aSeedReplaysExactly(long seed) {
+    List<String> first = new ArrayList<>();
+    List<String> second = new ArrayList<>();
+
+    long fingerprint = Simulation.run(seed, first::add).fingerprint();
+
+    assertThat(Simulation.run(seed, second::add).fingerprint()).isEqualTo(fingerprint);
+    assertThat(second).hasSizeGreaterThan(100).isEqualTo(first);
+    assertThat(Simulation.run(seed, null).fingerprint()).as("untraced").isEqualTo(fingerprint);
+  }
+}

@@ -1,0 +1,152 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.Wraps;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.store.Batch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What is known of saved work outlasts a restore, and the role of the one who knew it. */
+class WordForLostWorkStoriesTest {
+  private final Quay quay = new Quay(Scenario.Host.FORGETFUL, 5, 10 * MILLI);
+  private final Tablet admin = quay.admin;
+  private final Tablet author = quay.anna;
+  private final Tablet mate = quay.ben;
+  private final Tablet chief = quay.world.tablets.get(3);
+  private final Tablet carrier = quay.world.tablets.get(4);
+  private final Hash space = quay.found(author, mate, chief, carrier);
+  private final Runnable backup;
+
+  enum Leaving {
+    DEMOTED,
+    REMOVED,
+    REVOKED
+  }
+
+  WordForLostWorkStoriesTest() {
+    core(admin).grant(space, Map.of(chief.name, Role.ADMIN));
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.world.tablets.forEach(quay::upToDate);
+    backup = quay.backUp();
+    quay.edit(author, space, 2);
+    quay.upToDate(author);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REVOKE,true", "REVOKE,false", "DEMOTE,true", "DEMOTE,false", "SUSPEND,true"})
+  void workThatCameWithTheDecisionStays(Decision decision, boolean mateIsBackFirst) {
+    Hash late = editUnsaved();
+    decision.makeUnsettled(quay, author, chief, space);
+    quay.upToDate(mate);
+    restore();
+
+    List.of(mateIsBackFirst ? mate : admin, carrier, mate, admin, mate, carrier)
+        .forEach(quay::upToDate);
+
+    assertThat(List.of(held(admin), held(mate), held(carrier))).containsOnly(List.of(late));
+  }
+
+  @Test
+  void aMemberThatHadAllTheWorkBeforeRecordsNoDating() {
+    quay.upToDate(mate);
+    Decision.REVOKE.makeUnsettled(quay, author, chief, space);
+
+    quay.upToDate(mate);
+
+    assertThat(core(mate).verifiedStore().access(space).testimonyOn(author.id)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWordOutlastsItsAuthorsRole(Leaving leaving) {
+    quay.upToDate(mate);
+    Hash late = editUnsaved();
+    restore();
+    Decision.REVOKE.makeUnsettled(quay, author, chief, space);
+    List.of(mate, carrier).forEach(quay::upToDate);
+    assertThat(held(carrier)).containsExactly(late);
+
+    putOut(leaving);
+    List.of(admin, carrier).forEach(quay::upToDate);
+
+    assertThat(List.of(held(admin), held(carrier))).containsOnly(List.of(late));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneThatIsGivenAfterwardsKeepsNothing(Leaving leaving) {
+    quay.upToDate(chief);
+    Hash late = editUnsaved();
+    restore();
+    Decision.REVOKE.makeUnsettled(quay, author, chief, space);
+    quay.upToDate(mate);
+    putOut(leaving);
+    quay.loses = (from, frame) -> frame.hasLocate();
+    quay.sync(admin);
+    quay.loses = (from, frame) -> false;
+
+    Item word = wordOfMateFor(late);
+    core(carrier).run(() -> core(carrier).outbox().publish(word, new Batch()));
+    List.of(carrier, chief, admin, carrier, chief).forEach(quay::upToDate);
+
+    assertThat(core(admin).verifiedStore().access(space).has(word.id())).isTrue();
+    assertThat(List.of(held(admin), held(chief), held(carrier))).containsOnly(List.of(late));
+  }
+
+  private Item wordOfMateFor(Hash bundle) {
+    Hash term = core(admin).revocations().list().term(author.id);
+    Hash grant = core(mate).verifiedStore().access(space).rights().allGrants(mate.id).get(0).id();
+    Action word = new Action.Witness(author.id, term, List.of(bundle), List.of(), true);
+    return AccessRecord.sign(
+        space, core(mate).signer(), grant, List.of(), word, Wraps.of(Map.of()));
+  }
+
+  private void putOut(Leaving leaving) {
+    switch (leaving) {
+      case DEMOTED -> core(admin).grant(space, Map.of(mate.name, Role.READER));
+      case REMOVED -> core(admin).remove(space, mate.name);
+      case REVOKED -> core(admin).with(parts -> parts.revoker().revoke(mate.name, Erase.NO));
+    }
+  }
+
+  /** Only the carrier gets it. */
+  private Hash editUnsaved() {
+    quay.edit(author, space, 1);
+    List<Item> items = Quay.inOrder(author, space);
+    quay.meet(author, carrier);
+    return items.get(items.size() - 1).id();
+  }
+
+  /** The nodes are running by the time that the operator confirms it. */
+  private void restore() {
+    backup.run();
+    ClusterMap old = quay.world.map;
+    long next = old.version() + 1;
+    List<ClusterMap.Partition> placed = List.of(new ClusterMap.Partition(next, List.of(0, 1, 2)));
+    quay.world.decided(new ClusterMap(old.cluster(), next, old.nodes(), placed, old.seeds(), next));
+    quay.world.servers.forEach(server -> server.adopt(quay.world.map));
+    quay.scheduler.sleep(30 * SECOND);
+    quay.awaitVoting();
+  }
+
+  private List<Hash> held(Tablet tablet) {
+    List<HeldEdits> held = core(tablet).with(parts -> parts.membership(space).held());
+    return held.stream().map(HeldEdits::bundle).toList();
+  }
+}
