@@ -81,7 +81,7 @@ final class DocConflictCommands {
     return switch (conflict.kind()) {
       case VALUE -> "written at once";
       case ATTACHMENT -> "different files attached at once";
-      case TEXT -> "the same words changed at once";
+      case TEXT -> "the same sentence changed at once";
       case REMOVED ->
           (conflict.index() < 0 ? "" : "item " + conflict.index() + " ") + "removed while edited";
     };

@@ -19,7 +19,7 @@ public record Conflict(String id, Kind kind, String pointer, int index, List<Val
   public enum Kind {
     /** Different values were written. */
     VALUE,
-    /** The same words of a text were changed. Each value is the whole text. */
+    /** The same sentence of a text was changed. Each value is the whole text. */
     TEXT,
     /** Something was removed, and edited inside. With an empty pointer, the whole document. */
     REMOVED,

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.blindrelay.merge.BlindEdits.Cover;
 import org.blindrelay.merge.PathHistory.Step;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,7 @@ record CoveredWork(Slot slot, @Nullable JsonElement meant, int editor) {
       return site.slot != null
               && site.path.equals(place)
               && admitted.isVisible()
-              && clash(base, meant, admitted.toJson())
+              && clash(base, meant, admitted.toJson(), Removed.valueAfter(place, after, history))
           ? new CoveredWork(admitted, meant, editor)
           : null;
     }
@@ -111,23 +112,18 @@ record CoveredWork(Slot slot, @Nullable JsonElement meant, int editor) {
     return slot.isVisible() ? new CoveredWork(slot, null, editor) : null;
   }
 
-  /** Whether two versions of a text change the same word, or one adds to what the other erases. */
+  /** Whether two versions of a text meet in a sentence. */
   private static boolean clash(
-      @Nullable JsonElement base, @Nullable JsonElement ours, JsonElement theirs) {
-    List<Alignment.Gap> own = Alignment.gapsFromEnd(words(base), words(ours));
-    for (Alignment.Gap other : Alignment.gapsFromEnd(words(base), words(theirs))) {
-      for (Alignment.Gap gap : own) {
-        if (gap.oldStart() < other.oldStart() + other.oldLength()
-            && other.oldStart() < gap.oldStart() + gap.oldLength()) {
-          return true;
-        }
-      }
-    }
-    return false;
+      @Nullable JsonElement base,
+      @Nullable JsonElement ours,
+      JsonElement theirs,
+      @Nullable JsonElement merged) {
+    return !SentenceRule.combinesWholeSentences(
+        text(base), Stream.of(text(ours), text(theirs)), text(merged));
   }
 
-  private static List<String> words(@Nullable JsonElement text) {
-    return text != null && Json.isString(text) ? Words.split(text.getAsString()) : List.of();
+  private static String text(@Nullable JsonElement value) {
+    return value != null && Json.isString(value) ? value.getAsString() : "";
   }
 
   private static boolean equal(JsonElement value, @Nullable JsonElement other) {

@@ -61,7 +61,7 @@ final class LaterTyping {
               .filter(i -> wording.get(i) && !isBlank(i))
               .findFirst()
               .orElse(own.to());
-      for (; !waiting.isEmpty() && waiting.getFirst().from() < start; followsNew = true) {
+      for (; !waiting.isEmpty() && goesBefore(waiting.getFirst(), start); followsNew = true) {
         appendNew(waiting.removeFirst(), text);
       }
       String sentence = text(wording, own);
@@ -73,6 +73,11 @@ final class LaterTyping {
     boolean followsNewSpace =
         first >= 0 && !merged.get(first) && isBlank(first) && text.length() > 0;
     return followsNewSpace ? spaced(text.toString(), ".") : text.toString();
+  }
+
+  /** An unfinished sentence goes last, or it would run into the next. */
+  private boolean goesBefore(Range sentence, int index) {
+    return sentence.from() < index && isStop(sentence.to() - 1);
   }
 
   /** The letters and digits with which the author has since gone on in words of their own. */

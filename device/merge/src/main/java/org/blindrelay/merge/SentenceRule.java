@@ -2,11 +2,13 @@ package org.blindrelay.merge;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Judges a passage in which concurrent edits meet. It is in conflict unless the merge reads as
@@ -65,17 +67,21 @@ final class SentenceRule {
         || sides.stream().anyMatch(other -> !own.equals(text(side.and(other))));
   }
 
-  /** Whether the merge has just each side's new sentences, and no two sides replaced the same. */
   private boolean addsWholeSentences() {
     IntPredicate common = edit -> sides.stream().allMatch(side -> side.test(edit));
     if (runs.stream().anyMatch(run -> isErasedStop(run, common))) {
       return false; // Each side may be bringing that sentence back, in other words.
     }
-    Map<String, Integer> old = count(text(common));
+    return combinesWholeSentences(text(common), sides.stream().map(this::text), merged);
+  }
+
+  /** Whether a merge has just each side's new sentences, and no two sides replaced the same. */
+  static boolean combinesWholeSentences(String base, Stream<String> sides, String merged) {
+    Map<String, Integer> old = count(base);
     Map<String, Integer> expected = new HashMap<>(old);
     Set<String> added = new HashSet<>();
-    for (Frontier side : sides) {
-      Map<String, Integer> difference = count(text(side));
+    for (Iterator<String> side = sides.iterator(); side.hasNext(); ) {
+      Map<String, Integer> difference = count(side.next());
       old.forEach((sentence, times) -> difference.merge(sentence, -times, Integer::sum));
       for (Map.Entry<String, Integer> each : difference.entrySet()) {
         if (each.getValue() > 0 && !added.add(each.getKey())) {

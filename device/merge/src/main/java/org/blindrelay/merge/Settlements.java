@@ -57,19 +57,21 @@ final class Settlements {
         .anyMatch(choice -> dispute.merge().test(transcript.runAt(choice.getKey()).inserter()));
   }
 
-  /** Whether all that the merge said is erased, some by one who had it. That lasts too. */
+  /** Whether one who had it has erased the last of what the merge said. That lasts too. */
   boolean isErased(Dispute dispute) {
     Frontier merge = dispute.merge();
-    boolean wasSeen = false;
+    List<Run> said = new ArrayList<>();
     for (Run run : transcript.overlapping(dispute.from(), dispute.to())) {
       if (run.showsIn(merge) && !isBlank(run.within(dispute.from(), dispute.to()))) {
         if (run.isShown()) {
           return false;
         }
-        wasSeen |= IntStream.of(run.erasers).anyMatch(dispute::isSeenBy);
+        said.add(run);
       }
     }
-    return wasSeen;
+    IntStream erasers = said.stream().flatMapToInt(run -> IntStream.of(run.erasers));
+    return Frontier.of(erasers.filter(dispute::isSeenBy), history).branches().stream()
+        .anyMatch(eraser -> said.stream().noneMatch(run -> run.showsIn(eraser)));
   }
 
   /** Whether someone has made it read as one author left it, even if they then typed on. */

@@ -18,7 +18,7 @@ final class TextOrigins {
   /** The writes whose strings have been spliced, if there are several. The latest comes first. */
   final List<Integer> rivals = new ArrayList<>();
 
-  /** The changes that typed into a text which a concurrent write was replacing. */
+  /** The changes that spliced a text which a concurrent write was replacing. */
   final Set<Integer> stranded = new TreeSet<>();
 
   /** Those of them whose typing still shows. */
@@ -34,7 +34,7 @@ final class TextOrigins {
     this.transcript = transcript;
     this.history = history;
     for (int i = writes.size() - 1; i >= Math.max(writes.size() - Clash.MAX_SIDES, 0); i--) {
-      if (stranded.isEmpty() && writes.get(i).value().type() == ValueType.TEXT) {
+      if (writes.get(i).value().type() == ValueType.TEXT) {
         findStranded(writes.get(i).node());
       }
     }
@@ -84,18 +84,28 @@ final class TextOrigins {
     Predicate<Integer> isConcurrent =
         node -> !history.saw(node, write) && !history.saw(write, node);
     int first = overwritten.stream().min(history::compare).orElse(write);
-    if (first != write && history.saw(write, first)) {
-      Predicate<Integer> typedInOldText = isConcurrent.and(typist -> history.saw(typist, first));
-      addTypists(typedInOldText);
+    boolean replacedText = first != write && history.saw(write, first);
+    Predicate<Integer> typedInOldText = isConcurrent.and(typist -> history.saw(typist, first));
+    if (replacedText) {
       addErasedUnseen(write, typedInOldText);
     }
-    if (shownStranded.isEmpty()) {
-      // What stood beside the write has been removed since, but perhaps not all typing in that.
+    if (showsStranded()) {
+      return; // A later write has accounted for what shows.
+    }
+    if (replacedText) {
+      addTypists(typedInOldText);
+    }
+    if (!showsStranded()) {
+      // What stood beside the write has been removed since, but perhaps not all splices of that.
       List<Integer> gone = new ArrayList<>();
       overwritten.stream()
           .filter(isConcurrent)
           .forEachOrdered(typist -> Removed.addUnlessItFollows(gone, typist, history));
-      addTypists(typist -> gone.stream().anyMatch(earlier -> history.saw(typist, earlier)));
+      if (!gone.isEmpty()) {
+        Predicate<Integer> hadGone = node -> gone.stream().anyMatch(old -> history.saw(node, old));
+        addTypists(hadGone);
+        addErasers(hadGone);
+      }
     }
     stranded.addAll(shownStranded);
     overwrite = write;
@@ -125,6 +135,13 @@ final class TextOrigins {
         .map(Run::inserter)
         .filter(isStranded)
         .forEach(shownStranded::add);
+  }
+
+  private void addErasers(Predicate<Integer> isStranded) {
+    transcript.runs.stream()
+        .flatMapToInt(run -> IntStream.of(run.erasers))
+        .filter(isStranded::test)
+        .forEach(stranded::add);
   }
 
   /** Each write's own text, if several strings that were written at once have been spliced. */

@@ -267,6 +267,8 @@ final class UnseenEdits {
       return null;
     }
     Slot slot = Removed.replay(place, version, history);
+    // As for a row whose edit was taken back: a copy of the row may lack what the remover had.
+    boolean isListedRow = place.key == null && offered.containsKey(place);
     offered(place, slot);
     int remover =
         steps.stream()
@@ -274,7 +276,7 @@ final class UnseenEdits {
             .mapToInt(Step::node)
             .findFirst()
             .orElse(-1);
-    if (remover >= 0 && !edit.standing.isVeiled()) {
+    if (remover >= 0 && !isListedRow && !edit.standing.isVeiled()) {
       List<Step> known = Step.holding(version, step -> !had(remover, step.node()));
       Slot seen = Removed.replay(place, known, history);
       if (seen.isVisible() && Json.equal(seen.toJson(), slot.toJson())) {

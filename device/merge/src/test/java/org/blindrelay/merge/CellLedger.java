@@ -46,6 +46,16 @@ final class CellLedger {
       wrote.put(cell, after);
     }
 
+    /** Whether it left one of two equal values. */
+    private boolean removedDouble(String cell) {
+      List<String> left = wrote.getOrDefault(cell, List.of());
+      return left.size() == 1 && was.get(cell).equals(List.of(left.get(0), left.get(0)));
+    }
+
+    private boolean removedRowAround(String cell) {
+      return wrote.keySet().stream().anyMatch(row -> cell.startsWith(row + "/") && removedDouble(row));
+    }
+
     private boolean saw(Act other) {
       return past.contains(other.change);
     }
@@ -72,12 +82,22 @@ final class CellLedger {
                 act.kind != Kind.UNDO && act.wrote.getOrDefault(cell, List.of()).contains(value));
   }
 
+  /** Whether a user who had every write of a cell has removed it by hand. */
+  boolean wasRemoved(Device device, String cell) {
+    List<Act> last =
+        last(knownTo(device).stream().filter(act -> act.wrote.containsKey(cell)).toList());
+    return last.size() == 1 && last.get(0).kind == Kind.EDIT && last.get(0).wrote.get(cell).isEmpty();
+  }
+
   void check(Device device, CellView view) {
     List<Act> known = knownTo(device);
     Set<String> cells = new TreeSet<>(view.shown.names());
     known.forEach(act -> cells.addAll(act.wrote.keySet()));
     for (String cell : cells) {
       List<Act> writes = known.stream().filter(act -> act.wrote.containsKey(cell)).toList();
+      if (view.shown.get(cell).isEmpty() && wasErasedInTheKeptCopy(cell, last(writes))) {
+        continue;
+      }
       if (!view.isDisputed(cell)) {
         List<String> shown = view.shown.get(cell);
         require(shown.size() < 2 || wereBothKept(cell, known), "doubled", cell);
@@ -114,6 +134,13 @@ final class CellLedger {
       require(last.stream().anyMatch(values -> values.contains(value)), "stale", cell);
     }
     require(!shown.isEmpty() || last.contains(List.of()) || Cells.isFragment(cell), "lost", cell);
+  }
+
+  /** Whether one user removed a copy of the cell's row, while another erased the cell itself. */
+  private static boolean wasErasedInTheKeptCopy(String cell, List<Act> last) {
+    return last.stream().allMatch(act -> act.removedDouble(cell))
+        && last.stream().anyMatch(act -> act.removedRowAround(cell))
+        && last.stream().anyMatch(act -> !act.removedRowAround(cell));
   }
 
   private static boolean wereBothKept(String cell, List<Act> known) {

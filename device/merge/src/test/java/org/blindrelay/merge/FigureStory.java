@@ -5,7 +5,6 @@ import static org.blindrelay.merge.CellLedger.require;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.CellLedger.Act;
 import org.blindrelay.merge.CellLedger.Kind;
@@ -22,15 +22,13 @@ import org.blindrelay.merge.CellLedger.Kind;
  * Two or three people edit a report apart, sync, undo, redo, go back, choose, and reopen it from
  * snapshots. The {@link CellLedger} judges it after every sync and undo.
  */
-final class FigureStory {
+final class FigureStory implements Stories.Story {
   /** As a place that an act overwrites: whatever it takes out of sight. */
   private static final String WHATEVER_IT_HIDES = "";
 
   private static final int MAX_CHOICES = 40;
 
-  /** Its steps are numbered from this down to 1. */
-  final int length;
-
+  private final int length;
   private final int seed;
   private final String rowKey;
   private final int people;
@@ -60,13 +58,13 @@ final class FigureStory {
     cells.names().forEach(cell -> first.write(cell, List.of(), cells.get(cell)));
   }
 
-  /** Each step has a random source of its own, so that skipping one changes the others little. */
-  void run(BitSet skipped) {
-    for (int step = length; step > 0; step--) {
-      if (!skipped.get(step)) {
-        step(new Random(new SplittableRandom(seed * 1000L + step).nextLong()));
-      }
-    }
+  @Override
+  public int length() {
+    return length;
+  }
+
+  @Override
+  public void finish() {
     crew.forEach(device -> crew.forEach(other -> pull(device, other)));
     checkAgreement();
     Device last = crew.get(0);
@@ -78,7 +76,8 @@ final class FigureStory {
     }
   }
 
-  private void step(Random random) {
+  @Override
+  public void step(Random random) {
     int who = random.nextInt(people);
     Device device = crew.get(who);
     switch (random.nextInt(16)) {
@@ -191,7 +190,7 @@ final class FigureStory {
     CellView choice = new CellView(device.document, settled, rowKey);
     Act act = ledger.add(device, device.commit(null, edit), kind);
     CellView after = view(device);
-    List<String> notes = notesWrittenWhole(device, act.change);
+    List<String> rewritten = writtenWhole(device, act.change);
     Set<String> cells = before.names();
     cells.addAll(after.shown.names());
     for (String cell : cells) {
@@ -203,8 +202,8 @@ final class FigureStory {
       if (isOverwritten
           || choice.isDisputed(cell)
           || !before.shown.get(cell).equals(now)
-          || (after.legible(cell).isEmpty() && !before.legible(cell).isEmpty())
-          || (!now.isEmpty() && notes.contains(Pointer.parent(cell)))) {
+          || !after.legible(cell).containsAll(before.legible(cell))
+          || (!now.isEmpty() && rewritten.stream().anyMatch(at -> (cell + "/").startsWith(at + "/")))) {
         act.write(cell, before.legible(cell).equals(now) ? now : before.shown.get(cell), now);
       }
     }
@@ -212,19 +211,27 @@ final class FigureStory {
     undone.get(device).clear();
   }
 
-  /** Going back writes a string that nobody has spliced whole, with its unchanged sentences. */
-  private List<String> notesWrittenWhole(Device device, Hash change) {
-    List<String> notes = new ArrayList<>();
+  /**
+   * Going back writes a string that nobody has spliced whole, with its unchanged sentences, and so
+   * too a row without an id that it cannot pair.
+   */
+  private List<String> writtenWhole(Device device, Hash change) {
+    List<String> places = new ArrayList<>();
+    Location root = new Location(device.document.state().value);
+    IntPredicate isOwn = node -> device.document.history.ids.id(node).equals(change);
     for (int row = -1; row < device.document.length("/tanks"); row++) {
       String pointer = row < 0 ? "/note" : "/tanks/" + row + "/note";
-      Location note = new Location(device.document.state().value).find(pointer);
-      if (note != null
-          && note.is(ValueType.STRING)
-          && device.document.history.ids.id(note.slot().winner().node()).equals(change)) {
-        notes.add(cellAt(pointer, device));
+      Location note = root.find(pointer);
+      if (note != null && note.is(ValueType.STRING) && isOwn.test(note.slot().winner().node())) {
+        places.add(cellAt(pointer, device));
+      }
+      if (row >= 0
+          && !rowKey.equals("id")
+          && isOwn.test(Ids.node(root.require("/tanks/" + row).path.item))) {
+        places.add(cellAt("/tanks/" + row, device));
       }
     }
-    return notes;
+    return places;
   }
 
   /** An undo or a redo. It must bring back what the act replaced, and take nothing else away. */
@@ -247,8 +254,13 @@ final class FigureStory {
       old.wrote.get(cell).forEach(expected::remove);
       expected.addAll(old.was.get(cell));
       boolean isExact = after.shown.get(cell).equals(expected.stream().sorted().toList());
-      if (isExact || before.versions(cell).contains(old.wrote.get(cell))) {
-        undo.write(cell, old.wrote.get(cell), isBack ? old.was.get(cell) : after.shown.get(cell));
+      List<String> wrote = old.wrote.get(cell);
+      boolean stoodBesideCopy =
+          before.shown.get(cell).size() > 1
+              && !wrote.isEmpty()
+              && before.offered(cell).containsAll(wrote);
+      if (isExact || stoodBesideCopy || before.versions(cell).contains(wrote)) {
+        undo.write(cell, wrote, isBack ? old.was.get(cell) : after.shown.get(cell));
       }
       require(isBack || isExact || after.isDisputed(cell), "undo missed", cell);
     }
@@ -256,7 +268,7 @@ final class FigureStory {
       Set<String> others = before.offered(cell);
       old.wrote.getOrDefault(cell, List.of()).forEach(others::remove);
       others.removeIf(value -> !ledger.wasWritten(cell, value));
-      require(after.offered(cell).containsAll(others), "undo took others' work", cell);
+      require(ledger.wasRemoved(device, cell) || after.offered(cell).containsAll(others), "undo took others' work", cell);
     }
     ledger.check(device, after);
   }

@@ -3,9 +3,7 @@ package org.blindrelay.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,9 +16,8 @@ class FiguresTest {
   @ParameterizedTest
   @ValueSource(strings = {"id", "k"})
   void nothingIsLostGarbledOrDoubledWithoutAConflict(String rowKey) {
-    int first = Integer.getInteger("figures.first", 0);
-    int count = Integer.getInteger("figures.stories", 400);
-    assertThat(failures(first, count, rowKey)).isEmpty();
+    Stories stories = new Stories((seed, account) -> new FigureStory(seed, rowKey, account));
+    assertThat(stories.failures("figures", 400)).isEmpty();
   }
 
   /**
@@ -56,40 +53,5 @@ class FiguresTest {
     ledger
         .add(device, change.id(), CellLedger.Kind.EDIT)
         .write("/note/Sa", List.of(), List.of(sentence));
-  }
-
-  static List<String> failures(int first, int count, String rowKey) {
-    return IntStream.range(first, first + count)
-        .parallel()
-        .filter(seed -> failure(seed, rowKey, new BitSet(), null) != null)
-        .mapToObj(seed -> shrinkAndTell(seed, rowKey))
-        .toList();
-  }
-
-  private static String shrinkAndTell(int seed, String rowKey) {
-    int length = new FigureStory(seed, rowKey, null).length;
-    BitSet skipped = new BitSet();
-    for (int before = -1; before < skipped.cardinality(); ) {
-      before = skipped.cardinality();
-      for (int step = skipped.nextClearBit(1);
-          step <= length;
-          step = skipped.nextClearBit(step + 1)) {
-        skipped.set(step);
-        skipped.set(step, failure(seed, rowKey, skipped, null) != null);
-      }
-    }
-    StringBuilder account = new StringBuilder();
-    RuntimeException failure = failure(seed, rowKey, skipped, account);
-    return "%nSeed %s: %s%n%s".formatted(seed, failure, account);
-  }
-
-  private static RuntimeException failure(
-      int seed, String rowKey, BitSet skipped, StringBuilder account) {
-    try {
-      new FigureStory(seed, rowKey, account).run(skipped);
-      return null;
-    } catch (RuntimeException e) {
-      return e;
-    }
   }
 }

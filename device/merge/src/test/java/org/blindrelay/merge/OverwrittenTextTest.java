@@ -93,6 +93,39 @@ class OverwrittenTextTest extends TwoTypists {
   }
 
   @Test
+  void anErasureInTheLaterOfTwoEqualStringsIsOfferedBesideItsRemoval() {
+    start("{}");
+    a.put("{'t':'Crack 120 mm'}");
+    change(a, "Crack 120 mm!", Style.SPLICE);
+    change(a, "Crack 120 mm", Style.SPLICE);
+    b.edit(deeper -> {});
+    b.put("{'t':'Crack 120 mm'}");
+    a.pull(b);
+    change(a, "Crack 12 mm", Style.SPLICE);
+    b.put("{}");
+    merged();
+    assertThat(texts(only())).contains("Crack 12 mm");
+  }
+
+  @Test
+  void clearingARemnantSettlesNothingThatItsAuthorLacked() {
+    shareText("Gap 3/4.");
+    Device corrector = new Device("corrector");
+    corrector.pull(a);
+    change(corrector, "Gap 1/4.", Style.SPLICE);
+    a.edit(deeper -> {});
+    change(a, "Gap 3/4. Bow ok.", Style.SPLICE);
+    b.put("{}");
+    a.pull(b);
+    change(a, "", Style.SPLICE);
+    b.put("{'t':'New'}");
+    b.pull(corrector);
+    change(b, "New.", Style.SPLICE);
+    merged();
+    assertThat(texts(only())).contains("New.", "Gap 1/4.");
+  }
+
+  @Test
   void twoStringsThatRunTogetherConflictThoughOneTypistHadBoth() {
     start("{}");
     a.put("{'t':'Keel 12 m.'}");

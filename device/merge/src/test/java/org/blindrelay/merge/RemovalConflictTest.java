@@ -151,6 +151,21 @@ class RemovalConflictTest extends TwoDevices {
   }
 
   @Test
+  void aMemberThatWasPutBackInARemovedRowIsOfferedBesideItsRival() {
+    start("{'l':[{'id':1,'mm':7}]}");
+    Device rival = new Device("rival");
+    a.edit(edit -> edit.remove("/l/0"));
+    Change removal = b.edit(edit -> edit.remove("/l/0/mm"));
+    rival.pull(b);
+    b.undo(removal);
+    rival.edit(deeper -> {});
+    rival.edit(edit -> edit.set("/l/0/mm", 9));
+    a.pull(rival);
+    merged();
+    assertThat(a.view()).contains("/l/- {'id':1,'mm':7}", "/l/- {'id':1,'mm':9}");
+  }
+
+  @Test
   void theHistoryIsReadOnlyForSuchAConflictAndOnlyOnce() {
     int[] reads = {0};
     Past counted =

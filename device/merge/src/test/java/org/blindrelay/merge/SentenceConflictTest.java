@@ -143,6 +143,51 @@ class SentenceConflictTest extends TwoTypists {
     assertThat(texts(only())).containsAll(versions);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void anUnfinishedLaterSentenceDoesNotRunIntoAnAuthorsVersion(int depth) {
+    shareText("Bow ok. Keel 5 mm.");
+    IntStream.range(0, depth).forEach(i -> a.edit(deeper -> {}));
+    change(a, "Bow ok. Keel 9 mm.", Style.SPLICE);
+    Change erasure = b.edit(edit -> edit.splice("/t", 7, 11, ""));
+    a.pull(b);
+    b.undo(erasure);
+    change(a, "Bow ok.4", Style.SPLICE);
+    merged();
+    assertThat(texts(only())).flatMap(Sentences::in).contains("Keel 9 mm.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Gap 3/4 in., Gap 1/4 in., Gap 3/8 in.",
+    "Trim 5, Trim 8, Trim -5",
+    "50 mm, 50 cm, 500 mm",
+    "'', Pitting at frame 12, 3 dents at frame 7"
+  })
+  void admittedWorkIsJudgedByTheSentenceToo(String base, String admitted, String later) {
+    admitBehindAnEdit(base, admitted, later);
+    assertThat(texts(only())).contains(admitted, later);
+    a.choose("'" + admitted + "'");
+    assertThat(a.view()).isEqualTo("{'t':'" + admitted + "'} []");
+  }
+
+  @Test
+  void admittedWorkInAnotherSentenceMergesQuietly() {
+    admitBehindAnEdit("Bow 1. Keel 2.", "Bow 7. Keel 2.", "Bow 1. Keel 8.");
+    assertThat(a.view()).isEqualTo("{'t':'Bow 7. Keel 8.'} []");
+  }
+
+  private void admitBehindAnEdit(String base, String admitted, String later) {
+    shareText(base);
+    change(a, admitted, Style.SPLICE);
+    Change work = a.log.get(a.document.heads().get(0));
+    b.receive(Device.held(work));
+    b.receive(b.forge(List.of(work.id()), new byte[0]));
+    FigureEdits.Splice splice = FigureEdits.smallestSplice("/t", 0, base, later);
+    b.commit(null, edit -> edit.splice("/t", splice.at(), splice.erased(), splice.typed()));
+    a.pull(b);
+  }
+
   @Test
   void eachSentenceIsAConflictOfItsOwn() {
     diverge("Bow 1. Keel 1.", "Bow 2. Keel 2.", "Bow 3. Keel 3.", Style.SAVE);
@@ -163,6 +208,18 @@ class SentenceConflictTest extends TwoTypists {
     change(a, "Gap 1/4 at most", Style.KEYSTROKES);
     merged();
     assertThat(b.conflicts()).isEmpty();
+  }
+
+  @Test
+  void anErasureByOneWhoLackedTheConflictDoesNotMakeTypingSettleIt() {
+    shareText("Gap 3/4");
+    change(a, "Gap 3/8", Style.SPLICE);
+    change(b, "Gap 1/4", Style.SPLICE);
+    a.pull(b);
+    change(a, "Gap 1/2", Style.SPLICE);
+    change(b, "", Style.SPLICE);
+    merged();
+    assertThat(texts(only())).contains("Gap 3/8", "Gap 1/2");
   }
 
   @Test
