@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Fetches items by id, verifies them, and stores them in the order given, each after its parts.
  * Parts are asked for as soon as their item is here, and stored as they come, so the link stays
  * full and an interrupted attachment resumes. Memory is bounded by the intake's window.
+ *
+ * <p>An item's parts are all looked up only when it arrives and just before it is stored. A part
+ * that arrives leads only to its own children, so the work is linear in the number of parts.
  */
 final class Fetcher {
   static final int GET_BYTES = 512 * 1024;
@@ -62,6 +66,9 @@ final class Fetcher {
 
     /** For an item, how many of the parts that it first named are yet to come. */
     private int partsToCome;
+
+    /** For the oldest item, parts that it lacked when it was last looked at. */
+    private List<Hash> lacked = List.of();
 
     private Want(Hash id, int weight, boolean isPart) {
       this.id = id;
@@ -223,10 +230,15 @@ final class Fetcher {
 
   /** Queues those of an item's missing parts that have not been tried, and returns them all. */
   private List<Hash> queueParts(Want want) {
+    return queueParts(want, this::missingParts);
+  }
+
+  private List<Hash> queueParts(Want want, Function<Item, List<Hash>> findMissing) {
     Verified here = want.verified;
     List<Hash> missing;
     try {
-      missing = here == null || stored().holds(want.id) ? List.of() : missingParts(here.item());
+      missing =
+          here == null || stored().holds(want.id) ? List.of() : findMissing.apply(here.item());
     } catch (FormatException e) {
       want.failure = String.valueOf(e.getMessage());
       want.verified = null;
@@ -330,7 +342,7 @@ final class Fetcher {
         check(part.id().equals(want.id), "its bytes do not match its id");
         storePart(part);
         if (want.owner != null && !part.children().isEmpty()) {
-          unexamined.addFirst(want.owner);
+          queueParts(want.owner, item -> intake.missingParts(item, List.of(want.id)));
         }
       } else {
         Verified verified = intake.verify(space, encoded);
@@ -359,11 +371,12 @@ final class Fetcher {
   /** Stores or gives up on the oldest item, if its turn has come. */
   private boolean storeFirst() {
     Want want = asked.peek();
-    if (want == null || !want.settled || want.partsToCome > 0) {
+    if (want == null || !want.settled || want.partsToCome > 0 || awaitsAny(want.lacked)) {
       return false;
     }
     List<Hash> missing = new ArrayList<>(queueParts(want));
     if (!Collections.disjoint(awaitedParts, missing)) {
+      want.lacked = missing;
       return false;
     }
     Verified verified = want.verified;
@@ -387,6 +400,14 @@ final class Fetcher {
     askedBytes -= asked.remove().weight;
     itemsDone++;
     return true;
+  }
+
+  /** Drops settled parts from the list's end, so that each is looked at about once. */
+  private boolean awaitsAny(List<Hash> parts) {
+    while (!parts.isEmpty() && !awaitedParts.contains(parts.get(parts.size() - 1))) {
+      parts.remove(parts.size() - 1);
+    }
+    return !parts.isEmpty();
   }
 
   private boolean isRecordAfterHole(Item item) {

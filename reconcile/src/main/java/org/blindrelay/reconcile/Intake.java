@@ -66,11 +66,14 @@ public interface Intake {
 
   /** Those of an item's wanted parts that are not here. */
   default List<Hash> missingParts(Item item) {
+    return missingParts(item, wantedParts(item));
+  }
+
+  /** The same, among these of its parts and what lies under them. */
+  default List<Hash> missingParts(Item item, List<Hash> roots) {
     return holdings()
         .missingParts(
-            item.space(),
-            wantedParts(item),
-            (part, children) -> wantedChildren(item, part, children));
+            item.space(), roots, (part, children) -> wantedChildren(item, part, children));
   }
 
   /** Whether a bundle may be stored although this need is unknown here, which leaves a hole. */
