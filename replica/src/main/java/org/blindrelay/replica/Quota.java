@@ -1,64 +1,135 @@
 package org.blindrelay.replica;
 
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.host.QuotaPolicy;
+import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How many new bytes one device has uploaded to this replica, less what has been reclaimed. Past
- * the operator's quota its uploads are refused, and stay on the device until the quota is raised.
+ * A leaky bucket of the new bytes that one device has added to this replica. An upload that would
+ * overfill it is refused, and stays on the device until enough has drained. One serves one Put.
  */
 public final class Quota {
   /** About what an object's index rows take, so that tiny ones are not free. */
   private static final int BYTES_PER_OBJECT = 256;
 
-  private final Store store;
-  private final String name;
-  private final long maxBytes;
-  private long used = -1;
+  /** The totals that 0.3.0 kept under "uploaded/" have no date, and are not read. */
+  private static final String ROW = "quota/";
 
-  Quota(Store store, PublicKey device, long maxBytes) {
+  /** What counted against a device at some time. Fractions are kept, or retries would lose them. */
+  private record Level(double bytes, long atMillis) {
+    static Level read(Store store, PublicKey device) {
+      byte[] row = store.meta(ROW + device);
+      if (row == null) {
+        return new Level(0, 0);
+      }
+      Decoder in = new Decoder(row);
+      return new Level(Double.longBitsToDouble(in.fixed(Long.BYTES)), in.fixed(Long.BYTES));
+    }
+
+    Level plus(double more) {
+      return new Level(Math.max(0, bytes + more), atMillis);
+    }
+
+    void write(Store store, PublicKey device) {
+      Encoder row = new Encoder().fixed(Double.doubleToLongBits(bytes), Long.BYTES);
+      row.fixed(atMillis, Long.BYTES);
+      store.engine().write(store.putMeta(Batch.recomputable(), ROW + device, row.toBytes()));
+    }
+  }
+
+  private final Store store;
+  private final PublicKey device;
+  private final QuotaPolicy policy;
+  private @Nullable Level level;
+
+  public Quota(Store store, PublicKey device, QuotaPolicy policy) {
     this.store = store;
-    this.name = "uploaded/" + device;
-    this.maxBytes = maxBytes;
+    this.device = device;
+    this.policy = policy;
   }
 
   /** Stores an object and counts it, or throws {@link Refused}. One that is refused is free. */
-  void charge(int bytes, Runnable storing) {
-    if (used() + bytes + BYTES_PER_OBJECT > maxBytes) {
-      throw new Refused(
-          Refusal.Reason.OVER_QUOTA,
-          "this device is over its quota of " + maxBytes + " bytes; ask the operator to raise it");
+  public void charge(int bytes, Runnable storing) {
+    if (cost(bytes) > room()) {
+      throw refusal();
     }
     storing.run();
-    used += bytes + BYTES_PER_OBJECT;
+    level = level().plus(cost(bytes));
   }
 
-  private long used() {
-    if (used < 0) {
-      byte[] saved = store.meta(name);
-      used = saved == null ? 0 : new Decoder(saved).varint();
+  /**
+   * Has the author of a bundle that was just stored pay for the parts that this device carried for
+   * it. What the author has no room for stays with the carrier, so nothing is ever free.
+   */
+  void passOn(Holdings holdings, Bundle bundle) {
+    PublicKey author = bundle.header().context().author();
+    if (author.equals(device) || bundle.parts().isEmpty()) {
+      return;
     }
-    return used;
+    PartUses uses = new PartUses(store, bundle.space());
+    long carried = 0;
+    for (Hash part : holdings.reachableParts(bundle)) {
+      PartUses.Charge charge = uses.chargeFor(part);
+      carried += charge != null && charge.payer().equals(device) ? cost(charge.bytes()) : 0;
+    }
+    Quota authors = new Quota(store, author, policy);
+    double passed = Math.min((double) carried, Math.min(level().bytes, authors.room()));
+    level = level().plus(-passed);
+    authors.level = authors.level().plus(passed);
+    authors.save();
   }
 
   /** Gives back what a part cost, once it has been deleted. */
   public static void refund(Store store, PartUses.Charge charge) {
-    Quota quota = new Quota(store, charge.payer(), 0);
-    quota.used = Math.max(0, quota.used() - charge.bytes() - BYTES_PER_OBJECT);
-    quota.save();
+    Level.read(store, charge.payer()).plus(-cost(charge.bytes())).write(store, charge.payer());
   }
 
-  void save() {
-    if (used >= 0) {
-      store
-          .engine()
-          .write(store.putMeta(Batch.recomputable(), name, new Encoder().varint(used).toBytes()));
+  public void save() {
+    if (level != null) {
+      level.write(store, device);
     }
+  }
+
+  private static int cost(int bytes) {
+    return bytes + BYTES_PER_OBJECT;
+  }
+
+  /** How many bytes the device may add now. */
+  public double room() {
+    return policy.bytes() - level().bytes;
+  }
+
+  /** Neither a lowered quota nor a clock that went back makes a device wait for over a period. */
+  private Level level() {
+    if (level == null) {
+      Level saved = Level.read(store, device);
+      long now = policy.clock().getAsLong();
+      double drained = policy.regainedIn(Math.max(0, now - saved.atMillis));
+      level = new Level(Math.min(saved.bytes, (double) policy.bytes()), now).plus(-drained);
+    }
+    return level;
+  }
+
+  private Refused refusal() {
+    return new Refused(
+        Refusal.Reason.OVER_QUOTA,
+        String.format(
+            Locale.ROOT,
+            "this device is over its quota of %,d bytes, of which %,.0f come back each hour; its"
+                + " work is kept, so sync again later, or ask the operator to raise the quota",
+            policy.bytes(),
+            policy.regainedIn(TimeUnit.HOURS.toMillis(1))));
   }
 }

@@ -68,8 +68,7 @@ final class Writes {
     this.space = holdings.store().space(Wire.hash(put.getSpace()));
     this.uploader = uploader;
     this.put = put;
-    this.quota =
-        new Quota(holdings.store(), uploader, replica.shard.host.config().deviceQuotaBytes());
+    this.quota = new Quota(holdings.store(), uploader, replica.shard.host.config().quota());
     this.gaps = new Gaps(holdings, space);
     this.withoutParts = new HashSet<>(Wire.hashes(put.getWithoutParts()));
     this.reply = reply;
@@ -308,6 +307,9 @@ final class Writes {
           }
           holdings.admit(verified, new Batch());
         });
+    if (item instanceof Bundle bundle && !mends) {
+      quota.passOn(holdings, bundle);
+    }
     noteArrival(item);
     stored.addAdded(index);
     if (lacksParts || !addToReceipt(item.id(), space.position(item.id()))) {

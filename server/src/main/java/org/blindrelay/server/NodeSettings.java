@@ -8,8 +8,9 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.QuotaPolicy;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.JsonFiles;
@@ -21,17 +22,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listen where to listen, which may differ from the address in the map
  * @param monitor where to serve metrics and health over HTTP, or null for nowhere
- * @param deviceQuotaBytes how much one device may upload to one partition
  * @param scrub null if the scrub is off
  */
 record NodeSettings(
-    String listen, @Nullable String monitor, long deviceQuotaBytes, @Nullable ScrubPolicy scrub) {
+    String listen, @Nullable String monitor, QuotaPolicy quota, @Nullable ScrubPolicy scrub) {
   static final String FILE = "node.json";
+  static final LongSupplier WALL_CLOCK = System::currentTimeMillis;
   private static final List<String> KEYS =
       List.of(
           "listen",
           "monitor",
           "device_quota_bytes",
+          "device_quota_days",
           "scrub_mib_per_second",
           "scrub_every_hours",
           "reclaim_after_days");
@@ -40,7 +42,7 @@ record NodeSettings(
   static String initial(String listen) {
     JsonObject json = new JsonObject();
     json.addProperty("listen", listen);
-    json.addProperty("device_quota_bytes", NodeConfig.DEFAULT_DEVICE_QUOTA_BYTES);
+    json.addProperty("device_quota_bytes", QuotaPolicy.DEFAULT_BYTES);
     return JsonFiles.gson().setPrettyPrinting().create().toJson(json) + "\n";
   }
 
@@ -70,8 +72,12 @@ record NodeSettings(
     if (listen == null) {
       throw new BlindrelayException("'listen' is missing; add one, such as \"0.0.0.0:7400\"");
     }
-    double quota =
-        number(json, "device_quota_bytes", NodeConfig.DEFAULT_DEVICE_QUOTA_BYTES, 0, 1e18);
+    double quotaBytes = number(json, "device_quota_bytes", QuotaPolicy.DEFAULT_BYTES, 0, 1e18);
+    double quotaDays =
+        number(json, "device_quota_days", QuotaPolicy.DEFAULT_DAYS, 0.00001, 100_000);
+    QuotaPolicy quota =
+        new QuotaPolicy(
+            (long) quotaBytes, (long) (quotaDays * TimeUnit.DAYS.toMillis(1)), WALL_CLOCK);
     double pace = number(json, "scrub_mib_per_second", 8, 0, 10_000);
     double hours = number(json, "scrub_every_hours", 7 * 24, 0.0001, 100_000);
     double days = number(json, "reclaim_after_days", 30, 0, 100_000);
@@ -80,8 +86,7 @@ record NodeSettings(
             (long) (pace * (1 << 20)),
             (long) (hours * TimeUnit.HOURS.toMillis(1)),
             (long) (days * TimeUnit.DAYS.toMillis(1)));
-    return new NodeSettings(
-        listen, address(json, "monitor"), (long) quota, pace > 0 ? scrub : null);
+    return new NodeSettings(listen, address(json, "monitor"), quota, pace > 0 ? scrub : null);
   }
 
   private static @Nullable String address(JsonObject json, String key) {

@@ -147,7 +147,7 @@ public final class ServerMain {
         self,
         signer,
         Organization.fromJson(organization),
-        directory.settings().deviceQuotaBytes(),
+        directory.settings().quota(),
         Runtime.getRuntime().maxMemory() / BUFFER_FRACTION);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.host.QuotaPolicy;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +26,12 @@ class NodeSettingsTest {
     ScrubPolicy weekly =
         new ScrubPolicy(8 << 20, Duration.ofDays(7).toMillis(), Duration.ofDays(30).toMillis());
     assertThat(read(NodeSettings.initial("h:1")))
-        .isEqualTo(new NodeSettings("h:1", null, 16L << 30, weekly));
+        .isEqualTo(
+            new NodeSettings(
+                "h:1",
+                null,
+                new QuotaPolicy(16L << 30, 30 * 86_400_000L, NodeSettings.WALL_CLOCK),
+                weekly));
   }
 
   @Test

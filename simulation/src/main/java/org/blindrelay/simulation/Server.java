@@ -14,6 +14,7 @@ import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEnvironment;
 import org.blindrelay.host.NodeEvents;
+import org.blindrelay.host.QuotaPolicy;
 import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
@@ -69,7 +70,7 @@ final class Server implements Durability.Replica {
             node(),
             world.nodeKeys.get(node()),
             organization(),
-            config.deviceQuotaBytes(),
+            QuotaPolicy.defaults(() -> world.scheduler.now() / MILLI),
             world.bufferBytes);
   }
 

@@ -6,11 +6,14 @@ import static org.blindrelay.chaos.cases.Vessel.sync;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.ClusterMap;
@@ -18,6 +21,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Statement;
+import org.blindrelay.host.QuotaPolicy;
 import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
@@ -27,8 +31,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(SharedHarbour.class)
 class QuotaTest {
-  private static final String SETTING = "device_quota_bytes";
-
   @Test
   void onlyStoredBytesCountAndWorkOverTheQuotaWaitsUntilItIsRaised(Vessel vessel)
       throws IOException {
@@ -37,7 +39,7 @@ class QuotaTest {
     byte[] video = Vessel.noise(5_000_000);
     vessel.document(tablet, "large").attach("video", video);
 
-    long usual = restartWithQuota(vessel, 1_000_000);
+    restartWithQuota(vessel, 1_000_000, QuotaPolicy.DEFAULT_DAYS);
     try {
       sendUnusableRecords(vessel, other, 1_000_000);
       vessel.document(other, "small").attach("photo", Vessel.noise(300_000));
@@ -49,12 +51,41 @@ class QuotaTest {
       assertThat(tablet.status().unackedChanges()).isEqualTo(1);
       assertThat(vessel.count(tablet)).as("it can still download").isEqualTo(1);
     } finally {
-      restartWithQuota(vessel, usual);
+      restartWithDefaults(vessel);
     }
 
     assertThat(sync(tablet).changesSent()).isEqualTo(1);
     sync(other);
     assertThat(vessel.attachment(other, "large", "video")).isEqualTo(video);
+  }
+
+  @Test
+  void aCarrierPaysOnlyForItsOwnPhotosAndItsQuotaComesBack(Vessel vessel) throws Exception {
+    Device chief = vessel.board("chief");
+    List<Device> crew = List.of(vessel.board("a"), vessel.board("b"), vessel.board("c"));
+    try (PeerServer server =
+        chief.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      for (Device mate : crew) {
+        vessel.document(mate, mate.name()).attach("photo", Vessel.noise(1_500_000));
+        mate.syncWithPeer("127.0.0.1:" + server.port(), Vessel.PATIENTLY);
+      }
+    }
+    restartWithQuota(vessel, 3_000_000, QuotaPolicy.DEFAULT_DAYS);
+    try {
+      assertThat(sync(chief).changesSent()).isEqualTo(3);
+
+      byte[] video = Vessel.noise(4_000_000);
+      vessel.document(chief, "large").attach("video", video);
+      assertThat(chief.sync(Vessel.PATIENTLY).problems())
+          .anyMatch(problem -> problem.contains("4,167 come back each hour"));
+      restartWithQuota(vessel, 3_000_000, 0.00001);
+      Thread.sleep(864); // That period.
+      sync(chief);
+      sync(crew.get(0));
+      assertThat(vessel.attachment(crew.get(0), "large", "video")).isEqualTo(video);
+    } finally {
+      restartWithDefaults(vessel);
+    }
   }
 
   /** Well signed, and with all that they need, so that only the last check refuses them. */
@@ -78,18 +109,19 @@ class QuotaTest {
     }
   }
 
-  /** Returns the quota as it was. */
-  private static long restartWithQuota(Vessel vessel, long bytes) throws IOException {
+  private static void restartWithDefaults(Vessel vessel) throws IOException {
+    restartWithQuota(vessel, QuotaPolicy.DEFAULT_BYTES, QuotaPolicy.DEFAULT_DAYS);
+  }
+
+  private static void restartWithQuota(Vessel vessel, long bytes, double days) throws IOException {
     vessel.cluster.down();
-    long before = 0;
     for (int node : Harbour.NODES) {
       Path file = vessel.cluster.dataDir(node).resolveSibling("node.json");
       JsonObject settings = JsonParser.parseString(Files.readString(file)).getAsJsonObject();
-      before = settings.get(SETTING).getAsLong();
-      settings.addProperty(SETTING, bytes);
+      settings.addProperty("device_quota_bytes", bytes);
+      settings.addProperty("device_quota_days", days);
       Files.writeString(file, settings.toString());
     }
     vessel.cluster.up();
-    return before;
   }
 }

@@ -16,8 +16,6 @@ import org.blindrelay.access.Organization;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
-import org.blindrelay.format.Decoder;
-import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
@@ -27,9 +25,11 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
+import org.blindrelay.host.QuotaPolicy;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.ManualLoop;
 import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.replica.Quota;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
@@ -305,8 +305,10 @@ class ScrubTest {
 
   @Test
   void aReclaimedPartIsGivenBackToItsUploadersQuotaOnce() {
-    String quota = "uploaded/" + author.publicKey();
-    engine.write(store.putMeta(new Batch(), quota, new Encoder().varint(10_000).toBytes()));
+    QuotaPolicy policy = QuotaPolicy.defaults(() -> 0);
+    Quota before = new Quota(store, author.publicKey(), policy);
+    before.charge(10_000, () -> {});
+    before.save();
     Part kept = Part.of(List.of(), noise());
     Part idle = Part.of(List.of(), noise());
     List.of(kept, idle).forEach(part -> space().addPart(part, author.publicKey()));
@@ -317,7 +319,7 @@ class ScrubTest {
       passAndWait();
     }
 
-    assertThat(new Decoder(store.meta(quota)).varint())
-        .isEqualTo(10_000 - 256 - idle.encoded().length);
+    assertThat(new Quota(store, author.publicKey(), policy).room())
+        .isEqualTo(before.room() + 256 + idle.encoded().length);
   }
 }
