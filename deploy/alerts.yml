@@ -40,7 +40,8 @@ groups:
         annotations:
           summary: No backup of the node has succeeded for two days. Check blindrelay-backup.service.
       - alert: BackupNeverMade
-        expr: blindrelay_backup_success_time_seconds == 0
+        # Over a range, since a failed scrape would else start the two days again.
+        expr: last_over_time(blindrelay_backup_success_time_seconds[1d]) == 0
         for: 2d
         annotations:
           summary: The node has no record of a backup. Check blindrelay-backup.service.
@@ -57,6 +58,23 @@ groups:
         for: 15m
         annotations:
           summary: Every ack waits for this disk or for both its peers'.
+      - alert: LinksNearLimit
+        expr: blindrelay_links_open / blindrelay_links_max > 0.8
+        for: 5m
+        annotations:
+          summary: The node will soon refuse devices. Add nodes, or raise its limit on open files if FileLimitLow fires too.
+      - alert: LinksRefused
+        expr: increase(blindrelay_links_refused_total[10m]) > 0
+        annotations:
+          summary: The node had no room for some links. Its log says what to do.
+      - alert: FileLimitLow
+        expr: blindrelay_links_max < 16384
+        annotations:
+          summary: The node's limit on open files costs it links. Install the current blindrelay.service.
+      - alert: FilesRunningOut
+        expr: process_open_fds{job="blindrelay"} / process_max_fds > 0.9
+        annotations:
+          summary: Devices' links alone never take so many descriptors. Raise the limit, and report it.
       - alert: Overloaded
         expr: histogram_quantile(0.99, rate(blindrelay_admission_wait_seconds_bucket[10m])) > 2.5
         for: 15m

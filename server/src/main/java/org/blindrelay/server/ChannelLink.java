@@ -23,6 +23,7 @@ import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.FramedLink;
 import org.blindrelay.transport.LinkThreads;
 import org.blindrelay.transport.Records;
+import org.blindrelay.transport.Tls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ final class ChannelLink extends FramedLink {
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(Records.MAX_BYTES + TLS_SLACK_BYTES));
 
   private final Reactor reactor;
+  private final LinkBudget budget;
   private final SSLEngine tls;
   private final Supplier<Hash> tlsPin;
   private final Executor pace;
@@ -81,17 +83,26 @@ final class ChannelLink extends FramedLink {
   private int unpacedBytes;
   private volatile long firstSentNanos = System.nanoTime();
 
-  private ChannelLink(Reactor reactor, SSLEngine tls, Supplier<Hash> tlsPin, Listener listener) {
+  private ChannelLink(
+      Reactor reactor, LinkBudget budget, SSLEngine tls, Supplier<Hash> tlsPin, Listener listener) {
     super(listener);
     this.reactor = reactor;
+    this.budget = budget;
     this.tls = tls;
     this.tlsPin = tlsPin;
     this.pace = reactor;
   }
 
-  private ChannelLink(Reactor reactor, SSLEngine tls, Hash pin, Acceptor acceptor, Executor pace) {
+  private ChannelLink(
+      Reactor reactor,
+      LinkBudget budget,
+      SSLEngine tls,
+      Hash pin,
+      Acceptor acceptor,
+      Executor pace) {
     super(acceptor);
     this.reactor = reactor;
+    this.budget = budget;
     this.tls = tls;
     this.tlsPin = () -> pin;
     this.pace = pace;
@@ -99,8 +110,13 @@ final class ChannelLink extends FramedLink {
   }
 
   static ChannelLink dial(
-      Reactor reactor, String address, SSLEngine tls, Supplier<Hash> tlsPin, Listener listener) {
-    ChannelLink link = new ChannelLink(reactor, tls, tlsPin, listener);
+      Reactor reactor,
+      LinkBudget budget,
+      String address,
+      SSLEngine tls,
+      Supplier<Hash> tlsPin,
+      Listener listener) {
+    ChannelLink link = new ChannelLink(reactor, budget, tls, tlsPin, listener);
     link.begin();
     LinkThreads.POOL.execute(
         () ->
@@ -120,12 +136,13 @@ final class ChannelLink extends FramedLink {
    */
   static void accept(
       Reactor reactor,
+      LinkBudget budget,
       SocketChannel channel,
       SSLEngine tls,
       Hash tlsPin,
       Acceptor acceptor,
       Executor pace) {
-    ChannelLink link = new ChannelLink(reactor, tls, tlsPin, acceptor, pace);
+    ChannelLink link = new ChannelLink(reactor, budget, tls, tlsPin, acceptor, pace);
     link.channel = channel;
     if (link.begin()) {
       link.attempt(
@@ -365,11 +382,10 @@ final class ChannelLink extends FramedLink {
       connecting.stop();
     }
     try (SocketChannel unusedSocket = channel) {
-      // This frees the engine's native memory. Nothing more is sent.
-      tls.closeOutbound();
-      tls.closeInbound();
+      Tls.release(tls, OUTGOING.get().clear());
     } catch (IOException ignored) {
       // It is gone either way.
     }
+    budget.release();
   }
 }

@@ -29,13 +29,15 @@ final class Monitor implements AutoCloseable {
   private record Page(int status, String text) {}
 
   private final Supervisor supervisor;
+  private final LinkBudget links;
   private final Path data;
   private final HttpServer server;
   private final ExecutorService threads =
       Executors.newFixedThreadPool(THREADS, task -> new Thread(task, "monitor"));
 
-  Monitor(String address, Supervisor supervisor, Path data) {
+  Monitor(String address, Supervisor supervisor, LinkBudget links, Path data) {
     this.supervisor = supervisor;
+    this.links = links;
     this.data = data;
     System.setProperty("jdk.httpserver.maxConnections", MAX_CONNECTIONS);
     System.setProperty("sun.net.httpserver.maxReqTime", MAX_EXCHANGE_SECONDS);
@@ -97,6 +99,7 @@ final class Monitor implements AutoCloseable {
     out.gauge("blindrelay_healthy", "What /healthz says, as 1 or 0.", replicas.isPresent() ? 1 : 0);
     replicas.ifPresent(all -> Gauges.ofReplicas(out, all));
     supervisor.meters().describe(out);
+    links.describe(out);
     Gauges.ofDisk(out, data);
     Gauges.ofProcess(out);
     return new Page(200, out.toString());

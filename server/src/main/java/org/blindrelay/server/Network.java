@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * listeners.
  */
 final class Network implements Dialer, AutoCloseable {
-  private static final int MAX_CONNECTIONS = 16_384;
   private static final int BACKLOG = 4096;
   private static final int ACCEPTS_PER_TURN = 64;
   private static final int ACCEPT_RETRY_MILLIS = 100;
@@ -43,8 +42,19 @@ final class Network implements Dialer, AutoCloseable {
   private final Reactor reactor =
       new Reactor(Runtime.getRuntime().availableProcessors(), broken::completeExceptionally);
 
+  private final LinkBudget budget;
+
   Network() {
+    this(LinkBudget.ofThisProcess());
+  }
+
+  Network(LinkBudget budget) {
+    this.budget = budget;
     reactor.start();
+  }
+
+  LinkBudget budget() {
+    return budget;
   }
 
   /** A loop on the network's own threads, so that a frame reaches it with no thread woken. */
@@ -60,8 +70,22 @@ final class Network implements Dialer, AutoCloseable {
   @Override
   public Link dial(String address, @Nullable Hash tlsPin, Link.Listener listener) {
     PinnedTrust trust = new PinnedTrust(tlsPin);
-    SSLEngine tls = Tls.engine(Tls.dialling(provider, trust), true);
-    return ChannelLink.dial(reactor, address, tls, trust::pin, listener);
+    SSLContext context = Tls.dialling(provider, trust);
+    SSLEngine tls = budget.takeOutgoing() ? engine(context, true) : null;
+    return tls == null
+        ? new FailedLink(reactor, listener, "this node has no file descriptors left for a link")
+        : ChannelLink.dial(reactor, budget, address, tls, trust::pin, listener);
+  }
+
+  /** For a link that the budget has counted. Null if descriptors have run out all the same. */
+  private @Nullable SSLEngine engine(SSLContext context, boolean dialled) {
+    try {
+      return Tls.engine(context, dialled);
+    } catch (RuntimeException e) {
+      budget.release();
+      Log.warn("cannot set up a link (" + e.getMessage() + "); check the limit on open files");
+      return null;
+    }
   }
 
   /**
@@ -76,7 +100,7 @@ final class Network implements Dialer, AutoCloseable {
       Supplier<Link.Listener> listeners,
       Executor pace) {
     try {
-      return new Port(address, identity, new Acceptor(MAX_CONNECTIONS, listeners), pace);
+      return new Port(address, identity, new Acceptor(budget, listeners), pace);
     } catch (IOException e) {
       throw Acceptor.cannotListen(address, e);
     }
@@ -156,9 +180,14 @@ final class Network implements Dialer, AutoCloseable {
           if (accepted == null) {
             return;
           }
-          SSLEngine engine = Tls.engine(tls, false);
+          SSLEngine engine = budget.takeIncoming() ? engine(tls, false) : null;
+          if (engine == null) {
+            accepted.close();
+            acceptor.dropOldestSilent(); // So that the next try finds room.
+            return;
+          }
           Conscrypt.setApplicationProtocols(engine, new String[] {Http2Farewell.ALPN});
-          ChannelLink.accept(reactor, accepted, engine, tlsPin, acceptor, pace);
+          ChannelLink.accept(reactor, budget, accepted, engine, tlsPin, acceptor, pace);
         }
       } catch (IOException e) {
         watch(0); // Out of file descriptors for now.

@@ -116,7 +116,9 @@ public final class ServerMain {
     CompletableFuture<Void> running =
         CompletableFuture.runAsync(supervisor, task -> new Thread(task, "supervisor").start());
     try (Monitor unusedMonitor =
-        monitor == null ? null : new Monitor(monitor, supervisor, directory.data())) {
+        monitor == null
+            ? null
+            : new Monitor(monitor, supervisor, network.budget(), directory.data())) {
       Polling.result(CompletableFuture.anyOf(supervisor.firstAttempt(), running));
       network.listen(address, tls, membership::accept, supervisor::behindGateway);
       Disk.write(directory.pid(), ProcessHandle.current().pid() + "\n");

@@ -5,13 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** The rules in deploy/alerts.yml. */
+/** The rules in deploy/alerts.yml, and the unit that they watch. */
 class AlertsTest {
+  private static String deployed(String file) throws IOException {
+    return Files.readString(Path.of("../deploy", file));
+  }
+
   @Test
-  void aNodeWithNoRecordOfABackupRaisesOne() throws IOException {
-    assertThat(Files.readString(Path.of("../deploy/alerts.yml")))
-        .containsPattern("expr: blindrelay_backup_success_time_seconds == 0\\s+for: 2d");
+  void aNodeWithNoRecordOfABackupRaisesOneThoughScrapesFail() throws IOException {
+    String rule = "last_over_time(blindrelay_backup_success_time_seconds[1d]) == 0";
+    assertThat(deployed("alerts.yml")).containsPattern(Pattern.quote(rule) + "\\s+for: 2d");
+  }
+
+  @Test
+  void theUnitAllowsAllTheLinksThatTheAlertExpects() throws IOException {
+    Matcher limit = Pattern.compile("LimitNOFILE=(\\d+)").matcher(deployed("blindrelay.service"));
+    assertThat(limit.find()).isTrue();
+    int links = new LinkBudget(() -> Long.parseLong(limit.group(1))).maxLinks();
+
+    assertThat(links).isEqualTo(LinkBudget.MAX_LINKS);
+    assertThat(deployed("alerts.yml")).contains("blindrelay_links_max < " + links + "\n");
   }
 }

@@ -7,6 +7,8 @@ import static org.blindrelay.server.Heard.await;
 import static org.blindrelay.server.Heard.next;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -33,6 +35,7 @@ import org.blindrelay.transport.Tls;
 import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.transport.TlsIdentity;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Hello;
 import org.conscrypt.Conscrypt;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -333,6 +336,129 @@ class LinkTest {
     for (Heard heard : diallers) {
       assertThat(await(heard.pin)).isEqualTo(NODE.pin());
     }
+  }
+
+  /** The test keeps both ends of every link, so that no finalizer can do the work. */
+  @ParameterizedTest
+  @EnumSource(names = {"DEVICE_TO_NODE", "NODE_TO_NODE", "CONSCRYPT_TO_CONSCRYPT"})
+  void aClosedLinkKeepsNoFileDescriptor(Pair pair) throws Exception {
+    listen(pair);
+    long before = openFiles();
+    for (int i = 0; i < 40; i++) {
+      Heard heard = new Heard();
+      Link link = dialer(pair).dial("127.0.0.1:" + port, null, heard);
+      link.send(frame(0, 10));
+      Heard listening = next(accepted);
+      next(listening.frames);
+      Link other = await(listening.link);
+      resources.addAll(List.of(link::abort, other::abort));
+      link.send(frame(1, 100_000));
+      other.send(frame(1, 100_000));
+      List.<Runnable>of(link::finish, link::abort, other::finish, other::abort).get(i % 4).run();
+      await(heard.reason);
+    }
+    awaitOpenFiles(before);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NODE_TO_NODE", "CONSCRYPT_TO_CONSCRYPT"})
+  void aFailedHandshakeKeepsNoFileDescriptor(Pair pair) throws Exception {
+    listen(pair);
+    long before = openFiles();
+    for (int i = 0; i < 10; i++) {
+      Heard heard = new Heard();
+      resources.add(dialer(pair).dial("127.0.0.1:" + port, Hash.ZERO, heard)::abort);
+      await(heard.reason);
+      for (byte[] sent :
+          List.of(new byte[0], new byte[9], new byte[] {22, 3, 1, 0, 4, 1, 0, 0, 0})) {
+        try (Socket plain = new Socket(ANY_PORT.getAddress(), port)) {
+          plain.getOutputStream().write(sent);
+          plain.shutdownOutput();
+          plain.getInputStream().readAllBytes();
+        }
+      }
+    }
+    awaitOpenFiles(before);
+  }
+
+  /**
+   * 120 descriptors leave 20 links: devices get 16, others who dial 2 more, and the node's own 2.
+   */
+  @Test
+  void aFullNodeRefusesDevicesFirstAndItsOwnDialsLastAndThenServesAgain() throws Exception {
+    Network small = new Network(new LinkBudget(() -> 120));
+    resources.add(small);
+    int full = small.listen(ANY_PORT, NODE, Echo::new, pace).number();
+    Network.Port other = NETWORK.listen(ANY_PORT, NODE, Echo::new, pace);
+    resources.add(other);
+    Hello.Builder hello = Hello.newBuilder().setDeviceCredential(ByteString.EMPTY);
+    Frame device = Frame.newBuilder().setHello(hello).build();
+    Frame peer = Frame.newBuilder().setHello(hello.setNode(1)).build();
+
+    List<Heard> served = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      served.add(call(NETWORK, full, device));
+    }
+    served.add(call(NETWORK, full, peer));
+    assertThat(await(call(NETWORK, full, device).reason)).contains("too many connections");
+    served.add(callUntilServed(full, peer));
+    assertThat(call(NETWORK, full, peer).frames).isEmpty();
+    served.add(call(small, other.number(), peer));
+    served.add(call(small, other.number(), peer));
+    assertThat(await(call(small, other.number(), peer).reason)).contains("no file descriptors");
+    assertThat(served).allMatch(heard -> heard.frames.size() == 1 && !heard.reason.isDone());
+
+    for (Heard heard : served.subList(0, 5)) {
+      await(heard.link).abort();
+    }
+    assertThat(callUntilServed(full, device).frames).containsExactly(device);
+  }
+
+  private static final class Echo implements Link.Listener {
+    @Override
+    public void opened(Link link, Hash tlsPin) {}
+
+    @Override
+    public void received(Link link, Frame frame) {
+      link.send(frame);
+    }
+
+    @Override
+    public void closed(Link link, String reason) {}
+  }
+
+  /** Returns once a first frame has been answered, or its link has closed. */
+  private Heard call(Dialer from, int to, Frame first) throws InterruptedException {
+    Heard heard = new Heard();
+    Link link = from.dial("127.0.0.1:" + to, NODE.pin(), heard);
+    resources.add(0, link::abort);
+    link.send(first);
+    for (int i = 0; i < 10_000 && heard.frames.isEmpty() && !heard.reason.isDone(); i++) {
+      Thread.sleep(5);
+    }
+    return heard;
+  }
+
+  /** A link's room is free a moment after its other end has closed. */
+  private Heard callUntilServed(int to, Frame first) throws InterruptedException {
+    Heard heard = call(NETWORK, to, first);
+    for (int i = 0; i < 200 && heard.frames.isEmpty(); i++) {
+      heard = call(NETWORK, to, first);
+    }
+    return heard;
+  }
+
+  private static long openFiles() {
+    return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+        .getOpenFileDescriptorCount();
+  }
+
+  /** Allows for a few jars that were opened meanwhile. */
+  private static void awaitOpenFiles(long before) throws InterruptedException {
+    for (int i = 0; i < 300 && openFiles() > before + 8; i++) {
+      Thread.sleep(10);
+    }
+    assertThat(openFiles() - before).as("files left open").isLessThanOrEqualTo(8);
   }
 
   @Test

@@ -10,21 +10,33 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.wire.Frame;
 
 /**
  * Bounds the connections to one port, from before their handshakes. One that has yet to send a
  * frame is <em>silent</em>, and the oldest of those gives way when there are too many.
  */
 public final class Acceptor {
-  private final int maxConnections;
+  /** How much room there is. It may change while the port is open. */
+  public interface Limits {
+    /** A quarter of these may be silent. */
+    int maxConnections();
+
+    /** Whether there is room for the sender of this first frame. */
+    default boolean admits(Frame first) {
+      return true;
+    }
+  }
+
+  private final Limits limits;
   private final Supplier<Link.Listener> listeners;
   private final Set<FramedLink> connections = new HashSet<>();
   private final Set<FramedLink> silent = new LinkedHashSet<>();
   private boolean closed;
 
-  /** A quarter of {@code maxConnections} may be silent. Each link gets its own listener. */
-  public Acceptor(int maxConnections, Supplier<Link.Listener> listeners) {
-    this.maxConnections = maxConnections;
+  /** Each link gets its own listener. */
+  public Acceptor(Limits limits, Supplier<Link.Listener> listeners) {
+    this.limits = limits;
     this.listeners = listeners;
   }
 
@@ -45,9 +57,17 @@ public final class Acceptor {
     open.forEach(Link::abort);
   }
 
-  synchronized boolean admit(FramedLink link) {
-    if (silent.size() >= maxConnections / 4) {
+  /** Has the oldest silent connection give way, if there is one. */
+  public synchronized void dropOldestSilent() {
+    if (!silent.isEmpty()) {
       silent.iterator().next().abort();
+    }
+  }
+
+  synchronized boolean admit(FramedLink link) {
+    int maxConnections = limits.maxConnections();
+    if (silent.size() >= maxConnections / 4) {
+      dropOldestSilent();
     }
     return !closed
         && connections.size() < maxConnections
@@ -59,8 +79,13 @@ public final class Acceptor {
     return listeners.get();
   }
 
-  synchronized void hasSpoken(FramedLink link) {
-    silent.remove(link);
+  /** Returns whether the link may go on. One that may not still gives way like a silent one. */
+  synchronized boolean hasSpoken(FramedLink link, Frame first) {
+    boolean admitted = limits.admits(first);
+    if (admitted) {
+      silent.remove(link);
+    }
+    return admitted;
   }
 
   synchronized void leave(FramedLink link) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class FramedLink implements Link {
   static final String ENDED = "the other side closed the link";
+  private static final String FULL = "there are too many connections";
 
   private final AtomicLong sent = new AtomicLong();
   private final AtomicLong received = new AtomicLong();
@@ -88,7 +89,7 @@ public abstract class FramedLink implements Link {
   protected final boolean begin() {
     deadlines.start();
     if (acceptor != null && !acceptor.admit(this)) {
-      drop("there are too many connections");
+      drop(FULL);
     }
     return !closed;
   }
@@ -317,7 +318,10 @@ public abstract class FramedLink implements Link {
       if (!spoken && acceptor != null) {
         spoken = true;
         deadlines.hasSpoken();
-        acceptor.hasSpoken(this);
+        if (!acceptor.hasSpoken(this, frame)) {
+          refuse(FULL);
+          return;
+        }
       }
       try {
         listener.received(this, frame);

@@ -32,7 +32,8 @@ public final class PeerListener implements AutoCloseable {
       }
       ServerSocket server =
           new ServerSocket(address.getPort(), MAX_CONNECTIONS, address.getAddress());
-      PeerListener listener = new PeerListener(server, new Acceptor(MAX_CONNECTIONS, listeners));
+      PeerListener listener =
+          new PeerListener(server, new Acceptor(() -> MAX_CONNECTIONS, listeners));
       LinkThreads.POOL.execute(() -> listener.acceptAll(tls, identity.pin()));
       return listener;
     } catch (IOException e) {

@@ -3,6 +3,8 @@ package org.blindrelay.transport;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -19,6 +21,9 @@ final class SocketLink extends FramedLink {
   private @Nullable TlsStream out;
   private boolean writeWaits;
   private @Nullable Connection chosen;
+
+  /** Dialled connections that finished their handshakes before one was chosen. */
+  private final List<Connection> rivals = new ArrayList<>();
 
   private SocketLink(Listener listener) {
     super(listener);
@@ -41,7 +46,9 @@ final class SocketLink extends FramedLink {
     SocketLink link = new SocketLink(acceptor);
     link.sockets.add(socket);
     if (link.begin()) {
-      link.run(() -> link.serve(link.new Connection(socket, Tls.engine(tls, false), () -> tlsPin)));
+      link.run(
+          () ->
+              link.serve(link.new Connection(socket, () -> Tls.engine(tls, false), () -> tlsPin)));
     }
   }
 
@@ -62,8 +69,21 @@ final class SocketLink extends FramedLink {
 
   private Connection greet(Socket socket, @Nullable Hash tlsPin) throws IOException {
     PinnedTrust trust = new PinnedTrust(tlsPin);
-    SSLEngine engine = Tls.engine(Tls.dialling(Tls.installed(), trust), true);
-    return new Connection(socket, engine, trust::pin);
+    SSLContext tls = Tls.dialling(Tls.installed(), trust);
+    Connection connection = new Connection(socket, () -> Tls.engine(tls, true), trust::pin);
+    synchronized (state) {
+      rivals.add(connection);
+      releaseLosers();
+    }
+    return connection;
+  }
+
+  private void releaseLosers() {
+    if (chosen != null) {
+      rivals.remove(chosen);
+      rivals.forEach(loser -> loser.stream.release());
+      rivals.clear();
+    }
   }
 
   /**
@@ -76,7 +96,7 @@ final class SocketLink extends FramedLink {
     private int handshakeSent;
     private int handshakeReceived;
 
-    Connection(Socket socket, SSLEngine engine, Supplier<Hash> pin) throws IOException {
+    Connection(Socket socket, Supplier<SSLEngine> engine, Supplier<Hash> pin) throws IOException {
       stream = new TlsStream(socket, engine, bytes -> count(bytes, 0), bytes -> count(0, bytes));
       stream.shakeHands();
       tlsPin = pin.get();
@@ -98,6 +118,7 @@ final class SocketLink extends FramedLink {
     void choose() {
       synchronized (state) {
         chosen = this;
+        releaseLosers();
         countSent(handshakeSent - (int) bytesSent());
         countReceived(handshakeReceived - (int) bytesReceived());
       }

@@ -1,11 +1,13 @@
 package org.blindrelay.transport;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.Provider;
 import java.security.Security;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,26 @@ public final class Tls {
     engine.setUseClientMode(dialled);
     engine.setEnabledProtocols(new String[] {VERSION});
     return engine;
+  }
+
+  /**
+   * Frees an engine's native memory and file descriptors now, in whatever state it is. Conscrypt
+   * keeps them until its last output has been taken, so that is taken and thrown away.
+   *
+   * @param scratch room for one TLS record
+   */
+  public static void release(SSLEngine engine, ByteBuffer scratch) {
+    engine.closeOutbound();
+    try {
+      try {
+        while (!engine.isOutboundDone()
+            && engine.wrap(ByteBuffer.allocate(0), scratch.duplicate()).bytesProduced() > 0) {}
+      } finally {
+        engine.closeInbound();
+      }
+    } catch (SSLException ignored) {
+      // The other side has not said goodbye in TLS's way. Links have their own.
+    }
   }
 
   /** For one connection, so that it resumes no session and its trust is always asked. */

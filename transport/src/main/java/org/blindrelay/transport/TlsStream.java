@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -42,15 +43,15 @@ final class TlsStream {
   private final byte[] outgoing = new byte[RECORD_BYTES];
 
   /** {@code sent} and {@code received} are told of the bytes on the socket. */
-  TlsStream(Socket socket, SSLEngine engine, IntConsumer sent, IntConsumer received)
+  TlsStream(Socket socket, Supplier<SSLEngine> engine, IntConsumer sent, IntConsumer received)
       throws IOException {
     socket.setTcpNoDelay(true);
     this.socket = socket;
-    this.engine = engine;
     this.in = socket.getInputStream();
     this.out = socket.getOutputStream();
     this.sent = sent;
     this.received = received;
+    this.engine = engine.get(); // Last, so that a socket that is closed already leaves none behind.
   }
 
   void shakeHands() throws IOException {
@@ -61,7 +62,7 @@ final class TlsStream {
           throw new EOFException(FramedLink.ENDED);
         }
       }
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       release();
       throw e;
     }
@@ -93,14 +94,9 @@ final class TlsStream {
     }
   }
 
-  /** Frees the engine's native memory. Nothing more is sent. */
+  /** Frees the engine's native resources. Nothing more is sent. */
   void release() {
-    try {
-      engine.closeOutbound();
-      engine.closeInbound();
-    } catch (SSLException ignored) {
-      // The other side has not said goodbye in TLS's way. Links have their own.
-    }
+    Tls.release(engine, ByteBuffer.allocate(RECORD_BYTES));
   }
 
   /** Computes and sends what TLS needs to for itself, and returns what it then waits for. */

@@ -20,7 +20,7 @@ class FramedLinkTest {
   private final Ear dialled = new Ear();
   private final Ear accepted = new Ear();
   private final End dialler = new End(dialled);
-  private final End listener = new End(new Acceptor(4, () -> accepted));
+  private final End listener = new End(new Acceptor(() -> 4, () -> accepted));
   private final Random random = new Random(1);
 
   private static final class Ear implements Link.Listener {
@@ -127,7 +127,7 @@ class FramedLinkTest {
       byte[] garbled = sound.clone();
       garbled[random.nextInt(garbled.length)] = (byte) random.nextInt();
       Ear ear = new Ear();
-      new End(new Acceptor(4, () -> ear)).read(garbled, 0, garbled.length);
+      new End(new Acceptor(() -> 4, () -> ear)).read(garbled, 0, garbled.length);
       assertThat(ear.reasons).hasSizeLessThan(2);
       refused += ear.reasons.size();
     }
