@@ -26,6 +26,11 @@ groups:
         for: 15m
         annotations:
           summary: Add room or nodes. A node with 1 GiB left refuses uploads.
+      - alert: DeviceAtQuota
+        expr: increase(blindrelay_uploads_at_quota_total[3h]) > 0
+        for: 6h
+        annotations:
+          summary: A device has stayed at its quota for hours. The node's log has its key; ask the administrator about it.
       - alert: DamageNotRepaired
         expr: blindrelay_damaged_objects > 0
         for: 15m

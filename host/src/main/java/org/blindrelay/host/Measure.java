@@ -13,6 +13,7 @@ public enum Measure {
   LEASES(Kind.COUNT, "Answers given under a read lease."),
   LEASE_STALL(Kind.MICROS, "How long a lease held up receipts, for each one that did."),
   REFUSALS(Kind.COUNT, "Requests that this node's replicas refused."),
+  UPLOADS_AT_QUOTA(Kind.COUNT, "Puts from devices with under a tenth of their quota left."),
   FSYNC(Kind.MICROS, "One fsync of the store's log."),
   LINKS_DIALLED(Kind.COUNT, "Links that this node opened to other nodes, for data."),
   LINKS_ACCEPTED(Kind.COUNT, "Links that devices and other nodes opened to this node, for data."),

@@ -12,11 +12,21 @@ public final class Refused extends BlindrelayException {
 
   private final Refusal.Reason reason;
   private final String detail;
+  private final int retryAfterMillis;
 
   public Refused(Refusal.Reason reason, String detail) {
+    this(reason, detail, 0);
+  }
+
+  private Refused(Refusal.Reason reason, String detail, int retryAfterMillis) {
     super(detail);
     this.reason = reason;
     this.detail = detail;
+    this.retryAfterMillis = retryAfterMillis;
+  }
+
+  public static Refused busy(String detail, int retryAfterMillis) {
+    return new Refused(Refusal.Reason.BUSY, detail, retryAfterMillis);
   }
 
   public static Refused wrongEpoch() {
@@ -32,6 +42,8 @@ public final class Refused extends BlindrelayException {
   }
 
   public Frame.Builder frame() {
-    return Wire.refusal(reason, detail);
+    return retryAfterMillis > 0
+        ? Wire.busy(detail, retryAfterMillis)
+        : Wire.refusal(reason, detail);
   }
 }

@@ -7,6 +7,8 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.host.Measure;
+import org.blindrelay.host.NodeEvents;
 import org.blindrelay.host.QuotaPolicy;
 import org.blindrelay.reconcile.Holdings;
 import org.blindrelay.reconcile.Refused;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Quota {
   /** About what an object's index rows take, so that tiny ones are not free. */
   private static final int BYTES_PER_OBJECT = 256;
+
+  private static final int RETRY_MILLIS = 3000;
+  private static final int LOG_EVERY_MILLIS = 60_000;
 
   /** The totals that 0.3.0 kept under "uploaded/" have no date, and are not read. */
   private static final String ROW = "quota/";
@@ -53,6 +58,7 @@ public final class Quota {
   private final PublicKey device;
   private final QuotaPolicy policy;
   private @Nullable Level level;
+  private boolean isFirstThisMinute;
 
   public Quota(Store store, PublicKey device, QuotaPolicy policy) {
     this.store = store;
@@ -63,7 +69,7 @@ public final class Quota {
   /** Stores an object and counts it, or throws {@link Refused}. One that is refused is free. */
   public void charge(int bytes, Runnable storing) {
     if (cost(bytes) > room()) {
-      throw refusal();
+      throw refusal(cost(bytes));
     }
     storing.run();
     level = level().plus(cost(bytes));
@@ -96,6 +102,16 @@ public final class Quota {
     Level.read(store, charge.payer()).plus(-cost(charge.bytes())).write(store, charge.payer());
   }
 
+  /** Tells the operator of a device that uploads with under a tenth of its quota left. */
+  void report(NodeEvents events) {
+    if (level != null && room() < policy.bytes() / 10.0) {
+      events.measured(Measure.UPLOADS_AT_QUOTA, 1);
+      if (isFirstThisMinute) {
+        events.log("device " + device + " is at its quota");
+      }
+    }
+  }
+
   public void save() {
     if (level != null) {
       level.write(store, device);
@@ -111,25 +127,29 @@ public final class Quota {
     return policy.bytes() - level().bytes;
   }
 
-  /** Neither a lowered quota nor a clock that went back makes a device wait for over a period. */
+  /** Neither a lowered quota nor a clock that went back prolongs a wait. */
   private Level level() {
     if (level == null) {
       Level saved = Level.read(store, device);
       long now = policy.clock().getAsLong();
+      isFirstThisMinute = now / LOG_EVERY_MILLIS != saved.atMillis / LOG_EVERY_MILLIS;
       double drained = policy.regainedIn(Math.max(0, now - saved.atMillis));
       level = new Level(Math.min(saved.bytes, (double) policy.bytes()), now).plus(-drained);
     }
     return level;
   }
 
-  private Refused refusal() {
-    return new Refused(
-        Refusal.Reason.OVER_QUOTA,
+  /** A device whose object will soon fit is only slowed, so its sync goes on. */
+  private Refused refusal(int cost) {
+    String words =
         String.format(
             Locale.ROOT,
             "this device is over its quota of %,d bytes, of which %,.0f come back each hour; its"
                 + " work is kept, so sync again later, or ask the operator to raise the quota",
             policy.bytes(),
-            policy.regainedIn(TimeUnit.HOURS.toMillis(1))));
+            policy.regainedIn(TimeUnit.HOURS.toMillis(1)));
+    return cost <= policy.bytes() && cost <= policy.regainedIn(RETRY_MILLIS)
+        ? Refused.busy(words, RETRY_MILLIS)
+        : new Refused(Refusal.Reason.OVER_QUOTA, words);
   }
 }

@@ -90,6 +90,7 @@ final class Writes {
           () -> takeItem(Item.parseStored(space.id(), put.getItems(index).toByteArray()), index));
     }
     quota.save();
+    quota.report(replica.shard.host.events());
     if (refused != null && !replica.shard.disk.hasRoom()) {
       refused = diskFull(); // It may have kept out the very grant that is missing.
     } else if (refused != null && holdings.isAccessDamaged(space.id())) {

@@ -1,6 +1,7 @@
 package org.blindrelay.replica;
 
 import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -98,11 +99,11 @@ class QuotaTest {
   }
 
   @Test
-  void anAbuserGetsOneQuotaAtOnceAndOneMoreInEachPeriod() {
+  void anAbuserGetsOneQuotaAtOnceAndOneMoreEachDay() {
     long stored = fill(tablet);
     assertThat(stored).isBetween(QUOTA - 2 * PHOTO, QUOTA);
-    for (int day = 0; day < 90; day++) {
-      now += DAYS.toMillis(1);
+    for (int hour = 0; hour < 3 * 24; hour++) {
+      now += HOURS.toMillis(1);
       stored += fill(tablet);
     }
     assertThat(stored).isBetween(4 * QUOTA - 4 * PHOTO, 4 * QUOTA);
@@ -110,7 +111,7 @@ class QuotaTest {
     now += DAYS.toMillis(1000);
     assertThat(fill(tablet)).as("idle years are not saved up").isLessThanOrEqualTo(QUOTA);
     assertThatThrownBy(() -> quotaOf(tablet).charge(PHOTO, () -> {}))
-        .hasMessageContaining("23,860,929 come back each hour");
+        .hasMessageContaining("715,827,883 come back each hour");
   }
 
   @Test
@@ -138,10 +139,10 @@ class QuotaTest {
   void neitherAClockThatWentBackNorALoweredQuotaProlongsTheWait() {
     fill(tablet);
     now -= DAYS.toMillis(10_000);
-    policy = new QuotaPolicy(QUOTA / 100, policy.periodMillis(), policy.clock());
+    policy = new QuotaPolicy(QUOTA / 100, policy.bytesPerDay(), policy.clock());
     assertThat(upload(tablet, PHOTO)).isFalse();
 
-    now += DAYS.toMillis(1);
+    now += 20_000;
     assertThat(upload(tablet, PHOTO)).isTrue();
   }
 }

@@ -33,7 +33,7 @@ record NodeSettings(
           "listen",
           "monitor",
           "device_quota_bytes",
-          "device_quota_days",
+          "device_quota_bytes_per_day",
           "scrub_mib_per_second",
           "scrub_every_hours",
           "reclaim_after_days");
@@ -73,11 +73,9 @@ record NodeSettings(
       throw new BlindrelayException("'listen' is missing; add one, such as \"0.0.0.0:7400\"");
     }
     double quotaBytes = number(json, "device_quota_bytes", QuotaPolicy.DEFAULT_BYTES, 0, 1e18);
-    double quotaDays =
-        number(json, "device_quota_days", QuotaPolicy.DEFAULT_DAYS, 0.00001, 100_000);
-    QuotaPolicy quota =
-        new QuotaPolicy(
-            (long) quotaBytes, (long) (quotaDays * TimeUnit.DAYS.toMillis(1)), WALL_CLOCK);
+    double perDay =
+        number(json, "device_quota_bytes_per_day", QuotaPolicy.DEFAULT_BYTES_PER_DAY, 0, 1e18);
+    QuotaPolicy quota = new QuotaPolicy((long) quotaBytes, (long) perDay, WALL_CLOCK);
     double pace = number(json, "scrub_mib_per_second", 8, 0, 10_000);
     double hours = number(json, "scrub_every_hours", 7 * 24, 0.0001, 100_000);
     double days = number(json, "reclaim_after_days", 30, 0, 100_000);

@@ -30,7 +30,7 @@ class NodeSettingsTest {
             new NodeSettings(
                 "h:1",
                 null,
-                new QuotaPolicy(16L << 30, 30 * 86_400_000L, NodeSettings.WALL_CLOCK),
+                new QuotaPolicy(16L << 30, 16L << 30, NodeSettings.WALL_CLOCK),
                 weekly));
   }
 

@@ -39,7 +39,7 @@ class QuotaTest {
     byte[] video = Vessel.noise(5_000_000);
     vessel.document(tablet, "large").attach("video", video);
 
-    restartWithQuota(vessel, 1_000_000, QuotaPolicy.DEFAULT_DAYS);
+    restartWithQuota(vessel, 1_000_000, 0);
     try {
       sendUnusableRecords(vessel, other, 1_000_000);
       vessel.document(other, "small").attach("photo", Vessel.noise(300_000));
@@ -70,16 +70,15 @@ class QuotaTest {
         mate.syncWithPeer("127.0.0.1:" + server.port(), Vessel.PATIENTLY);
       }
     }
-    restartWithQuota(vessel, 3_000_000, QuotaPolicy.DEFAULT_DAYS);
+    restartWithQuota(vessel, 3_000_000, 100_000);
     try {
       assertThat(sync(chief).changesSent()).isEqualTo(3);
 
-      byte[] video = Vessel.noise(4_000_000);
+      byte[] video = Vessel.noise(7_000_000);
       vessel.document(chief, "large").attach("video", video);
       assertThat(chief.sync(Vessel.PATIENTLY).problems())
           .anyMatch(problem -> problem.contains("4,167 come back each hour"));
-      restartWithQuota(vessel, 3_000_000, 0.00001);
-      Thread.sleep(864); // That period.
+      restartWithQuota(vessel, 3_000_000, QuotaPolicy.DEFAULT_BYTES_PER_DAY * 4);
       sync(chief);
       sync(crew.get(0));
       assertThat(vessel.attachment(crew.get(0), "large", "video")).isEqualTo(video);
@@ -110,16 +109,16 @@ class QuotaTest {
   }
 
   private static void restartWithDefaults(Vessel vessel) throws IOException {
-    restartWithQuota(vessel, QuotaPolicy.DEFAULT_BYTES, QuotaPolicy.DEFAULT_DAYS);
+    restartWithQuota(vessel, QuotaPolicy.DEFAULT_BYTES, QuotaPolicy.DEFAULT_BYTES_PER_DAY);
   }
 
-  private static void restartWithQuota(Vessel vessel, long bytes, double days) throws IOException {
+  private static void restartWithQuota(Vessel vessel, long bytes, long perDay) throws IOException {
     vessel.cluster.down();
     for (int node : Harbour.NODES) {
       Path file = vessel.cluster.dataDir(node).resolveSibling("node.json");
       JsonObject settings = JsonParser.parseString(Files.readString(file)).getAsJsonObject();
       settings.addProperty("device_quota_bytes", bytes);
-      settings.addProperty("device_quota_days", days);
+      settings.addProperty("device_quota_bytes_per_day", perDay);
       Files.writeString(file, settings.toString());
     }
     vessel.cluster.up();
