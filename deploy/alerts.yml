@@ -30,7 +30,7 @@ groups:
         expr: increase(blindrelay_uploads_at_quota_total[3h]) > 0
         for: 6h
         annotations:
-          summary: A device has stayed at its quota for hours. The node's log has its key; ask the administrator about it.
+          summary: A device has stayed at its quota for hours. The node's log has its id; ask the administrator about it.
       - alert: DamageNotRepaired
         expr: blindrelay_damaged_objects > 0
         for: 15m

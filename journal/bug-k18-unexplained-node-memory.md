@@ -22,3 +22,20 @@ All were up to date every time. These are node 0's figures in MB; the others' we
 **The rest grew by 2 MB a surge, and had not stopped.** The caches may reach 128 MB of RocksDB's blocks and 16 MB of recent bodies for each shard, besides the memtables. The JVM counted 112 MB as "other",
 where the recent bodies are. With the block cache cut to 8 MB, in a run of 128 surges in 23 minutes, it still grew by 1 MB a surge, to 314 MB, and a third of that growth was the JVM's. So the block cache is about half of it.
 Whether the rest is a cache that is still filling, the allocator, or a leak, these runs were too short to tell. No node failed.
+
+## After closed links were freed
+
+[Closed links kept their TLS engines](bug-handles-1-closed-links-keep-descriptors.md) until a full collection. With 600 tablets coming and going, a study of 0.3.0
+measured a node growing from 319 to 593 MB over 10,500 links, which is 28 kB a link. With the fix, the same trial went from 283 to 368 MB.
+I then split node 0's resident memory by address, in MiB:
+
+| Links so far | Heap | All else |
+| --: | --: | --: |
+| 11,154 | 224 | 145.8 |
+| 13,691 | 244 | 146.5 |
+| 17,440 | 270 | 146.9 |
+| 19,300, once the heap had been enlarged | 546 | 149.7 |
+
+So links no longer grow the memory outside the heap: under 0.2 kB each. The remaining 8 kB a link are in the heap, whose old generation filled until the
+collector enlarged it. That is one run of ten minutes with hardly any writes. The surges above were not repeated. Their 120 links would have left
+about 0.8 MB on each node, which is near the unexplained part, but short links may have been collected young. The entry stays open.

@@ -1,0 +1,36 @@
+# The quota shut an honest tablet out on its third voyage
+
+Status: fixed.
+
+The quota was a total for life, and fell on whoever uploaded. A crew of 8 takes 6 GB of photos a voyage, and the first tablet in port carries them all.
+A study of 0.3.0 saw it pass 16 GiB on the third voyage. Its own photos alone would have taken 23.
+
+That study's trial divides the bytes and the quota by 250, and runs 25 voyages in a minute. It does not scale time.
+
+| Option | Result |
+| --- | --- |
+| A larger total, or one pooled over a space's members | On paper: it only moves the day. A fleet-wide space would give one device 40,000 quotas. |
+| Forgive what shipmates have fetched, or have matched with uploads of their own | On paper: it needs no clock, but two stolen tablets could forgive each other without end. |
+| Make carried work free | On paper: an abuser would have its shipmates upload for it. |
+| Refuse a bundle whose author is over its quota | On paper: an abuser's bundle would hold up the honest carrier's work that builds on it. |
+| A bucket that drains in 30 days, with carried photos passing to their author | Built first. The trial stopped at voyage 22, and passed with a month scaled to 20 s. But a full tablet regained only 24 MB an hour, so a voyage's photos would hold up its text for 31 hours. |
+| **The same, with a rate of its own, 16 GiB a day, and a sync that waits** | Chosen. The trial passes as written. |
+
+The first design is the commit "Let the quota drain, and charge carried photos to their author".
+
+**What the trial shows.** Voyages 20 to 23 took 0.2 s each. The last two were slowed, to 8 and 15 s, and sent 4 and 5 MB more than their 24, since what is refused is
+sent again. The trial scales the burst but not the rate, and allows seconds where life allows a month, so it says little about years.
+`replica.QuotaTest` runs ten years at full size on a simulated clock.
+
+**The price.** One device could add 16 GiB to a partition for good. It can now add that much each day, until it is revoked or the operator lowers the rate.
+That is 0.6% of the 3 TB a day that the study projects for the fleet's disks, for each copy and each partition that the device can write to.
+So the node now logs such a device, and an alert fires.
+
+**Passing on.** When a bundle is stored, what its uploader paid for its parts moves to the author, as far as the author has room. No charge vanishes,
+so any group of devices is bound by the sum of its quotas. A part's row goes on naming the carrier. A second bundle that names the same part can therefore move
+more of the carrier's count to that bundle's author. That keeps the sum, and spares a write for each part.
+
+**The clock** is the wall clock, since the quota should come back while a node is down. Running time, as the scrub keeps it, would need a write on a timer
+in every partition. A jump ahead gives at most one quota, and after a jump back the count goes on from the new time.
+
+**The totals of 0.3.0** have no date, and are not read. Every device starts with an empty bucket.
