@@ -10,6 +10,7 @@ import org.blindrelay.format.LruMap;
 import org.blindrelay.host.KnownRevocations;
 import org.blindrelay.reconcile.KnownDecisions;
 import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.wire.ReceiptContext;
 
 /** Gives a shard's receipts their {@linkplain KnownDecisions contexts}. */
 final class ReceiptContexts {
@@ -42,6 +43,12 @@ final class ReceiptContexts {
       known = new Cached(inputs, KnownDecisions.encode(access, list, generation));
       cache.put(space, known);
     }
-    return known.context;
+    if (known.context.isEmpty()) {
+      return known.context;
+    }
+    // Messages that are joined end to end are read as one.
+    long now = replica.shard.loop.unixSeconds();
+    return known.context.concat(
+        ReceiptContext.newBuilder().setUnixSeconds(now).build().toByteString());
   }
 }

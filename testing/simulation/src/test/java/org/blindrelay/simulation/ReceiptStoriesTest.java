@@ -21,6 +21,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.ReceiptProof;
 import org.blindrelay.reconcile.ReceiptProof.Validity;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.FileIntake;
 import org.blindrelay.sync.FileOutput;
 import org.blindrelay.sync.FileReceipts;
@@ -54,6 +55,21 @@ class ReceiptStoriesTest {
     List.of(author, reader).forEach(quay::upToDate);
 
     assertThat(List.of(provedBy(author), provedBy(reader))).containsOnly(List.of(report));
+  }
+
+  @Test
+  void eachReceiptHasItsSignersClock() throws Exception {
+    write(1);
+    List.of(author, reader).forEach(quay::upToDate);
+
+    long now = TaskLoop.START_UNIX_SECONDS + quay.world.scheduler.now() / 1_000_000;
+    for (Tablet tablet : List.of(author, reader)) {
+      ReceiptQuorum quorum = ReceiptQuorum.parseFrom(proofs(tablet, null).get(0).receipts());
+      for (ReceiptQuorum.Signed signed : quorum.getSignedList()) {
+        assertThat(ReceiptContext.parseFrom(signed.getReceipt().getContext()).getUnixSeconds())
+            .isBetween(TaskLoop.START_UNIX_SECONDS, now);
+      }
+    }
   }
 
   @Test

@@ -9,6 +9,9 @@ import org.blindrelay.reconcile.Loop;
 
 /** One thread of a program. It runs its tasks in order, a few in each turn, at uneven speed. */
 public final class TaskLoop implements Loop {
+  /** The calendar's time when a run begins. */
+  public static final long START_UNIX_SECONDS = 1_800_000_000;
+
   private static final int MAX_TASKS_PER_TURN = 4;
   private static final int MAX_WAKE_MICROS = 150;
 
@@ -69,6 +72,11 @@ public final class TaskLoop implements Loop {
   @Override
   public long nowMillis() {
     return program.clockMillis();
+  }
+
+  @Override
+  public long unixSeconds() {
+    return START_UNIX_SECONDS + scheduler.now() / 1_000_000;
   }
 
   private void wake() {
