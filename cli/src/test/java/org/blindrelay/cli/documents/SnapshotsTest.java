@@ -7,6 +7,7 @@ import static org.blindrelay.cli.port.Port.SYNC;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -166,7 +167,7 @@ class SnapshotsTest extends WithPort {
   void aFirstSyncMakesALongDocumentReadableBeforeItsHistoryHasArrived() throws Exception {
     String space = "first";
     String value = document(publisher(space), space).json();
-    BadLink link = new BadLink(350_000, 100_000);
+    BadLink link = new BadLink(0, 100_000).hanging(Duration.ofSeconds(3));
     Device joined = port.newcomer(space, Role.READER);
     joined.close();
     Device newcomer = port.open(joined.name(), options -> options.withSocketFactory(link));
@@ -177,7 +178,7 @@ class SnapshotsTest extends WithPort {
     }
     assertThat(sync).isNotDone();
     assertThat(document(newcomer, space).json()).isEqualTo(value);
-
+    newcomer.space(space).inventory(item -> assertThat(item).isNotInstanceOf(Bundle.class));
     link.mend();
     assertThat(sync.get().upToDate()).isTrue();
     assertThat(showsASnapshot(newcomer, space)).isFalse();
@@ -188,7 +189,7 @@ class SnapshotsTest extends WithPort {
   void aFirstSyncsListenerHearsOfWhatTheFetchBesideItStored() throws Exception {
     String space = "beside";
     publisher(space);
-    BadLink link = new BadLink(350_000, 100_000);
+    BadLink link = new BadLink(0, 100_000).hanging(Duration.ofSeconds(3));
     Device joined = port.newcomer(space, Role.READER);
     joined.close();
     Device newcomer = port.open(joined.name(), options -> options.withSocketFactory(link));

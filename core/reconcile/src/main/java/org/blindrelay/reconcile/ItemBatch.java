@@ -16,6 +16,7 @@ import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Ask;
+import org.blindrelay.wire.Fragment;
 import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Objects;
@@ -45,6 +46,7 @@ final class ItemBatch {
   private final List<Objects> frames = new ArrayList<>();
   private Objects.Builder frame = Objects.newBuilder();
   private boolean ofItems = true;
+  private List<Integer> offsets = List.of();
   private int frameBytes;
   private int totalBytes;
 
@@ -72,6 +74,7 @@ final class ItemBatch {
     ItemBatch itemBatch =
         new ItemBatch(verifiedStore, space, request.getRecheck(), request.getWithParts());
     itemBatch.ofItems = parts.isEmpty();
+    itemBatch.offsets = request.getOffsetsList();
     int index = 0;
     for (Hash id : items) {
       itemBatch.add(index++, id, itemBatch.item(id));
@@ -173,6 +176,10 @@ final class ItemBatch {
   }
 
   private void add(int index, Hash id, byte @Nullable [] encoded) {
+    if (encoded != null && encoded.length > Fragments.BYTES && index < offsets.size()) {
+      addFragments(index, id, encoded);
+      return;
+    }
     Objects.Body.Builder body = Objects.Body.newBuilder().setIndex(index);
     if (encoded != null) {
       makeRoom(encoded.length);
@@ -184,8 +191,19 @@ final class ItemBatch {
     frame.addBodies(body);
   }
 
+  private void addFragments(int index, Hash id, byte[] encoded) {
+    int offset = offsets.get(index);
+    do {
+      Fragment fragment = Fragments.cut(id, encoded, offset).setIndex(index).build();
+      makeRoom(fragment.getData().size());
+      frame.addFragments(fragment);
+      offset = Fragments.end(fragment);
+    } while (offset < encoded.length);
+  }
+
   private void makeRoom(int bytes) {
-    if (frameBytes > 0 && frameBytes + bytes > FRAME_BYTES) {
+    int limit = offsets.isEmpty() ? FRAME_BYTES : Fragments.BYTES;
+    if (frameBytes > 0 && frameBytes + bytes > limit) {
       endFrame();
       frame = Objects.newBuilder();
       frameBytes = 0;

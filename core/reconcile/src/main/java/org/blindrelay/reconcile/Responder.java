@@ -98,15 +98,16 @@ public final class Responder {
     }
     SpaceStore space = verifiedStore.store().space(id);
     Place place = ask.getPlaces(slot);
+    int maxIds = ask.getMaxIds() > 0 ? Math.min(ask.getMaxIds(), budget.ids) : budget.ids;
     boolean known = !place.getHash().isEmpty() && space.passes(Wire.cursor(place));
     Listing.Builder listing = Listing.newBuilder();
     List<LogEntry> entries = new ArrayList<>();
     if (!ask.getTopic().isEmpty()) {
       Cursor from = known ? Wire.cursor(place) : Cursor.START;
       Topic topic = Topic.fromBytes(ask.getTopic().toByteArray());
-      List<Long> positions = space.positions(topic, from.position(), budget.ids + 1);
-      listing.setMore(positions.size() > budget.ids);
-      for (long position : positions.subList(0, Math.min(positions.size(), budget.ids))) {
+      List<Long> positions = space.positions(topic, from.position(), maxIds + 1);
+      listing.setMore(positions.size() > maxIds);
+      for (long position : positions.subList(0, Math.min(positions.size(), maxIds))) {
         entries.add(space.entry(position));
       }
       Cursor last = entries.isEmpty() ? from : entries.get(entries.size() - 1).after();
@@ -115,7 +116,7 @@ public final class Responder {
         listing.setRoot(Wire.bytes(space.tree().root()));
       }
     } else if (known) {
-      entries = space.log(place.getPosition(), budget.ids);
+      entries = space.log(place.getPosition(), maxIds);
       listing.setMore(place.getPosition() + entries.size() < space.end().position());
       if (listing.getMore()) {
         // A reader that has it all from another source need not page through the rest.

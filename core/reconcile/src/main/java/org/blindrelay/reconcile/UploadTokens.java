@@ -88,6 +88,7 @@ public final class UploadTokens {
     return frame.hasPut()
         && put.getOfferedItems().isEmpty()
         && put.getOfferedParts().isEmpty()
+        && !put.hasFragment()
         && verifier.signed(sender.device, digest(put, sender.list), put.getWaybill().toByteArray());
   }
 

@@ -358,6 +358,7 @@ final class Acks {
 
   private boolean isRepairable(Entry entry) {
     return (entry.kind() == Outbox.Kind.BUNDLE || entry.kind() == Outbox.Kind.ACCESS)
+        && host.following().spaces().contains(entry.space())
         && !isRemovedFrom(entry.space());
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Dialer;
@@ -48,6 +49,7 @@ final class Connector implements Link.Listener {
   private final Loop loop;
   private final Dialling dialling;
   private final MapNews news;
+  private final ShortLinks shortLinks = new ShortLinks();
   private Runnable onMapChange = () -> {};
   private @Nullable Events events;
   private @Nullable Link link;
@@ -152,7 +154,16 @@ final class Connector implements Link.Listener {
   }
 
   void send(Frame.Builder frame) {
-    monitor.send(frame);
+    monitor.send(linksAreShort() ? shortLinks.askingForSmallReplies(frame) : frame);
+  }
+
+  /** Whether links keep breaking too soon for large frames. */
+  boolean linksAreShort() {
+    return shortLinks.isLikelyShort(bytesOnLink());
+  }
+
+  private long bytesOnLink() {
+    return link == null ? 0 : link.bytesSent() + link.bytesReceived();
   }
 
   long unsentBytes() {
@@ -191,6 +202,7 @@ final class Connector implements Link.Listener {
   private void settleDoubt() {
     if (doubt != null && doubt.stands.getAsBoolean()) {
       dialling.symptoms.stalled(gateway);
+      shortLinks.broke(bytesOnLink());
       drop(doubt.reason);
     } else if (doubt != null) {
       endDoubt();
@@ -283,8 +295,19 @@ final class Connector implements Link.Listener {
       if (frame.getRequest() != 0) {
         dialling.served();
       }
-      requireNonNull(events).received(frame);
+      passOn(frame);
     }
+  }
+
+  private void passOn(Frame frame) {
+    Frame whole;
+    try {
+      whole = calls.awaits(frame) ? shortLinks.reassembled(frame) : frame;
+    } catch (FormatException e) {
+      drop("it sent a malformed reply: " + e.getMessage());
+      return;
+    }
+    requireNonNull(events).received(whole);
   }
 
   private void consider(ShorterLine other) {
@@ -304,6 +327,7 @@ final class Connector implements Link.Listener {
     } else if (attempt != null) {
       requireNonNull(events).lost("node " + attempt.node() + ": " + reason, false);
     } else if (closed.equals(link)) {
+      shortLinks.broke(bytesOnLink());
       drop(reason);
     }
   }

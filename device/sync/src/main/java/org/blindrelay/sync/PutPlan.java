@@ -4,15 +4,19 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Statement;
+import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.wire.Fragment;
 import org.blindrelay.wire.Put;
 
 /**
@@ -42,6 +46,10 @@ final class PutPlan {
   private List<Job> heldBack = new ArrayList<>();
 
   private boolean skipped;
+  private boolean fragmenting;
+
+  /** Where each body's next fragment starts. */
+  private final Map<Hash, Integer> offsets = new HashMap<>();
 
   /**
    * Whether a record waits for its sheets. No bundle overtakes it, as it may bring that one's key.
@@ -58,6 +66,18 @@ final class PutPlan {
   void add(Item item, List<Hash> parts) {
     heldBack.add(
         new Job(new Step(item.id(), false, item instanceof Statement), item.needs(), parts));
+  }
+
+  /** Whether frames are to be small, and larger bodies cut into fragments. */
+  void setFragmenting(boolean now) {
+    fragmenting = now;
+  }
+
+  /** Takes one replica's reply to an offer. A body goes on from the least that any has of it. */
+  void resume(List<Hash> missing, List<Fragment> begun) {
+    Map<Hash, Integer> held = new HashMap<>();
+    begun.forEach(start -> held.put(Wire.hash(start.getId()), start.getOffset()));
+    missing.forEach(id -> offsets.merge(id, held.getOrDefault(id, 0), Math::min));
   }
 
   /** A shipmate is sending these. */
@@ -136,7 +156,7 @@ final class PutPlan {
     SpaceStore stored = verifiedStore.store().space(space);
     boolean any = false;
     boolean hasRecord = false;
-    for (int bytes = 0; bytes < frameBytes; any = true) {
+    for (int bytes = 0; bytes < (fragmenting ? Fragments.BYTES : frameBytes); any = true) {
       Deque<Step> steps = plain.isEmpty() && attachmentsToo ? withAttachments : plain;
       // A frame's parts are taken first, and these may need a grant among its items.
       if (steps.isEmpty() || (steps.element().isPart && hasRecord)) {
@@ -146,7 +166,14 @@ final class PutPlan {
       hasRecord |= step.isRecord;
       byte[] body = step.isPart ? stored.part(step.id) : stored.body(step.id);
       skipped |= body == null;
-      if (body != null) {
+      if (body != null && fragmenting && body.length > Fragments.BYTES) {
+        if (any || !putFragment(put, step, body)) {
+          steps.addFirst(step);
+        } else if (!step.isPart) {
+          items.add(step.id);
+        }
+        return true;
+      } else if (body != null) {
         bytes += body.length;
         if (step.isPart) {
           put.addParts(Wire.bytes(body));
@@ -157,5 +184,14 @@ final class PutPlan {
       }
     }
     return any;
+  }
+
+  /** Returns whether that was the body's last. */
+  private boolean putFragment(Put.Builder put, Step step, byte[] body) {
+    int offset = offsets.getOrDefault(step.id, 0);
+    put.setFragment(Fragments.cut(step.id, body, offset).setPart(step.isPart));
+    int end = Fragments.end(put.getFragment());
+    offsets.put(step.id, end);
+    return end == body.length;
   }
 }

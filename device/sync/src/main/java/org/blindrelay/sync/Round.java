@@ -136,6 +136,10 @@ final class Round {
     return connector.unsentBytes();
   }
 
+  boolean linksAreShort() {
+    return connector.linksAreShort();
+  }
+
   /** Sends a frame that gets no reply. */
   void tell(Frame.Builder frame) {
     connector.send(frame);

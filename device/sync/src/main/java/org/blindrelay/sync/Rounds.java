@@ -61,9 +61,9 @@ final class Rounds implements Connector.Events {
     return current;
   }
 
-  /** Whether a link was lost after it had brought objects. */
+  /** Whether a link was lost after it had brought objects, or links keep breaking sooner. */
   boolean linkHasDropped() {
-    return droppedSinceFetch;
+    return droppedSinceFetch || connector.linksAreShort();
   }
 
   Upload.Manner manner(Round round, boolean queries) {

@@ -136,7 +136,10 @@ final class SpaceUpload {
         .forEach(entry -> unacked.put(entry.id(), entry));
     if (offering) {
       // A loss takes a quorum's word, which must come before the bodies wipe out its traces.
-      boolean queries = upload.manner.queries() && entries.stream().noneMatch(this::wasSaved);
+      boolean queries =
+          upload.manner.queries()
+              && !round.linksAreShort()
+              && entries.stream().noneMatch(this::wasSaved);
       queried = queries ? replicas.get(slotToQuery()) : -1;
       prepareOffers();
     } else {
@@ -203,8 +206,12 @@ final class SpaceUpload {
         refusals.add(
             "this device's copy of item " + entry.id() + " is damaged" + Repairs.OR_SALVAGE);
         upload.acks.unreadable(entry);
-        unacked.remove(entry.id());
-        leftOut = true;
+        if (withheld && entry.kind() == Outbox.Kind.ACCESS) {
+          claims.add(List.of(entry.id())); // Nobody has said that it is missing.
+        } else {
+          unacked.remove(entry.id());
+          leftOut = true;
+        }
       }
     }
     lacked.clear();
@@ -310,6 +317,7 @@ final class SpaceUpload {
     } else if (!claims.isEmpty()) {
       put.setOfferedItems(Wire.bytes(claims.remove()));
     }
+    plan.setFragmenting(round.linksAreShort());
     if (!plan.next(put, items, attachmentsToo) && put.getOfferedItems().isEmpty()) {
       return false;
     }
@@ -423,6 +431,9 @@ final class SpaceUpload {
       }
       missing.addAll(Wire.hashes(stored.getMissingParts()));
       lacked.addAll(missing);
+      if (isOffer && round.linksAreShort()) {
+        plan.resume(missing, stored.getBegunList());
+      }
       if (!isOffer && !missing.isEmpty()) {
         refusals.add("node " + node + " lacks what an item needs");
         failed(node);

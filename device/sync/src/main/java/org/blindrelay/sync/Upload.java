@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.reconcile.Fragments;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,6 +20,9 @@ import org.blindrelay.sync.Outbox.Entry;
 final class Upload {
   /** Enough to go on sending while the replies wait behind a download. */
   private static final int WINDOW_BYTES = 2 * 1024 * 1024;
+
+  /** Some of it is answered before such a link breaks. */
+  private static final int SHORT_LINK_WINDOW_BYTES = 2 * Fragments.BYTES;
 
   /** What may wait in the link at first. It doubles whenever the link has run dry. */
   private static final int SLOW_QUEUE_BYTES = 64 * 1024;
@@ -130,9 +134,10 @@ final class Upload {
 
   /** {@code step} sends one frame, and says whether there was one. */
   private void send(Predicate<SpaceUpload> step) {
+    int window = round.linksAreShort() ? SHORT_LINK_WINDOW_BYTES : WINDOW_BYTES;
     for (SpaceUpload space : new ArrayList<>(active)) {
       boolean more = true;
-      while (more && bytesInFlight < WINDOW_BYTES && linkHasRoom()) {
+      while (more && bytesInFlight < window && linkHasRoom()) {
         more = step.test(space);
       }
     }

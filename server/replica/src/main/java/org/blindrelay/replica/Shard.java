@@ -59,6 +59,7 @@ final class Shard {
   final ReceiptContexts contexts;
   final Watchers watchers;
   final Reservations reservations;
+  final PartialUploads partialUploads = new PartialUploads();
   final Calls calls = new Calls();
   final PullQueue pulls;
   final SlowLane slowLane;

@@ -20,6 +20,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.host.NodeConfig;
+import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -27,6 +28,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
+import org.blindrelay.wire.Fragment;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Receipt;
@@ -81,6 +83,9 @@ final class Writes {
       return;
     }
     answerOffers();
+    if (put.hasFragment()) {
+      attempt(() -> takeFragment(put.getFragment()));
+    }
     for (ByteString part : put.getPartsList()) {
       attempt(() -> takePart(Part.decode(part.toByteArray())));
     }
@@ -148,14 +153,15 @@ final class Writes {
   }
 
   /**
-   * A stranger learns nothing from an id, and has to show the item itself. A removed member may
-   * have no sound copy left to show, and no way to get one.
+   * A stranger learns nothing from the id of a bundle or part, and has to show the thing itself. A
+   * removed member may have no sound copy left to show, and no way to get one.
    */
   private void answerOffers() {
     if (put.getOfferedItems().isEmpty() && put.getOfferedParts().isEmpty()) {
       return;
     } else if (!isOrWasMember()) {
       stored.setWithheld(true);
+      noteHeldRecords();
       return;
     }
     readAgain(put.getOfferedParts(), true);
@@ -172,6 +178,17 @@ final class Writes {
         if (isAbsent(id)) {
           absentParts.add(id);
         }
+      }
+    }
+    replica.shard.partialUploads.report(uploader, space.id(), missingItems, stored);
+    replica.shard.partialUploads.report(uploader, space.id(), missingParts, stored);
+  }
+
+  /** Any device may carry access records, and one whose copy has rotted can only name it. */
+  private void noteHeldRecords() {
+    for (Hash id : Wire.hashes(put.getOfferedItems())) {
+      if (space.holds(id) && space.isRecord(space.position(id))) {
+        noteHeld(id);
       }
     }
   }
@@ -263,6 +280,19 @@ final class Writes {
   private void markParts(Item item, Consumer<Hash> mark) {
     verifiedStore.access(space.id()).check(item, verifiedStore.verifier());
     verifiedStore.missingParts(item).forEach(mark);
+  }
+
+  private void takeFragment(Fragment fragment) {
+    PartialUploads begun = replica.shard.partialUploads;
+    Hash id = Wire.hash(fragment.getId());
+    byte[] whole = begun.add(uploader, space.id(), fragment);
+    if (whole != null && fragment.getPart()) {
+      takePart(Part.decode(whole));
+    } else if (whole != null) {
+      takeItem(Item.parseStored(space.id(), whole), 0);
+    } else if (begun.offset(uploader, space.id(), id) < Fragments.end(fragment)) {
+      (fragment.getPart() ? missingParts : missingItems).add(id);
+    }
   }
 
   private void takePart(Part part) {

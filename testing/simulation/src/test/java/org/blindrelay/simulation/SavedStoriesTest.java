@@ -6,6 +6,7 @@ import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,10 +19,12 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.SpaceEviction;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.SpaceStore;
@@ -158,6 +161,29 @@ class SavedStoriesTest {
 
     assertThat(changesInFile(anna)).isZero();
     assertThat(changesInFile(ben)).isZero();
+  }
+
+  @Test
+  void aCarriedRecordThatRotsIsAckedByItsIdThoughTheCarriersGrantNeverCame() {
+    Hash other = quay.found(quay.ben);
+    quay.upToDate(quay.admin);
+    quay.grant(other, quay.anna);
+    rotLastItem(quay.admin, other);
+    quay.meet(quay.anna, quay.admin);
+    rotLastItem(quay.anna, other);
+    assertThat(anna.status().unackedItems()).isPositive();
+
+    quay.upToDate(quay.anna);
+
+    assertThat(anna.status().unackedItems()).isZero();
+    quay.upToDate(quay.anna);
+  }
+
+  private void rotLastItem(Tablet tablet, Hash where) {
+    List<Item> items = Quay.inOrder(tablet, where);
+    ByteString body = ByteString.copyFrom(items.get(items.size() - 1).encoded());
+    quay.world.rottedOnTablets.add(body);
+    tablet.image().disk().rot(body, Disk.Rot.FAILS_CHECKSUM);
   }
 
   @Test

@@ -47,7 +47,7 @@ public final class Documents {
   final CrossedUndos crossedUndos;
 
   /** Told of a space when its first bundle arrives. Thread-safe. */
-  final List<Consumer<Hash>> firstBundleListeners = new CopyOnWriteArrayList<>();
+  final List<Consumer<Hash>> newSpaceListeners = new CopyOnWriteArrayList<>();
 
   /** Set while an application's edit function runs. */
   boolean editing;
@@ -234,11 +234,9 @@ public final class Documents {
     }
   }
 
-  /** Whether only access records came before a bundle in its space's log. */
-  private boolean isFirst(Bundle bundle) {
-    return bundle.header().earlierBundles().isEmpty()
-        && shared.verifiedStore().store().space(bundle.space()).end().position()
-            == shared.verifiedStore().access(bundle.space()).records().size() + 1;
+  boolean hasOnlyAccessRecords(Hash space) {
+    return shared.verifiedStore().store().space(space).end().position()
+        == shared.verifiedStore().access(space).records().size();
   }
 
   private void arrived(Item item) {
@@ -246,9 +244,8 @@ public final class Documents {
       shared.backlog().arrived(bundle);
       shared.bundles().arrived(bundle);
       crossedUndos.arrived(bundle);
-      if (!firstBundleListeners.isEmpty() && isFirst(bundle)) {
-        firstBundleListeners.forEach(listener -> listener.accept(bundle.space()));
-      }
+    } else if (item.id().equals(item.space()) && shared.keyring().whyBehind(item.space()) != null) {
+      newSpaceListeners.forEach(listener -> listener.accept(item.space()));
     }
     upkeep.arrived(item);
   }

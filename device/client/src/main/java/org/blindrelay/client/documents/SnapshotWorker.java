@@ -23,6 +23,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.sync.Coverage;
 import org.blindrelay.sync.Lookups;
 import org.blindrelay.transport.Daemons;
 
@@ -83,16 +84,22 @@ public final class SnapshotWorker implements AutoCloseable {
   private SyncResult syncOnce(SyncOptions options, Function<SyncOptions, SyncResult> clusterSync) {
     Documents documents = core.documents();
     CountDownLatch ended = new CountDownLatch(1);
-    Consumer<Hash> preview = space -> later(() -> previewUnlessEnded(space, options, ended));
-    documents.firstBundleListeners.add(preview);
+    Consumer<Hash> preview =
+        space -> {
+          if (!options.accessOnly()) {
+            later(() -> previewUnlessEnded(space, options, ended));
+          }
+        };
+    documents.newSpaceListeners.add(preview);
     runningSyncs.incrementAndGet();
     SyncResult result;
     try {
+      core.transact(this::spacesNotBegun).forEach(preview);
       result = clusterSync.apply(options);
     } finally {
       runningSyncs.decrementAndGet();
       ended.countDown();
-      documents.firstBundleListeners.remove(preview);
+      documents.newSpaceListeners.remove(preview);
     }
     if (result.currentAsOf() == null) {
       wasUpToDate = false;
@@ -202,6 +209,15 @@ public final class SnapshotWorker implements AutoCloseable {
     if (core.transact(upkeep::takePublished)) {
       syncers.get().sendSnapshots(NETWORK_TIMEOUT);
     }
+  }
+
+  /** The followed spaces whose grants an earlier sync brought, without any of their bundles. */
+  private List<Hash> spacesNotBegun() {
+    Coverage coverage = core.following().coverage();
+    List<Hash> spaces = coverage.spacesBehind();
+    spaces.removeIf(
+        one -> !coverage.isFollowed(one) || !core.documents().hasOnlyAccessRecords(one));
+    return spaces;
   }
 
   /** Unsent work is left to the sync, or it would go up twice and be reported twice. */
