@@ -34,7 +34,6 @@ class BreakingLinkTest extends WithPort {
 
     SyncResult result = reader.sync(BRIEF);
 
-    System.out.println(">> down " + result);
     assertThat(result.problems()).isEmpty();
     assertThat(result.bytesReceived()).isLessThan(2 * WORK_BYTES);
     assertThat(report(reader, "down").json()).isEqualTo(report(author, "down").json());
@@ -49,7 +48,6 @@ class BreakingLinkTest extends WithPort {
 
     SyncResult result = author.sync(BRIEF);
 
-    System.out.println(">> up " + result);
     assertThat(result.problems()).isEmpty();
     assertThat(result.bytesSent()).isLessThan(2 * WORK_BYTES);
     Port.sync(reader);
@@ -82,7 +80,6 @@ class BreakingLinkTest extends WithPort {
 
     SyncResult result = reader.sync(BRIEF);
 
-    System.out.println(">> many " + result);
     assertThat(result.problems()).isEmpty();
     assertThat(report(reader, "many").json()).isEqualTo("{\"hours\":1600}");
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.cli.documents;
 
+import org.blindrelay.client.Conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
@@ -136,6 +137,36 @@ class SnapshotsTest extends WithPort {
       newcomer.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
     }
     assertThat(document(newcomer, space).json()).contains("flooding", "sail");
+  }
+
+  @Test
+  void aShipmatesEditFromBeforeTheSnapshotShowsAndTheFetchedVersionIsOffered() {
+    String space = "forked";
+    Device office = port.writer(space);
+    document(office, space).put("{\"leak\": \"none\"}");
+    Port.sync(office);
+    Device shipmate = port.writer(space);
+    Device publisher = publisher(space);
+    Device newcomer = port.newcomer(space, Role.READER);
+    assertThat(newcomer.fetch(space, NAME, SYNC).snapshotAuthor()).isNotNull();
+    shipmate.sync(SYNC.withAccessOnly(true));
+    document(shipmate, space).edit(edit -> edit.set("/leak", "flooding"));
+
+    try (PeerServer server =
+        shipmate.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      newcomer.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
+    }
+
+    Document shown = document(newcomer, space);
+    assertThat(shown.json()).contains("flooding");
+    assertThat(shown.warnings()).singleElement().asString().contains(shipmate.name());
+    assertThat(shown.conflicts())
+        .flatMap(Conflict::values)
+        .map(Conflict.Value::value)
+        .containsExactly(shown.read(), document(publisher, space).read());
+    List.of(newcomer, publisher).forEach(Port::sync);
+    assertThat(shown.json()).contains("flooding").isEqualTo(document(publisher, space).json());
+    assertThat(shown.conflicts()).isEmpty();
   }
 
   @Test

@@ -46,7 +46,7 @@ public final class Documents {
   final Uploads uploads;
   final CrossedUndos crossedUndos;
 
-  /** Told of a space when its first bundle arrives. Thread-safe. */
+  /** Told of a space when its first record arrives, ahead of its bundles. Thread-safe. */
   final List<Consumer<Hash>> newSpaceListeners = new CopyOnWriteArrayList<>();
 
   /** Set while an application's edit function runs. */
@@ -214,6 +214,11 @@ public final class Documents {
     return previews.documents().contains(address)
         ? previews.find(new DocumentSource(shared, address))
         : null;
+  }
+
+  @Nullable PreviewFork fork(Address address) {
+    Preview preview = preview(address);
+    return preview == null ? null : preview.fork();
   }
 
   /**

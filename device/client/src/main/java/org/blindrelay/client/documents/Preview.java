@@ -25,20 +25,28 @@ import org.jspecify.annotations.Nullable;
  * @param parts as much of the snapshot's body as the tail needed
  * @param awaited the bundles that make this preview needless once they are stored
  * @param access the removals under which it was fetched
+ * @param fork set if this is the stored version, shown in place of the fetched one
  */
 record Preview(
     @Nullable Statement snapshot,
     Map<Hash, Part> parts,
     List<Change> tail,
     List<Hash> awaited,
-    Hash access) {
+    Hash access,
+    @Nullable PreviewFork fork) {
+
+  Preview(@Nullable Statement snapshot, Map<Hash, Part> parts, List<Change> tail, List<Hash> awaited, Hash access) {
+    this(snapshot, parts, tail, awaited, access, null);
+  }
 
   /** Once all that the snapshot covers is stored, so may be edits that it and the tail lack. */
-  Preview onOwnHistoryIfHeld(DocumentSource source) {
-    return snapshot != null
-            && SnapshotHeader.of(snapshot).frontier().stream().allMatch(source.store()::holds)
-        ? new Preview(null, Map.of(), tail, awaited, access)
-        : this;
+  Preview withStoredEdits(DocumentSource source) {
+    if (snapshot != null
+            && SnapshotHeader.of(snapshot).frontier().stream().allMatch(source.store()::holds)) {
+      return new Preview(null, Map.of(), tail, awaited, access);
+    }
+    PreviewFork found = PreviewFork.find(this, source);
+    return found == null ? this : found.stored();
   }
 
   Document merge(DocumentSource source) {

@@ -41,7 +41,7 @@ final class Previews {
     }
     // One that removals have outdated stays, so that its document is known to lack something.
     return preview.access().equals(source.settledAccess())
-        ? preview.onOwnHistoryIfHeld(source)
+        ? preview.withStoredEdits(source)
         : null;
   }
 

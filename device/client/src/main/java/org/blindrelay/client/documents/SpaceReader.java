@@ -145,7 +145,8 @@ public final class SpaceReader {
     for (Address document : List.copyOf(documents.previews.documents())) {
       Preview preview = document.space().equals(space) ? documents.preview(document) : null;
       if (preview != null) {
-        previews.put(document.topic(), new Encoder().ids(preview.awaited()).hash());
+        Encoder digest = new Encoder().ids(preview.awaited());
+        previews.put(document.topic(), digest.u8(preview.fork() == null ? 0 : 1).hash());
       }
     }
     return previews;
@@ -207,7 +208,7 @@ public final class SpaceReader {
             : ShortDocument.read(new DocumentSource(shared, address));
     if (brief != null) {
       return new Reading(
-          brief.bytes(), () -> brief.merge((merged, past) -> show(merged, past, status, false)));
+          brief.bytes(), () -> brief.merge((merged, past) -> show(merged, past, status, false, false)));
     }
     Shown shown = show(address, status, isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
@@ -216,7 +217,8 @@ public final class SpaceReader {
   private Shown show(Address address, DocumentStatus status, boolean isPreview, LogView view) {
     try {
       Past past = new StoredPast(new DocumentSource(shared, address), isPreview);
-      return documents.show(address, false, merged -> show(merged, past, status, isPreview));
+      boolean isForked = documents.fork(address) != null;
+      return documents.show(address, false, merged -> show(merged, past, status, isPreview, isForked));
     } catch (TooLargeException e) {
       String name = new DocumentSource(shared, address).firstName().orElse(null);
       return new Shown(
@@ -224,7 +226,7 @@ public final class SpaceReader {
     }
   }
 
-  private static Shown show(Document merged, Past past, DocumentStatus status, boolean isPreview) {
+  private static Shown show(Document merged, Past past, DocumentStatus status, boolean isPreview, boolean isForked) {
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
@@ -235,7 +237,7 @@ public final class SpaceReader {
     seen.string(status.name()).string(conflicts.toString());
     merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
     boolean isTooLarge = exists && value == null;
-    return new Shown(name, value, json, status, !conflicts.isEmpty(), isTooLarge, seen.hash());
+    return new Shown(name, value, json, status, isForked || !conflicts.isEmpty(), isTooLarge, seen.hash());
   }
 
   static List<Conflict> conflicts(Document merged, StoredPast past) {
@@ -283,6 +285,9 @@ public final class SpaceReader {
       Statement snapshot = preview == null ? null : preview.snapshot();
       if (snapshot != null) {
         publishers.add(shared.keyring().deviceName(space, snapshot.author()));
+      } else if (preview != null && preview.fork() != null) {
+        DocumentSource source = new DocumentSource(shared, new Address(space, document));
+        warnings.add("'" + source.firstName().orElse("?") + "' is " + preview.fork().warning(source));
       }
     }
     if (!publishers.isEmpty()) {

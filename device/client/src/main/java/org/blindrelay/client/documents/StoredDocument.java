@@ -306,6 +306,10 @@ final class StoredDocument implements Document {
             Conflict.Kind kind = Conflict.Kind.valueOf(found.kind().name());
             conflicts.add(new Conflict(found.id(), kind, found.pointer(), found.index(), values));
           }
+          PreviewFork fork = documents.fork(address());
+          if (fork != null) {
+            conflicts.add(fork.conflict(merged, source()));
+          }
           return conflicts;
         });
   }

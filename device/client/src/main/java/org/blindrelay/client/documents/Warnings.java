@@ -31,6 +31,8 @@ final class Warnings {
               + (source.store().positions(source.address.topic(), 0, 1).isEmpty()
                   ? ""
                   : "; until then, edits of it that are stored here may not show"));
+    } else if (preview != null && preview.fork() != null) {
+      warnings.add(preview.fork().warning(source));
     } else if (preview != null) {
       warnings.add("shown as fetched, and read-only until the next sync");
     } else {
