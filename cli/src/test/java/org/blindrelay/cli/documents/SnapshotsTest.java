@@ -1,6 +1,5 @@
 package org.blindrelay.cli.documents;
 
-import org.blindrelay.client.Conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
@@ -19,6 +18,7 @@ import java.util.function.UnaryOperator;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
 import org.blindrelay.cli.port.WithPort;
+import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;

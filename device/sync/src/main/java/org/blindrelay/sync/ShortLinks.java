@@ -28,7 +28,9 @@ final class ShortLinks {
   private final Fragments<Hash> fragments = new Fragments<>();
   private int breaksInARow;
 
-  /** Counts a link that broke after carrying so much. Smaller frames help none that carried none. */
+  /**
+   * Counts a link that broke after carrying so much. Smaller frames help none that carried none.
+   */
   void broke(long carriedBytes) {
     if (carriedBytes >= Link.MAX_FRAME_BYTES) {
       breaksInARow = 0;
@@ -75,10 +77,13 @@ final class ShortLinks {
       byte[] whole = fragments.add(Wire.hash(fragment.getId()), fragment);
       if (whole != null || Fragments.end(fragment) == fragment.getTotal()) {
         ByteString body = whole != null ? Wire.bytes(whole) : fragment.getData();
-        bodies.add(Objects.Body.newBuilder().setIndex(fragment.getIndex()).setEncoded(body).build());
+        bodies.add(
+            Objects.Body.newBuilder().setIndex(fragment.getIndex()).setEncoded(body).build());
       }
     }
     bodies.sort(Comparator.comparingInt(Objects.Body::getIndex));
-    return reply.toBuilder().setObjects(objects.toBuilder().clearBodies().addAllBodies(bodies)).build();
+    return reply.toBuilder()
+        .setObjects(objects.toBuilder().clearBodies().addAllBodies(bodies))
+        .build();
   }
 }

@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.reconcile.Fragments;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.sync.Outbox.Entry;
 
 /**

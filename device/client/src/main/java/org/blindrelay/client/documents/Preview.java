@@ -35,14 +35,19 @@ record Preview(
     Hash access,
     @Nullable PreviewFork fork) {
 
-  Preview(@Nullable Statement snapshot, Map<Hash, Part> parts, List<Change> tail, List<Hash> awaited, Hash access) {
+  Preview(
+      @Nullable Statement snapshot,
+      Map<Hash, Part> parts,
+      List<Change> tail,
+      List<Hash> awaited,
+      Hash access) {
     this(snapshot, parts, tail, awaited, access, null);
   }
 
   /** Once all that the snapshot covers is stored, so may be edits that it and the tail lack. */
   Preview withStoredEdits(DocumentSource source) {
     if (snapshot != null
-            && SnapshotHeader.of(snapshot).frontier().stream().allMatch(source.store()::holds)) {
+        && SnapshotHeader.of(snapshot).frontier().stream().allMatch(source.store()::holds)) {
       return new Preview(null, Map.of(), tail, awaited, access);
     }
     PreviewFork found = PreviewFork.find(this, source);

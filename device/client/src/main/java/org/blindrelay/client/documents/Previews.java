@@ -40,9 +40,7 @@ final class Previews {
       return null;
     }
     // One that removals have outdated stays, so that its document is known to lack something.
-    return preview.access().equals(source.settledAccess())
-        ? preview.withStoredEdits(source)
-        : null;
+    return preview.access().equals(source.settledAccess()) ? preview.withStoredEdits(source) : null;
   }
 
   void put(Address address, Preview preview) {

@@ -208,7 +208,8 @@ public final class SpaceReader {
             : ShortDocument.read(new DocumentSource(shared, address));
     if (brief != null) {
       return new Reading(
-          brief.bytes(), () -> brief.merge((merged, past) -> show(merged, past, status, false, false)));
+          brief.bytes(),
+          () -> brief.merge((merged, past) -> show(merged, past, status, false, false)));
     }
     Shown shown = show(address, status, isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
@@ -218,7 +219,8 @@ public final class SpaceReader {
     try {
       Past past = new StoredPast(new DocumentSource(shared, address), isPreview);
       boolean isForked = documents.fork(address) != null;
-      return documents.show(address, false, merged -> show(merged, past, status, isPreview, isForked));
+      return documents.show(
+          address, false, merged -> show(merged, past, status, isPreview, isForked));
     } catch (TooLargeException e) {
       String name = new DocumentSource(shared, address).firstName().orElse(null);
       return new Shown(
@@ -226,7 +228,8 @@ public final class SpaceReader {
     }
   }
 
-  private static Shown show(Document merged, Past past, DocumentStatus status, boolean isPreview, boolean isForked) {
+  private static Shown show(
+      Document merged, Past past, DocumentStatus status, boolean isPreview, boolean isForked) {
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
@@ -237,7 +240,8 @@ public final class SpaceReader {
     seen.string(status.name()).string(conflicts.toString());
     merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
     boolean isTooLarge = exists && value == null;
-    return new Shown(name, value, json, status, isForked || !conflicts.isEmpty(), isTooLarge, seen.hash());
+    return new Shown(
+        name, value, json, status, isForked || !conflicts.isEmpty(), isTooLarge, seen.hash());
   }
 
   static List<Conflict> conflicts(Document merged, StoredPast past) {
@@ -287,7 +291,8 @@ public final class SpaceReader {
         publishers.add(shared.keyring().deviceName(space, snapshot.author()));
       } else if (preview != null && preview.fork() != null) {
         DocumentSource source = new DocumentSource(shared, new Address(space, document));
-        warnings.add("'" + source.firstName().orElse("?") + "' is " + preview.fork().warning(source));
+        warnings.add(
+            "'" + source.firstName().orElse("?") + "' is " + preview.fork().warning(source));
       }
     }
     if (!publishers.isEmpty()) {
