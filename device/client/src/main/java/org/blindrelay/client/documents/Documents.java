@@ -45,8 +45,8 @@ public final class Documents {
   final Previews previews;
   final Uploads uploads;
 
-  /** Told of a space when its first bundle arrives. Thread-safe. */
-  final List<Consumer<Hash>> firstBundleListeners = new CopyOnWriteArrayList<>();
+  /** Told of a space when its first record arrives, ahead of its bundles. Thread-safe. */
+  final List<Consumer<Hash>> newSpaceListeners = new CopyOnWriteArrayList<>();
 
   /** Set while an application's edit function runs. */
   boolean editing;
@@ -216,6 +216,11 @@ public final class Documents {
         : null;
   }
 
+  @Nullable PreviewFork fork(Address address) {
+    Preview preview = preview(address);
+    return preview == null ? null : preview.fork();
+  }
+
   /**
    * Reads from the document's preview if it has one, and otherwise from its own state.
    *
@@ -234,20 +239,24 @@ public final class Documents {
     }
   }
 
-  /** Whether only access records came before a bundle in its space's log. */
-  private boolean isFirst(Bundle bundle) {
-    return bundle.header().earlierBundles().isEmpty()
-        && shared.verifiedStore().store().space(bundle.space()).end().position()
-            == shared.verifiedStore().access(bundle.space()).records().size() + 1;
+  boolean hasOnlyAccessRecords(Hash space) {
+    return shared.verifiedStore().store().space(space).end().position()
+        == shared.verifiedStore().access(space).records().size();
   }
 
   private void arrived(Item item) {
     if (item instanceof Bundle bundle) {
       shared.backlog().arrived(bundle);
       shared.bundles().arrived(bundle);
+<<<<<<< HEAD
       if (!firstBundleListeners.isEmpty() && isFirst(bundle)) {
         firstBundleListeners.forEach(listener -> listener.accept(bundle.space()));
       }
+=======
+      crossedUndos.arrived(bundle);
+    } else if (item.id().equals(item.space()) && shared.keyring().whyBehind(item.space()) != null) {
+      newSpaceListeners.forEach(listener -> listener.accept(item.space()));
+>>>>>>> main
     }
     upkeep.arrived(item);
   }
