@@ -45,7 +45,14 @@ final class LaterTyping {
     String result = apply(splices, base);
     Set<String> written = new HashSet<>(Words.split(own));
     written.addAll(Words.split(now));
-    return written.containsAll(Words.split(result)) ? result : withNewSentences(wording);
+    Set<String> sentences = new HashSet<>(Sentences.in(result));
+    boolean keepsNewSentences =
+        newSentences(union(merged, wording)).stream()
+            .filter(sentence -> isStop(sentence.to() - 1))
+            .allMatch(sentence -> sentences.containsAll(Sentences.in(text(present, sentence))));
+    return keepsNewSentences && written.containsAll(Words.split(result))
+        ? result
+        : withNewSentences(wording);
   }
 
   /** The wording exactly, and the whole sentences that were typed around it or into it. */
@@ -150,7 +157,7 @@ final class LaterTyping {
   }
 
   /** A sentence with the space that it needs after a text. */
-  private static String spaced(String sentence, CharSequence text) {
+  static String spaced(String sentence, CharSequence text) {
     char last = text.length() == 0 ? ' ' : text.charAt(text.length() - 1);
     boolean isApart =
         Sentences.isBlank(last)

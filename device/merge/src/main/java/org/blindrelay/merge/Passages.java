@@ -66,7 +66,22 @@ final class Passages {
     return (first && second)
         || ((first || second)
             && (!Collections.disjoint(sentences(one), sentences(other))
+                || wereRewrittenTogether(one, other)
                 || mayRestoreSentence(new Range(one.from(), other.to()))));
+  }
+
+  /** Whether two branches each edited both in one change, as going back to a version does. */
+  private boolean wereRewrittenTogether(Range one, Range other) {
+    Set<Integer> both = splices(one);
+    both.retainAll(splices(other));
+    both.removeIf(splice -> branches.stream().allMatch(branch -> branch.test(splice)));
+    return branches.stream().filter(branch -> both.stream().anyMatch(branch::test)).count() > 1;
+  }
+
+  private Set<Integer> splices(Range passage) {
+    Set<Integer> splices = new HashSet<>();
+    transcript.runs(passage.from(), passage.to(), merge).forEach(run -> run.forEachSplice(splices::add));
+    return splices;
   }
 
   /**

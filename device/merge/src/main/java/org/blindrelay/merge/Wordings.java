@@ -45,11 +45,22 @@ final class Wordings {
       LaterTyping later =
           new LaterTyping(shownIn(side.dispute.merge()), present, transcript, history);
       int node = side.version.latest();
-      add(later.withAllEdits(own, node), node);
-      add(later.withNewSentences(own), node);
+      add(setApart(later.withAllEdits(own, node), side), node);
+      add(setApart(later.withNewSentences(own), side), node);
     }
     add(brokenAt(seams(clash.disputes.get(clash.disputes.size() - 1))), latest);
     return new ArrayList<>(found.values());
+  }
+
+  /** Where nothing of the passage shows, no space follows a sentence that was added before it. */
+  private String setApart(String wording, Side side) {
+    if (!present.isEmpty() || wording.isEmpty() || clash.from() == 0) {
+      return wording;
+    }
+    int stop = clash.from() - 1;
+    return transcript.runAt(stop).showsIn(side.version)
+        ? wording
+        : LaterTyping.spaced(wording, transcript.text(stop, stop + 1));
   }
 
   /** Of too many, the first and the last are kept: the pure ones, and the complete ones. */

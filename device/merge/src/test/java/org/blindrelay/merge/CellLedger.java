@@ -34,6 +34,7 @@ final class CellLedger {
     final Kind kind;
     final Map<String, List<String>> wrote = new TreeMap<>();
     final Map<String, List<String>> was = new TreeMap<>();
+    final Set<String> doubledRows = new TreeSet<>();
     private final Set<Hash> past = new TreeSet<>();
 
     private Act(Hash change, Kind kind) {
@@ -46,14 +47,10 @@ final class CellLedger {
       wrote.put(cell, after);
     }
 
-    /** Whether it left one of two equal values. */
-    private boolean removedDouble(String cell) {
-      List<String> left = wrote.getOrDefault(cell, List.of());
-      return left.size() == 1 && was.get(cell).equals(List.of(left.get(0), left.get(0)));
-    }
-
-    private boolean removedRowAround(String cell) {
-      return wrote.keySet().stream().anyMatch(row -> cell.startsWith(row + "/") && removedDouble(row));
+    /** Whether its author had two copies of the cell's row, and added no value. */
+    private boolean thinnedCopies(String cell) {
+      return doubledRows.stream().anyMatch(row -> cell.startsWith(row + "/"))
+          && was.get(cell).containsAll(wrote.get(cell));
     }
 
     private boolean saw(Act other) {
@@ -95,7 +92,7 @@ final class CellLedger {
     known.forEach(act -> cells.addAll(act.wrote.keySet()));
     for (String cell : cells) {
       List<Act> writes = known.stream().filter(act -> act.wrote.containsKey(cell)).toList();
-      if (view.shown.get(cell).isEmpty() && wasErasedInTheKeptCopy(cell, last(writes))) {
+      if (view.shown.get(cell).isEmpty() && wasRemovedFromEachCopy(cell, last(writes))) {
         continue;
       }
       if (!view.isDisputed(cell)) {
@@ -136,11 +133,10 @@ final class CellLedger {
     require(!shown.isEmpty() || last.contains(List.of()) || Cells.isFragment(cell), "lost", cell);
   }
 
-  /** Whether one user removed a copy of the cell's row, while another erased the cell itself. */
-  private static boolean wasErasedInTheKeptCopy(String cell, List<Act> last) {
-    return last.stream().allMatch(act -> act.removedDouble(cell))
-        && last.stream().anyMatch(act -> act.removedRowAround(cell))
-        && last.stream().anyMatch(act -> !act.removedRowAround(cell));
+  /** This excuses only what was inside a row. The row itself must stay. */
+  private static boolean wasRemovedFromEachCopy(String cell, List<Act> last) {
+    return last.size() > 1 && last.stream().allMatch(act -> act.thinnedCopies(cell))
+ && last.stream().anyMatch(act -> act.wrote.get(cell).size() < act.was.get(cell).size());
   }
 
   private static boolean wereBothKept(String cell, List<Act> known) {

@@ -135,17 +135,21 @@ final class FigureStory implements Stories.Story {
     }
   }
 
-  /** Typing in a text may settle a conflict over all of it, and erasing a sentence one in that. */
+  /** Typing in a text may settle a conflict over all of it, and erasing a sentence or restoring an author's wording one in that. */
   private static String overwritten(Device device, FigureEdits.Edit edit) {
     if (!(edit instanceof FigureEdits.Splice splice)) {
       return ((FigureEdits.Write) edit).cell();
     }
     boolean erasesSentence =
         splice.erased() > 10 || splice.erased() == device.string(splice.pointer()).length();
+    String result =
+        new StringBuilder(device.string(splice.pointer()))
+            .replace(splice.at(), splice.at() + splice.erased(), splice.typed())
+            .toString();
     boolean settles =
         device.conflicts().stream()
             .filter(conflict -> conflict.pointer().equals(splice.pointer()))
-            .anyMatch(conflict -> erasesSentence || conflict.kind() != Conflict.Kind.TEXT);
+            .anyMatch(conflict -> erasesSentence || conflict.kind() != Conflict.Kind.TEXT || TwoTypists.texts(conflict).indexOf(result) > 0);
     return settles ? WHATEVER_IT_HIDES : null;
   }
 
@@ -193,7 +197,11 @@ final class FigureStory implements Stories.Story {
     List<String> rewritten = writtenWhole(device, act.change);
     Set<String> cells = before.names();
     cells.addAll(after.shown.names());
+    ledger.knownTo(device).forEach(earlier -> cells.addAll(earlier.wrote.keySet()));
     for (String cell : cells) {
+      if (before.shown.get(cell).equals(List.of("row", "row"))) {
+        act.doubledRows.add(cell);
+      }
       boolean isOverwritten =
           WHATEVER_IT_HIDES.equals(place)
               ? !after.versions(cell).containsAll(before.versions(cell))
@@ -260,7 +268,7 @@ final class FigureStory implements Stories.Story {
               && !wrote.isEmpty()
               && before.offered(cell).containsAll(wrote);
       if (isExact || stoodBesideCopy || before.versions(cell).contains(wrote)) {
-        undo.write(cell, wrote, isBack ? old.was.get(cell) : after.shown.get(cell));
+        undo.write(cell, isExact && !isBack ? before.shown.get(cell) : wrote, isBack ? old.was.get(cell) : after.shown.get(cell));
       }
       require(isBack || isExact || after.isDisputed(cell), "undo missed", cell);
     }

@@ -151,6 +151,20 @@ class RemovalConflictTest extends TwoDevices {
   }
 
   @Test
+  void soItDoesWhenAnotherEditorChangedNothingLater() {
+    start("{'l':[{'mm':7}]}");
+    Device confirmer = new Device("confirmer");
+    confirmer.pull(a);
+    List.of(1, 2).forEach(depth -> confirmer.edit(deeper -> {}));
+    confirmer.edit(edit -> edit.set("/l/0/mm", 7));
+    b.undo(b.edit(edit -> edit.set("/l/0/mm", 8)));
+    a.edit(edit -> edit.remove("/l/0"));
+    a.pull(confirmer);
+    merged();
+    assertThat(a.view()).contains("/l/- {'mm':7}");
+  }
+
+  @Test
   void aMemberThatWasPutBackInARemovedRowIsOfferedBesideItsRival() {
     start("{'l':[{'id':1,'mm':7}]}");
     Device rival = new Device("rival");

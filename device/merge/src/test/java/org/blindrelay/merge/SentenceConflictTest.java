@@ -120,6 +120,12 @@ class SentenceConflictTest extends TwoTypists {
   }
 
   @Test
+  void twoRewritesOfASentenceThatEachAddAnotherAreOfferedWhole() {
+    diverge("Hull 9 mm.", "Bow 12 mm. Gap 3/4 cm.", "Bow 11 mm. Gap 3/7 cm.", Style.SAVE);
+    assertThat(texts(only())).contains("Bow 12 mm. Gap 3/4 cm.", "Bow 11 mm. Gap 3/7 cm.");
+  }
+
+  @Test
   void everyChoiceKeepsTheSentencesThatWereTypedSince() {
     diverge("Gap 3/4", "Gap 1/4", "Gap 3/8", Style.SPLICE);
     a.edit(edit -> edit.splice("/t", 7, 0, " in. Keel ok.\nChain fine."));
@@ -127,6 +133,23 @@ class SentenceConflictTest extends TwoTypists {
     assertThat(texts(only()))
         .map(text -> text.replaceAll("^Bow ok\\. (.*)\\. Keel ok\\.\nChain fine\\.$", "[$1]"))
         .containsOnly("[Gap 1/8 in]", "[Gap 1/4 in]", "[Gap 3/8 in]", "[Gap 1/4]", "[Gap 3/8]");
+  }
+
+  @Test
+  void noOutcomeHasALaterSentenceInsideAnother() {
+    shareText("Bow ok. Gap 3/4.");
+    change(a, "Bow ok. Gap 7/4.", Style.SPLICE);
+    b.edit(edit -> edit.splice("/t", 7, 9, ""));
+    merged();
+    change(a, "Bow ok. Keel 5.", Style.SAVE);
+    assertThat(texts(only())).flatMap(Sentences::in).containsOnly("Bow ok.", "Gap 7/4.", "Keel 5.");
+  }
+
+  @Test
+  void anErasedSentenceIsOfferedApartFromOneThatWasTypedInItsPlace() {
+    diverge("Gap 12 mm.", "Gap 1 mm.", "", Style.SPLICE);
+    change(a, "Bow ok.", Style.SPLICE);
+    assertThat(texts(only())).flatMap(Sentences::in).containsOnly("Bow ok.", "Gap 1 mm.");
   }
 
   @Test
