@@ -126,6 +126,22 @@ class OverwrittenTextTest extends TwoTypists {
   }
 
   @Test
+  void norDoesTheArrivalOfAStringThatEqualsTheResult() {
+    start("{'t':'Plate 12 mm'}");
+    Device late = new Device("late");
+    late.pull(a);
+    List.of(1, 2).forEach(depth -> late.edit(deeper -> {}));
+    late.put("{'t':'Renewed.'}");
+    a.put("{'t':'Renewed'}");
+    change(b, "Plate 8 mm", Style.SPLICE);
+    a.pull(b);
+    change(a, "Renewed.", Style.SPLICE);
+    a.pull(late);
+    merged();
+    assertThat(texts(only())).contains("Renewed.", "Plate 8 mm");
+  }
+
+  @Test
   void twoStringsThatRunTogetherConflictThoughOneTypistHadBoth() {
     start("{}");
     a.put("{'t':'Keel 12 m.'}");

@@ -1,0 +1,85 @@
+# Text conflicts are judged by the sentence
+
+Release 0.3.0 called a merge a conflict only if two edits met in one word. A figure is often more than a word.
+
+| Bug | What 0.3.0 did | Test that fails on 0.3.0 (a32073fe) |
+| --- | --- | --- |
+| note-2 | `3/4`, corrected to `1/4` and to `3/8`, became `1/8` with no conflict. | `SentenceConflictTest.twoCorrectionsOfOneSentence…` |
+| note-5 | After clearing the notes and going back, a shipmate's addition was offered only by itself. | `OverwrittenTextTest.clearingAndGoingBack…` |
+| note-6 | `frame 12` and `3 dents` made `frame 123 dents`, and no choice kept both apart. | `SentenceConflictTest.twoNotesThatRanTogether…` |
+| note-7 | Correcting `120` to `12` vanished beside an overwrite. | `OverwrittenTextTest.anErasureBesideAnOverwrite…` |
+| note-8 | A note that two removed left a lone `5`, with no conflict. | `OverwrittenTextTest.aDigitThatOutlivesTwoRemovals…` |
+
+## The unit of a conflict
+
+This table's figures are from an earlier study of a prototype, and are not mine. The last three columns give the share of offline
+merges with a conflict, when two people replace random words in prose.
+
+| Rule | Conflicts in a live trace of 303 sentences | What it misses | 10 sentences, 1 edit each | 10, 3 each | 50, 3 each |
+| --- | --: | --- | --: | --: | --: |
+| Same word (0.3.0) | 0 | note-2 | 1% | 8% | 1% |
+| Has a digit, or same word | 1 | The anchor; a retyped sentence | 2% | 21% | 5% |
+| Within 1 word | 1 | The anchor; 44 of 3,000 stories garbled | 2% | 20% | 4% |
+| Within 3 words | 1 | The anchor | 5% | 35% | 8% |
+| **Sentence** | 3 | Meaning across sentences | 14% | 70% | 22% |
+| Line | 3 | | 30% | 92% | 49% |
+
+"The port anchor is fit for use", changed to "starboard" by one and to "scrap" by another, condemns the wrong anchor. The sentence is the
+narrowest rule that sees this. The price is that two who revise one short note apart must often choose.
+
+Sentence ends come from fixed ranges of code points. The platform's tables differ between Java and Android versions, and every device must list the same conflicts.
+
+## Working them out incrementally
+
+The prototype (5cfdc058) compared the whole text at every past merge, on every listing: 2.9 s for the trace, by the study's figure.
+A merge's disputes depend only on its own past, and one that was chosen or erased stays so. So each merge is now examined once, in the
+sentences that its branches edited, and `PastDisputes` keeps the result, in snapshots too.
+
+`ConflictBenchmark` has two people type in one text and sync after every key, so there is a merge for every two changes. These are medians of seven
+listings, in ms, on four cores that a fuzzer kept full:
+
+| Changes | After a replay | After the next sync | From a snapshot, after the next sync |
+| --: | --: | --: | --: |
+BENCH
+
+No old merge is examined again, and no history is read. But each listing still builds a `Transcript` of that text, so it grows with the keys
+typed there. Keeping the transcript between listings was not tried.
+
+## What failed on the way
+
+- From the study: accepting any sentence that some author saw doubled 15 and lost 8 of 3,000 stories. Letting typing settle a conflict garbled 10, lost 14 and doubled 2.
+  Leaving out the rule for overwrites garbled 7 and lost 62.
+- One keystroke in the string that showed took a spliced rival out of sight, and a third author's arrival ended a conflict between two (4c8dfdf9).
+- Work that was held and then admitted had its own comparison, still by the word, so note-2 lived on there. No story holds work; I found it by reading.
+  `CoveredWork` now calls `SentenceRule`.
+
+## Random stories
+
+`FiguresTest` was clean on 30,000 stories, but those were the seeds that the code had been fixed against. Fresh ones were not. Half have rows with an `id`.
+
+| Seeds | Reports | The product's, fixed | The judge's, mended | Left |
+| --- | --: | --: | --: | --: |
+| 100,000 from 71,000,000 | 13 | 7 | 6 | 0 |
+| 100,000 from 72,000,000 | 13 | 4 | 6 | 3 |
+RUN3
+
+None of the reports was a garbled sentence without a conflict. Each fix has a test that failed without it.
+
+| Seed | Fault | Fix |
+| --- | --- | --- |
+| 71006142 | Clearing the remnant of a removed note ended a conflict that its author never had. | `TextOrigins` looks behind every write, not only the first that has stranded typing. |
+| 71009340 | An erasure in the later of two equal strings vanished beside that string's removal. | Erasers are stranded as typists are. |
+| 71081668 | One typed in a conflict, and another who lacked it erased the rest. Together that settled it. | One who had it must have left nothing of it. |
+| 72035843 | Two rewrites each added a sentence. Both stayed in every outcome. | Sentences that two changes each edited together are judged together. |
+| 71039310, 72079437, 72089931 | An outcome ran a later sentence into an author's, or put it inside. | `LaterTyping` and `Wordings` keep them apart. |
+| 71042286, 72086121 | An undo inside a removed row was not offered, if another had written there too. | Every editor's last edit counts. |
+
+The judge was wrong to demand a value that its user had typed over, undone or removed, or settled by restoring an author's wording. It also miscounted
+cells in a row that showed twice, and did not know that going back may write a row without an `id` anew, which overrules a removal as any write does.
+
+## Still open
+
+- **note-11.** A text remembers only its last erasers. So where an overwrite's only rival is an erasure, a backspace by someone who has that conflict
+  settles it. Seed 72047571 shows it. Keeping erasers by the write that they were made in would depend on the order of arrival, since the state forgets overwritten writes. No fix was built.
+- Going back over a text that has a `value` conflict is written as splices, and can leave `text` conflicts with outcomes that are mere fragments (72035628).
+- The judge takes a fragment that follows a sentence for a part of it (72082221).
