@@ -136,6 +136,11 @@ class SlipsTest extends OpenSurvey {
     browser.press(other + " text.");
     eventually(() -> assertThat(value(browser.field("/notes"))).startsWith(other));
     browser.field("/notes").sendKeys(Keys.chord(Keys.CONTROL, "z"));
+    browser.awaitText(".unsent-list", "made where there was a conflict");
+    assertThat(value(browser.field("/notes"))).startsWith(other).isEqualTo(stored("/notes"));
+    ship.ours(SURVEY).edit(edit -> edit.set("/notes", "A third text."));
+    ship.theirs(SURVEY).edit(edit -> edit.set("/notes", "A fourth text."));
+    ship.meet();
     browser.find(".disputed");
     eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo(stored("/notes")));
   }
