@@ -122,7 +122,9 @@ public final class ServerMain {
     CompletableFuture<Void> running =
         CompletableFuture.runAsync(supervisor, task -> new Thread(task, "supervisor").start());
     try (Monitor unusedMonitor =
-        monitor == null ? null : new Monitor(monitor, supervisor, directory.data())) {
+        monitor == null
+            ? null
+            : new Monitor(monitor, supervisor, network.budget(), directory.data())) {
       Polling.result(CompletableFuture.anyOf(supervisor.firstAttempt(), running));
       network.listen(address, tls, membership::accept, supervisor::behindGateway);
       Disk.write(directory.pid(), ProcessHandle.current().pid() + "\n");
@@ -153,7 +155,7 @@ public final class ServerMain {
         self,
         signer,
         Organization.fromJson(organization),
-        directory.settings().deviceQuotaBytes(),
+        directory.settings().quota(),
         Runtime.getRuntime().maxMemory() / BUFFER_FRACTION);
   }
 

@@ -20,6 +20,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.host.NodeConfig;
+import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -27,6 +28,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
+import org.blindrelay.wire.Fragment;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Receipt;
@@ -68,8 +70,7 @@ final class Writes {
     this.space = verifiedStore.store().space(Wire.hash(put.getSpace()));
     this.uploader = uploader;
     this.put = put;
-    this.quota =
-        new Quota(verifiedStore.store(), uploader, replica.shard.host.config().deviceQuotaBytes());
+    this.quota = new Quota(verifiedStore.store(), uploader, replica.shard.host.config().quota());
     this.gaps = new Gaps(verifiedStore, space);
     this.withoutParts = new HashSet<>(Wire.hashes(put.getWithoutParts()));
     this.reply = reply;
@@ -82,6 +83,9 @@ final class Writes {
       return;
     }
     answerOffers();
+    if (put.hasFragment()) {
+      attempt(() -> takeFragment(put.getFragment()));
+    }
     for (ByteString part : put.getPartsList()) {
       attempt(() -> takePart(Part.decode(part.toByteArray())));
     }
@@ -91,6 +95,7 @@ final class Writes {
           () -> takeItem(Item.parseStored(space.id(), put.getItems(index).toByteArray()), index));
     }
     quota.save();
+    quota.report(replica.shard.host.events());
     if (refused != null && !replica.shard.disk.hasRoom()) {
       refused = diskFull(); // It may have kept out the very grant that is missing.
     } else if (refused != null && verifiedStore.isAccessDamaged(space.id())) {
@@ -148,14 +153,15 @@ final class Writes {
   }
 
   /**
-   * A stranger learns nothing from an id, and has to show the item itself. A removed member may
-   * have no sound copy left to show, and no way to get one.
+   * A stranger learns nothing from the id of a bundle or part, and has to show the thing itself. A
+   * removed member may have no sound copy left to show, and no way to get one.
    */
   private void answerOffers() {
     if (put.getOfferedItems().isEmpty() && put.getOfferedParts().isEmpty()) {
       return;
     } else if (!isOrWasMember()) {
       stored.setWithheld(true);
+      noteHeldRecords();
       return;
     }
     readAgain(put.getOfferedParts(), true);
@@ -172,6 +178,17 @@ final class Writes {
         if (isAbsent(id)) {
           absentParts.add(id);
         }
+      }
+    }
+    replica.shard.partialUploads.report(uploader, space.id(), missingItems, stored);
+    replica.shard.partialUploads.report(uploader, space.id(), missingParts, stored);
+  }
+
+  /** Any device may carry access records, and one whose copy has rotted can only name it. */
+  private void noteHeldRecords() {
+    for (Hash id : Wire.hashes(put.getOfferedItems())) {
+      if (space.holds(id) && space.isRecord(space.position(id))) {
+        noteHeld(id);
       }
     }
   }
@@ -265,6 +282,19 @@ final class Writes {
     verifiedStore.missingParts(item).forEach(mark);
   }
 
+  private void takeFragment(Fragment fragment) {
+    PartialUploads begun = replica.shard.partialUploads;
+    Hash id = Wire.hash(fragment.getId());
+    byte[] whole = begun.add(uploader, space.id(), fragment);
+    if (whole != null && fragment.getPart()) {
+      takePart(Part.decode(whole));
+    } else if (whole != null) {
+      takeItem(Item.parseStored(space.id(), whole), 0);
+    } else if (begun.offset(uploader, space.id(), id) < Fragments.end(fragment)) {
+      (fragment.getPart() ? missingParts : missingItems).add(id);
+    }
+  }
+
   private void takePart(Part part) {
     if (!space.holdsPart(part.id())) {
       require(isOrWasMember());
@@ -310,6 +340,9 @@ final class Writes {
           }
           verifiedStore.admit(verified, new Batch());
         });
+    if (item instanceof Bundle bundle && !mends) {
+      quota.passOn(verifiedStore, bundle);
+    }
     noteArrival(item);
     stored.addAdded(index);
     if (lacksParts || !addToReceipt(item.id(), space.position(item.id()))) {
