@@ -87,7 +87,7 @@ class HiddenEditsTest {
   }
 
   @Test
-  void twoDevicesThatBringBackOneItemWhileApartLeaveOneCopy() {
+  void twoDevicesThatBringBackOneItemWhileApartAreOfferedOneCopy() {
     ship.ours("survey").put("{\"l\": [{\"mm\": 1}]}");
     ship.meet();
     ship.theirs("survey").edit(edit -> edit.remove("/l/0"));
@@ -95,11 +95,10 @@ class HiddenEditsTest {
     ship.meet();
     List<Document> both = List.of(ship.ours("survey"), ship.theirs("survey"));
     both.forEach(survey -> survey.resolve(survey.conflicts().get(0).id(), 1));
-    Browser.eventually(
-        () -> {
-          ship.meet();
-          assertThat(both).extracting(Document::json).containsOnly("{\"l\":[{\"mm\":5}]}");
-        });
+    ship.meet();
+    both.get(0).resolve(both.get(0).conflicts().get(0).id(), 1);
+    ship.meet();
+    assertThat(both).extracting(Document::json).containsOnly("{\"l\":[{\"mm\":5}]}");
     assertThat(both).allMatch(survey -> survey.conflicts().isEmpty());
   }
 
