@@ -130,12 +130,12 @@ class SmallHeapTest extends WithPort {
   }
 
   @Test
-  void aCrossedUndoIsAConflictThoughTheHistoryDoesNotFit() {
+  void anUndoBesideAWriteIsAConflictThoughTheHistoryDoesNotFit() {
     Device[] crew = {port.writer("crossed"), port.writer("crossed")};
     port.admin.space("crossed").add("tablet", Role.READER);
     Port.sync(port.admin);
     Document ada = crew[0].space("crossed").document("log");
-    ada.put("{\"mm\": 12}");
+    ada.put("{\"mm\": 12.5}");
     for (int i = 0; i < 350; i++) {
       String reading = i + "x".repeat(150_000);
       ada.edit(edit -> edit.set("/scan", reading));
@@ -144,12 +144,12 @@ class SmallHeapTest extends WithPort {
     Port.meet(crew);
     ada.edit(edit -> edit.remove("/mm"));
     ada.undo();
-    crew[1].space("crossed").document("log").edit(edit -> edit.remove("/mm"));
+    crew[1].space("crossed").document("log").edit(edit -> edit.set("/mm", 9.5));
     Port.sync(crew[0]);
     Port.sync(crew[1]);
 
     assertThat(shell.ok(TABLET + "blindrelay sync >&2; blindrelay doc conflicts crossed log"))
-        .contains("/mm", "removed");
+        .contains("/mm", "12.5", "9.5");
   }
 
   @Test
