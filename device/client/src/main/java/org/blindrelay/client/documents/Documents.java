@@ -248,15 +248,8 @@ public final class Documents {
     if (item instanceof Bundle bundle) {
       shared.backlog().arrived(bundle);
       shared.bundles().arrived(bundle);
-<<<<<<< HEAD
-      if (!firstBundleListeners.isEmpty() && isFirst(bundle)) {
-        firstBundleListeners.forEach(listener -> listener.accept(bundle.space()));
-      }
-=======
-      crossedUndos.arrived(bundle);
     } else if (item.id().equals(item.space()) && shared.keyring().whyBehind(item.space()) != null) {
       newSpaceListeners.forEach(listener -> listener.accept(item.space()));
->>>>>>> main
     }
     upkeep.arrived(item);
   }

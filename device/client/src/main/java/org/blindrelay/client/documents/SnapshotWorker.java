@@ -22,11 +22,7 @@ import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
-<<<<<<< HEAD
-=======
-import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.sync.Coverage;
->>>>>>> main
 import org.blindrelay.sync.Lookups;
 import org.blindrelay.transport.Daemons;
 
