@@ -79,11 +79,11 @@ final class CellLedger {
                 act.kind != Kind.UNDO && act.wrote.getOrDefault(cell, List.of()).contains(value));
   }
 
-  /** Whether a user who had every write of a cell has removed it by hand. */
-  boolean wasRemoved(Device device, String cell) {
+  /** Whether a user who had every write of a cell has changed it by hand. Only that edit is owed. */
+  boolean wasReplaced(Device device, String cell) {
     List<Act> last =
         last(knownTo(device).stream().filter(act -> act.wrote.containsKey(cell)).toList());
-    return last.size() == 1 && last.get(0).kind == Kind.EDIT && last.get(0).wrote.get(cell).isEmpty();
+    return last.size() == 1 && last.get(0).kind == Kind.EDIT;
   }
 
   void check(Device device, CellView view) {

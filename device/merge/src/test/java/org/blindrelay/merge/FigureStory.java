@@ -276,7 +276,7 @@ final class FigureStory implements Stories.Story {
       Set<String> others = before.offered(cell);
       old.wrote.getOrDefault(cell, List.of()).forEach(others::remove);
       others.removeIf(value -> !ledger.wasWritten(cell, value));
-      require(ledger.wasRemoved(device, cell) || after.offered(cell).containsAll(others), "undo took others' work", cell);
+      require(ledger.wasReplaced(device, cell) || after.offered(cell).containsAll(others), "undo took others' work", cell);
     }
     ledger.check(device, after);
   }
