@@ -210,7 +210,7 @@ class TextConflictTest extends TwoTypists {
         String[] own = owners[i].string("/t").split(" ");
         own[i] = "W" + "w".repeat(random.nextInt(2)) + random.nextInt(200) + ".";
         sentences.set(i, own[i]);
-        change(owners[i], String.join(" ", own), Style.values()[random.nextInt(3)]);
+        change(owners[i], String.join(" ", own), List.of(Style.values()).get(random.nextInt(3)));
       }
       merged();
       assertThat(a.string("/t")).isEqualTo(String.join(" ", sentences));
@@ -248,7 +248,7 @@ class TextConflictTest extends TwoTypists {
         case 1 -> words.add(at, "" + random.nextInt(100));
         default -> words.set(at, "" + random.nextInt(100));
       }
-      change(device, String.join(" ", words), Style.values()[random.nextInt(3)]);
+      change(device, String.join(" ", words), List.of(Style.values()).get(random.nextInt(3)));
     }
     return words;
   }

@@ -73,8 +73,8 @@ class UndoTest {
 
   private List<Hash> type(int at, String keys, Runnable afterEach) {
     List<Hash> changes = new ArrayList<>();
-    for (char key : keys.toCharArray()) {
-      changes.add(me.report().edit(edit -> edit.splice("/text", at + changes.size(), 0, "" + key)));
+    for (String key : keys.chars().mapToObj(Character::toString).toList()) {
+      changes.add(me.report().edit(edit -> edit.splice("/text", at + changes.size(), 0, key)));
       afterEach.run();
     }
     return changes;
