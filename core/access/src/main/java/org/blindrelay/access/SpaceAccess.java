@@ -1,5 +1,6 @@
 package org.blindrelay.access;
 
+import org.blindrelay.format.AttachmentHeader;
 import static java.util.stream.Collectors.toList;
 
 import java.nio.ByteBuffer;
@@ -59,6 +60,8 @@ public final class SpaceAccess {
       ChangeContext context = bundle.context();
       requireGrant(context.grant(), context.author(), Role.WRITER);
       requireEpoch(context.epoch());
+    } else if (item instanceof AttachmentHeader header) {
+      requireGrant(header.grant(), header.author(), Role.WRITER);
     } else if (item instanceof Statement statement && statement.isAccessRecord()) {
       checkRecord(new AccessRecord(statement), verifier);
     } else if (item instanceof Statement snapshot) {

@@ -92,6 +92,11 @@ public final class Bundle implements Item {
   }
 
   @Override
+  public boolean isContent() {
+    return true;
+  }
+
+  @Override
   public Hash space() {
     return context().space();
   }

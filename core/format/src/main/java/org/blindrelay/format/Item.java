@@ -6,7 +6,7 @@ import java.util.List;
  * A member of a space's grow-only set: immutable, named by its hash, and with exactly one encoding.
  * A store admits one only as {@link Verified}.
  */
-public sealed interface Item permits Bundle, Statement, Notice {
+public sealed interface Item permits Bundle, AttachmentHeader, Statement, Notice {
   int MAX_BYTES = 256 * 1024;
 
   Hash space();
@@ -30,6 +30,11 @@ public sealed interface Item permits Bundle, Statement, Notice {
     return false;
   }
 
+  /** Whether it is a bundle or an attachment's header. The parts of either are attachments. */
+  default boolean isContent() {
+    return false;
+  }
+
   /** The number of changes inside. */
   default int changeCount() {
     return 0;
@@ -44,6 +49,7 @@ public sealed interface Item permits Bundle, Statement, Notice {
     }
     return switch (encoded[0]) {
       case Statement.ACCESS_TAG, Statement.SNAPSHOT_TAG -> Statement.decode(space, encoded);
+      case AttachmentHeader.TAG -> AttachmentHeader.decode(space, encoded);
       case Notice.TAG -> Notice.decode(space, encoded);
       default -> throw new NewerFormatException("an item");
     };

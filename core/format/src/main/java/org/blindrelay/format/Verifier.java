@@ -45,6 +45,8 @@ public final class Verifier {
       checkSignature(item, bundle.context().author());
     } else if (item instanceof Statement statement && !statement.signedHere) {
       checkSignature(item, statement.author());
+    } else if (item instanceof AttachmentHeader header && !header.signedHere) {
+      checkSignature(item, header.author());
     }
     return new Verified(item);
   }

@@ -113,6 +113,7 @@ final class Fetcher {
   private long itemsDone;
   private long askedBytes;
   private int openParts;
+  private boolean streamGoesOn;
   private boolean withParts = true;
   private boolean passable = true;
 
@@ -181,7 +182,8 @@ final class Fetcher {
   /** The last mark also waits for parts that belong to no item. */
   private boolean passMark() {
     Mark mark = marks.peek();
-    if (mark == null || mark.items > itemsDone || (asked.isEmpty() && !awaitedParts.isEmpty())) {
+    boolean awaitsParts = !awaitedParts.isEmpty() || streamGoesOn;
+    if (mark == null || mark.items > itemsDone || (asked.isEmpty() && awaitsParts)) {
       return false;
     }
     marks.remove().reached.accept(passable);
@@ -256,7 +258,7 @@ final class Fetcher {
   }
 
   private List<Hash> missingParts(Item item) {
-    return withParts || item instanceof Bundle ? intake.missingParts(item) : List.of();
+    return withParts || item.isContent() ? intake.missingParts(item) : List.of();
   }
 
   private void queuePart(Want part) {
@@ -286,6 +288,7 @@ final class Fetcher {
   private final class Reply implements Consumer<Frame> {
     private final List<@Nullable Want> open;
     private long ridingBytesLeft;
+    private int partsSeen;
 
     Reply(List<@Nullable Want> batch, long ridingBytes) {
       open = batch;
@@ -301,6 +304,10 @@ final class Fetcher {
         if (ridingBytesLeft >= 0) {
           storeRiding(riding.toByteArray());
         }
+      }
+      partsSeen += frame.getObjects().getPartsCount();
+      if (frame.getObjects().getTrailingParts() > 0) {
+        streamGoesOn = partsSeen < frame.getObjects().getTrailingParts() && ridingBytesLeft >= 0;
       }
       for (Objects.Body body : frame.getObjects().getBodiesList()) {
         check(body.getIndex() >= 0 && body.getIndex() < open.size(), "an object was not asked for");

@@ -49,6 +49,7 @@ final class ItemBatch {
   private List<Integer> offsets = List.of();
   private int frameBytes;
   private int totalBytes;
+  private int trailingParts;
 
   private ItemBatch(VerifiedStore verifiedStore, Hash space, boolean recheck, boolean withParts) {
     this.verifiedStore = verifiedStore;
@@ -59,7 +60,8 @@ final class ItemBatch {
 
   /** The most that fetching an item can move. */
   static int weight(LogEntry entry) {
-    return entry.bytes() + (rides(entry.partCount()) ? entry.partCount() * Part.MAX_BYTES : 0);
+    boolean bringsParts = rides(entry.partCount()) && !entry.isAttachment();
+    return entry.bytes() + (bringsParts ? entry.partCount() * Part.MAX_BYTES : 0);
   }
 
   private static boolean rides(int partCount) {
@@ -85,7 +87,10 @@ final class ItemBatch {
     return itemBatch.finish();
   }
 
-  /** The items that follow a listing, which is told of them. It stops at one that does not fit. */
+  /**
+   * The items that follow a listing, which is told of them. It stops at one that does not fit. If
+   * all do, and all their attachments too, those come last.
+   */
   static List<Objects> stream(
       VerifiedStore verifiedStore,
       Ask ask,
@@ -94,19 +99,58 @@ final class ItemBatch {
       Listing.Builder listing) {
     ItemBatch itemBatch = new ItemBatch(verifiedStore, Wire.hash(ask.getSpace()), false, true);
     Set<Long> held = new HashSet<>(ask.getHeldList());
+    List<byte[]> headers = new ArrayList<>();
     for (int i = 0; i < entries.size(); i++) {
       LogEntry entry = entries.get(i);
       if (held.isEmpty() || !held.contains(entry.id().longAt(0))) {
         if (!itemBatch.fits(entry, budget - itemBatch.totalBytes)) {
+          headers.clear();
           break;
         }
         byte[] body = itemBatch.item(entry.position(), entry.partCount() > 0);
         itemBatch.add(listing.getStreamedCount(), entry.id(), body);
         listing.addStreamed(i);
+        if (body != null && entry.isAttachment()) {
+          headers.add(body);
+        }
       }
+    }
+    if (ask.getWithAttachments() && !listing.getMore()) {
+      itemBatch.addAttachmentsIfAllFit(headers, budget);
     }
     listing.setStreamedBytes(itemBatch.totalBytes);
     return listing.getStreamedCount() == 0 ? List.of() : itemBatch.finish();
+  }
+
+  private void addAttachmentsIfAllFit(List<byte[]> headers, int budget) {
+    List<Hash> roots = new ArrayList<>();
+    long bytes = totalBytes;
+    for (int i = 0; i < headers.size() && bytes <= budget; i++) {
+      if (parseOrNull(headers.get(i)) instanceof AttachmentHeader header) {
+        roots.addAll(header.parts());
+        bytes += header.contentBytes();
+      }
+    }
+    if (bytes > budget) {
+      return;
+    }
+    for (Hash id : verifiedStore.reachableParts(space.id(), roots)) {
+      byte[] body = space.partToSend(id);
+      if (body == null || totalBytes + body.length > budget) {
+        return;
+      }
+      makeRoom(body.length);
+      frame.addParts(Wire.bytes(body));
+      trailingParts++;
+    }
+  }
+
+  private @Nullable Item parseOrNull(byte[] encoded) {
+    try {
+      return Item.parseStored(space.id(), encoded);
+    } catch (FormatException e) {
+      return null; // The reader will reject it, and ask for a recheck.
+    }
   }
 
   /** A weight counts each part as a full one, so where that decides, the parts are measured. */
@@ -123,6 +167,9 @@ final class ItemBatch {
 
   private List<Objects> finish() {
     endFrame();
+    if (trailingParts > 0) {
+      frames.replaceAll(each -> each.toBuilder().setTrailingParts(trailingParts).build());
+    }
     return frames;
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.store;
 
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -13,6 +14,10 @@ import org.blindrelay.format.Item;
  * @param partCount how many parts the item names
  */
 public record LogEntry(Hash id, Cursor after, int bytes, int partCount) {
+  public boolean isAttachment() {
+    return AttachmentHeader.hasSize(bytes, partCount);
+  }
+
   static final int MAX_ENCODED_BYTES = 2 * Hash.BYTES + 2 * 3;
 
   public long position() {

@@ -76,17 +76,16 @@ public final class Quota {
   }
 
   /**
-   * Has the author of a bundle that was just stored pay for the parts that this device carried for
+   * Has the author of an item that was just stored pay for the parts that this device carried for
    * it. What the author has no room for stays with the carrier, so nothing is ever free.
    */
-  void passOn(VerifiedStore verifiedStore, Bundle bundle) {
-    PublicKey author = bundle.header().context().author();
-    if (author.equals(device) || bundle.parts().isEmpty()) {
+  void passOn(VerifiedStore verifiedStore, Item item, PublicKey author) {
+    if (author.equals(device) || item.parts().isEmpty()) {
       return;
     }
-    PartUses uses = new PartUses(store, bundle.space());
+    PartUses uses = new PartUses(store, item.space());
     long carried = 0;
-    for (Hash part : verifiedStore.reachableParts(bundle)) {
+    for (Hash part : verifiedStore.reachableParts(item)) {
       PartUses.Charge charge = uses.chargeFor(part);
       carried += charge != null && charge.payer().equals(device) ? cost(charge.bytes()) : 0;
     }

@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.format.AttachmentHeader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -136,8 +137,7 @@ final class Watchers {
       if (new Responder(verifiedStore, watcher.device).mayRead(space)) {
         List<Push> others = new ArrayList<>();
         for (int i = 0; i < items.size(); i++) {
-          if (!(items.get(i) instanceof Bundle bundle
-              && bundle.context().author().equals(watcher.device))) {
+          if (!isBy(watcher.device, items.get(i))) {
             others.add(pushes.get(i));
           }
         }
@@ -147,6 +147,12 @@ final class Watchers {
         }
       }
     }
+  }
+
+  private static boolean isBy(PublicKey device, Item item) {
+    return item instanceof Bundle bundle
+        ? bundle.context().author().equals(device)
+        : item instanceof AttachmentHeader header && header.author().equals(device);
   }
 
   private static Push pushOf(Item item) {

@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.format.AttachmentHeader;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -323,7 +324,7 @@ final class Writes {
     noteIfUnreadable(item.id());
     List<Hash> needs = verifiedStore.missingNeeds(item);
     // A damaged bundle is mended even so, for what builds on it. It gets no receipt until whole.
-    boolean mends = item instanceof Bundle && space.knows(item.id());
+    boolean mends = item.isContent() && space.knows(item.id());
     boolean lacksParts = lacksParts(item);
     if ((lacksParts && !mends) || !needs.isEmpty()) {
       missingItems.add(item.id());
@@ -341,7 +342,9 @@ final class Writes {
           verifiedStore.admit(verified, new Batch());
         });
     if (item instanceof Bundle bundle && !mends) {
-      quota.passOn(verifiedStore, bundle);
+      quota.passOn(verifiedStore, bundle, bundle.context().author());
+    } else if (item instanceof AttachmentHeader header && !mends) {
+      quota.passOn(verifiedStore, header, header.author());
     }
     noteArrival(item);
     stored.addAdded(index);

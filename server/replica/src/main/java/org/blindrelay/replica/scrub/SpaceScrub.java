@@ -116,7 +116,7 @@ final class SpaceScrub {
     cost += (long) MARK_COST * parts.size();
     List<Hash> missing = parts.stream().filter(part -> !space.holdsPart(part)).toList();
     uses.record(parts.stream().filter(space::holdsPart).toList(), needed);
-    if (item instanceof Bundle) {
+    if (item.isContent()) {
       // An access record may have come without its sheets, but a bundle never without its parts.
       events.measured(
           Measure.SCRUB_FINDS, missing.stream().filter(part -> !space.isDamaged(part)).count());
