@@ -1,6 +1,5 @@
 package org.blindrelay.access;
 
-import org.blindrelay.format.AttachmentHeader;
 import static java.util.stream.Collectors.toList;
 
 import java.nio.ByteBuffer;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.FormatException;

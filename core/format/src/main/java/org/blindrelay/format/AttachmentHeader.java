@@ -41,7 +41,10 @@ public final class AttachmentHeader implements Item {
     int signedBytes = in.skip(PublicKey.SIGNATURE_BYTES);
     in.finish();
     check(
-        !roots.isEmpty() && roots.size() <= MAX_ROOTS && contentBytes > 0 && contentBytes <= MAX_CONTENT_BYTES,
+        !roots.isEmpty()
+            && roots.size() <= MAX_ROOTS
+            && contentBytes > 0
+            && contentBytes <= MAX_CONTENT_BYTES,
         "an attachment's header has an impossible size");
     check(!document.equals(Topic.ACCESS), "an attachment names a reserved document id");
     this.space = space;
@@ -55,7 +58,11 @@ public final class AttachmentHeader implements Item {
   }
 
   public static AttachmentHeader sign(
-      ChangeContext context, Signer author, Topic document, int contentBytes, Collection<Hash> roots) {
+      ChangeContext context,
+      Signer author,
+      Topic document,
+      int contentBytes,
+      Collection<Hash> roots) {
     Encoder out = new Encoder().u8(TAG).id(author.publicKey()).id(context.grant()).id(document);
     byte[] signed = out.fixed(contentBytes, Integer.BYTES).ids(new TreeSet<>(roots)).toBytes();
     out.raw(author.sign(idOf(context.space(), signed, signed.length)));

@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.format.AttachmentHeader;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.format.AttachmentHeader;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.blindrelay.access.Rights;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;

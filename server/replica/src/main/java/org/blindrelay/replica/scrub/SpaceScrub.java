@@ -1,7 +1,6 @@
 package org.blindrelay.replica.scrub;
 
 import java.util.List;
-import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
