@@ -1,12 +1,12 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.format.AttachmentHeader;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.FormatException;

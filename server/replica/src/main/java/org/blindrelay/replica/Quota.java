@@ -1,11 +1,11 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.format.Item;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
