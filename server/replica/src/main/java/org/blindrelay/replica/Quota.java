@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.format.AttachmentHeader;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.Decoder;
@@ -76,10 +77,11 @@ public final class Quota {
   }
 
   /**
-   * Has the author of an item that was just stored pay for the parts that this device carried for
+   * Has the author of a bundle or attachment that was just stored pay for the parts that this device carried for
    * it. What the author has no room for stays with the carrier, so nothing is ever free.
    */
-  void passOn(VerifiedStore verifiedStore, Item item, PublicKey author) {
+  void passOn(VerifiedStore verifiedStore, Item item) {
+    PublicKey author = item instanceof Bundle bundle ? bundle.context().author() : ((AttachmentHeader) item).author();
     if (author.equals(device) || item.parts().isEmpty()) {
       return;
     }

@@ -341,10 +341,8 @@ final class Writes {
           }
           verifiedStore.admit(verified, new Batch());
         });
-    if (item instanceof Bundle bundle && !mends) {
-      quota.passOn(verifiedStore, bundle, bundle.context().author());
-    } else if (item instanceof AttachmentHeader header && !mends) {
-      quota.passOn(verifiedStore, header, header.author());
+    if (item.isContent() && !mends) {
+      quota.passOn(verifiedStore, item);
     }
     noteArrival(item);
     stored.addAdded(index);
