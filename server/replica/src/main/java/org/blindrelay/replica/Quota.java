@@ -1,8 +1,8 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.format.AttachmentHeader;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -77,11 +77,15 @@ public final class Quota {
   }
 
   /**
-   * Has the author of a bundle or attachment that was just stored pay for the parts that this device carried for
-   * it. What the author has no room for stays with the carrier, so nothing is ever free.
+   * Has the author of a bundle or attachment that was just stored pay for the parts that this
+   * device carried for it. What the author has no room for stays with the carrier, so nothing is
+   * ever free.
    */
   void passOn(VerifiedStore verifiedStore, Item item) {
-    PublicKey author = item instanceof Bundle bundle ? bundle.context().author() : ((AttachmentHeader) item).author();
+    PublicKey author =
+        item instanceof Bundle bundle
+            ? bundle.context().author()
+            : ((AttachmentHeader) item).author();
     if (author.equals(device) || item.parts().isEmpty()) {
       return;
     }
