@@ -16,15 +16,16 @@ public final class AttachmentHeader implements Item {
   private static final int MAX_ROOTS = 16;
   private static final int MAX_CONTENT_BYTES = 1 << 30;
 
-  /** The tag, the author, the grant, the document, the size, a count and the signature. */
+  /** The tag, the author, the grant, the document, a flag, the size, a count and the signature. */
   private static final int FIXED_BYTES =
-      1 + 2 * Hash.BYTES + Topic.BYTES + Integer.BYTES + 1 + PublicKey.SIGNATURE_BYTES;
+      2 + 2 * Hash.BYTES + Topic.BYTES + Integer.BYTES + 1 + PublicKey.SIGNATURE_BYTES;
 
   private final Hash space;
   private final Hash id;
   private final PublicKey author;
   private final Hash grant;
   private final Topic document;
+  private final boolean isPreview;
   private final int contentBytes;
   private final List<Hash> roots;
   private final byte[] encoded;
@@ -36,6 +37,7 @@ public final class AttachmentHeader implements Item {
     this.author = in.publicKey();
     this.grant = in.hash();
     this.document = in.topic();
+    this.isPreview = in.varint(1) == 1;
     this.contentBytes = (int) in.fixed(Integer.BYTES);
     this.roots = in.sortedHashes();
     int signedBytes = in.skip(PublicKey.SIGNATURE_BYTES);
@@ -60,10 +62,10 @@ public final class AttachmentHeader implements Item {
   public static AttachmentHeader sign(
       ChangeContext context,
       Signer author,
-      Topic document,
-      int contentBytes,
+      Topic document, boolean isPreview, int contentBytes,
       Collection<Hash> roots) {
     Encoder out = new Encoder().u8(TAG).id(author.publicKey()).id(context.grant()).id(document);
+    out.u8(isPreview ? 1 : 0);
     byte[] signed = out.fixed(contentBytes, Integer.BYTES).ids(new TreeSet<>(roots)).toBytes();
     out.raw(author.sign(idOf(context.space(), signed, signed.length)));
     return new AttachmentHeader(context.space(), out.toBytes(), true);
@@ -88,6 +90,11 @@ public final class AttachmentHeader implements Item {
 
   public Topic document() {
     return document;
+  }
+
+  /** Whether it is a small stand-in for another attachment, and so travels first. */
+  public boolean isPreview() {
+    return isPreview;
   }
 
   /** What its author says that its parts come to. */

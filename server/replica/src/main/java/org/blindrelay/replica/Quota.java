@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.format.Bundle;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.AttachmentHeader;
