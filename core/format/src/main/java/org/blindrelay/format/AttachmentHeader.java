@@ -62,7 +62,9 @@ public final class AttachmentHeader implements Item {
   public static AttachmentHeader sign(
       ChangeContext context,
       Signer author,
-      Topic document, boolean isPreview, int contentBytes,
+      Topic document,
+      boolean isPreview,
+      int contentBytes,
       Collection<Hash> roots) {
     Encoder out = new Encoder().u8(TAG).id(author.publicKey()).id(context.grant()).id(document);
     out.u8(isPreview ? 1 : 0);

@@ -1,9 +1,9 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.format.Bundle;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
