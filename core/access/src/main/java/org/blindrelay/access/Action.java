@@ -180,7 +180,8 @@ public sealed interface Action {
    * @param decision for a revocation its entry, or for lost work its term; else a record
    * @param bundles the heads of the device's bundles that it takes to have come in time
    * @param records those of its records
-   * @param lost whether it knew them to be saved, and a restore has since made them look late
+   * @param lost whether it knew them to be saved, and a restore has since made them look late. Only
+   *     0.3.0 wrote such a word.
    */
   record Witness(
       PublicKey device, Hash decision, List<Hash> bundles, List<Hash> records, boolean lost)
@@ -196,7 +197,7 @@ public sealed interface Action {
       PublicKey device, Hash decision, List<Hash> bundles, List<Hash> records, byte[] receipts)
       implements Testifies {}
 
-  /** Gives effect to held bundles. */
+  /** Gives effect to held bundles, and to {@linkplain AdmittedRecords undercut records}. */
   record Admit(List<Hash> bundles) implements Action {}
 
   /**

@@ -24,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A removal <em>ends</em> the target's grants that do not follow it, or if it closes a demotion
  * just the higher of those. It <em>undercuts</em> what the target did under those grants and the
- * remover had not seen. A record <em>stands</em> if its authority stands and no effective removal
- * undercuts it. A removal that fails still {@linkplain UndoneRemovals suspends} its target: the
- * device has no role, though what it wrote keeps its effect.
+ * remover had not seen, unless that was {@linkplain AdmittedRecords admitted} since. A record
+ * <em>stands</em> if its authority stands and no effective removal undercuts it. A removal that
+ * fails still {@linkplain UndoneRemovals suspends} its target: the device has no role, though what
+ * it wrote keeps its effect.
  */
 public final class Rights {
   private final RecordGraph graph;
   private final Organization organization;
+  private final AdmittedRecords admitted;
 
   /** Records that are taken to be undercut, whatever the others say. Usually there are none. */
   private final Set<Hash> discounted;
@@ -58,6 +60,7 @@ public final class Rights {
     this.organization = organization;
     this.discounted = discounted;
     this.graph = graph;
+    this.admitted = new AdmittedRecords(graph);
   }
 
   void add(AccessRecord record) {
@@ -71,7 +74,8 @@ public final class Rights {
       removals.add(record);
       removalsOf.computeIfAbsent(remove.device(), id -> new ArrayList<>(1)).add(record);
       disputes = null;
-    } else if (record.grants().stream().anyMatch(each -> contested.contains(each.device().id()))) {
+    } else if (admitted.add(record)
+        || record.grants().stream().anyMatch(each -> contested.contains(each.device().id()))) {
       disputes = null;
     } else if (disputes != null) {
       judge(record, disputes);
@@ -283,6 +287,11 @@ public final class Rights {
     return removalsOf.getOrDefault(device, List.of());
   }
 
+  /** The admissions that name an access record, whether they stand or not. */
+  public Set<AccessRecord> admissionsOfRecords() {
+    return admitted.admissions();
+  }
+
   public boolean takesEffect(Hash removal) {
     return settled().takesEffect(removal);
   }
@@ -322,15 +331,22 @@ public final class Rights {
 
   private Disputes settled() {
     if (disputes == null) {
-      Map<Hash, Set<Hash>> opponents = opponents();
-      IgnoredRemovals rules = new IgnoredRemovals(graph, organization, opponents);
-      Disputes decided = new Disputes(opponents);
-      fallen.clear();
-      graph.records().forEach(record -> judge(record, decided));
-      undone = suspensions(decided, rules);
-      disputes = decided;
+      admitted.countNone();
+      do {
+        disputes = decide();
+      } while (admitted.count(each -> stands(each.id()) && !undone().putsInDoubt(each)));
     }
     return disputes;
+  }
+
+  private Disputes decide() {
+    Map<Hash, Set<Hash>> opponents = opponents();
+    IgnoredRemovals rules = new IgnoredRemovals(graph, organization, opponents);
+    Disputes decided = new Disputes(opponents);
+    fallen.clear();
+    graph.records().forEach(record -> judge(record, decided));
+    undone = suspensions(decided, rules);
+    return decided;
   }
 
   private UndoneRemovals suspensions(Disputes decided, IgnoredRemovals rules) {
@@ -414,7 +430,9 @@ public final class Rights {
           graph.follows(removal.id(), record.id())
               && (record.founds()
                   || !((Action.Remove) removal.action()).overruled().contains(record.id()));
-      if (!accepted && graph.wouldEnd(removal.id(), record.authority())) {
+      if (!accepted
+          && graph.wouldEnd(removal.id(), record.authority())
+          && !admitted.survives(record.id(), removal.id())) {
         undercutters.add(removal.id());
       }
     }

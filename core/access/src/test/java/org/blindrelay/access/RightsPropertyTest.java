@@ -117,6 +117,30 @@ class RightsPropertyTest {
     }
   }
 
+  @Test
+  void soDoAdmissionsOfRecords() {
+    int changed = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      History history = new History(seed);
+      Scene scene = history.scene;
+      for (int step = 0; step < 2; step++) {
+        Power power = history.any(history.powers);
+        List<Statement> past = List.copyOf(scene.records);
+        List<Hash> named =
+            past.stream().filter(each -> history.random.nextBoolean()).map(Statement::id).toList();
+        Statement[] after = past.stream().skip(16L * step).toArray(Statement[]::new);
+        List<Hash> before = history.unendedGrants();
+        scene.sign(power.device, power.grant, new Action.Admit(named), after);
+        changed += history.unendedGrants().equals(before) ? 0 : 1;
+        history.act(history.any(history.powers), history.any(NAMES));
+      }
+      assertThat(verdicts(history, scene.load(scene.shuffled(history.random))))
+          .as("seed %d", seed)
+          .isEqualTo(verdicts(history, scene.load(scene.records)));
+    }
+    assertThat(changed).as("admissions that mattered").isGreaterThan(SEEDS / 20);
+  }
+
   private static List<Object> verdicts(History history, SpaceAccess access) {
     List<Object> verdicts = new ArrayList<>(List.of(history.scene.roles(access), access.heads()));
     for (Statement record : history.scene.records) {

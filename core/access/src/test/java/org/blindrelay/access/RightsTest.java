@@ -38,6 +38,29 @@ class RightsTest {
   }
 
   @Test
+  void anAdmittedGrantStandsAgainButNotAgainstItsHoldersRemoval() {
+    Statement removal = scene.remove("ann", first, "thief", bob);
+    Statement crew = scene.add("thief", thief, "crew", WRITER);
+    Statement puppet = scene.add("thief", thief, "puppet", WRITER, crew);
+    scene.sign("bob", bob, new Action.Admit(List.of(crew.id())), removal, puppet);
+    assertThat(scene.members()).containsExactly("ann", "bob", "crew");
+    scene.remove("ann", first, "crew", crew);
+    assertThat(scene.members()).containsExactly("ann", "bob");
+  }
+
+  @Test
+  void nobodyWhoIsRemovedOrSuspendedAdmitsAGrantAndNoGrantAdmitsItself() {
+    Statement removal = scene.remove("ann", first, "thief", bob);
+    Statement puppet = scene.add("thief", thief, "puppet", ADMIN);
+    Action admit = new Action.Admit(List.of(puppet.id()));
+    scene.sign("thief", thief, admit, removal, puppet);
+    scene.sign("puppet", puppet, admit, removal);
+    scene.remove("thief", thief, "bob", bob);
+    scene.sign("bob", bob, admit, removal, puppet);
+    assertThat(scene.members()).containsExactly("ann");
+  }
+
+  @Test
   void aRemovalWinsOverAConcurrentGrantButNotOverALaterOne() {
     Statement removal = scene.remove("ann", first, "thief", bob);
     scene.add("bob", bob, "thief", WRITER);

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param bundles the heads of those bundles
  * @param records those of its records that need an admin
  * @param restored whether the cluster has come back from backups, so that acked work may be missing
+ * @param epoch that of the placement under which they signed
  */
-public record CutoffProof(List<Hash> bundles, List<Hash> records, boolean restored) {
+public record CutoffProof(List<Hash> bundles, List<Hash> records, boolean restored, long epoch) {
   /** Of either kind, in one replica's word or one member's. */
   public static final int MAX_HEADS = 128;
 
@@ -81,7 +82,11 @@ public record CutoffProof(List<Hash> bundles, List<Hash> records, boolean restor
       }
       return quorum.isEmpty()
           ? null
-          : new CutoffProof(bundles, records, quorum.stream().anyMatch(SignedCutoff::getRestored));
+          : new CutoffProof(
+              bundles,
+              records,
+              quorum.stream().anyMatch(SignedCutoff::getRestored),
+              quorum.get(0).getEpoch());
     } catch (InvalidProtocolBufferException | FormatException e) {
       return null;
     }

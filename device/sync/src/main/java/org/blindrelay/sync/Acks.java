@@ -262,7 +262,7 @@ final class Acks {
                       + " that it had before, as if it withheld it or was restored from a backup")
               + "; uploading it again");
     }
-    if (entry.kind() == Outbox.Kind.BUNDLE) {
+    if (entry.kind() == Outbox.Kind.BUNDLE || entry.kind() == Outbox.Kind.ACCESS) {
       host.removals().lost(entry.space(), entry.id());
     }
     Entry unsaved = entry.with(State.LOST);

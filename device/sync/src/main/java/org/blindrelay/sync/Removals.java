@@ -62,15 +62,15 @@ public interface Removals {
   /** Records their word. */
   void proved(Due due, Action.Dating dating);
 
-  /** Call it when a quorum lacks a bundle that the cluster had. */
-  void lost(Hash space, Hash bundle);
+  /** Call it when a quorum lacks a bundle or an access record that the cluster had. */
+  void lost(Hash space, Hash item);
 
   /** Call it as a shipmate's item is stored. Returns whether it recorded anything. */
   boolean carriedIn(Item item);
 
   /**
-   * Records this device's own word, wherever something has to be held or kept until the replicas'
-   * can be had. Returns those spaces.
+   * Records this device's receipts or its own word, wherever something has to be held or kept until
+   * the replicas' can be had. Returns those spaces.
    */
   List<Hash> bearWitness();
 

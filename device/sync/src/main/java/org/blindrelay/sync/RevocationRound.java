@@ -109,7 +109,6 @@ final class RevocationRound {
               (read.contains(each.space()) || !round.host.following().isMember(each.space()))
                   && (each.record() != null || !store.list().isRevokedOnlyHere(each.device()));
       due = removals.due();
-      read.forEach(round.host.outbox().saved()::knewAllDecisions);
       due.removeIf(mayAsk.negate());
       beforeRemovals = (int) due.stream().filter(each -> each.record() != null).count();
       askNext(

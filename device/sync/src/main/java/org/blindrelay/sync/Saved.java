@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
@@ -32,9 +31,6 @@ import org.blindrelay.sync.Outbox.State;
 public final class Saved {
   /** Names a mark that lists the vouched positions of this device's log. No source has this id. */
   private static final Hash VOUCHED = Hash.ZERO;
-
-  /** Names a cursor in this device's log likewise: see {@link #knewAllDecisions}. */
-  private static final Hash INFORMED = new Encoder().string("informed").hash();
 
   /** What is not saved: so many bundles, access records and notices, with so many changes. */
   public record Count(long items, long changes) {
@@ -101,23 +97,6 @@ public final class Saved {
     }
     unsaved.clear(0);
     return unsaved;
-  }
-
-  /** The device has just read the cluster's revocations, and all of the space's records. */
-  void knewAllDecisions(Hash space) {
-    if (!stored(space).end().equals(stored(space).cursor(INFORMED))
-        && !outbox.holdsUnacked(space)) {
-      stored(space).saveCursor(INFORMED, stored(space).end());
-    }
-  }
-
-  /**
-   * How long the log was then. All of that had reached the cluster before any decision that the
-   * device has heard of since.
-   */
-  public long lengthWhenInformed(Hash space) {
-    Cursor cursor = stored(space).cursor(INFORMED);
-    return cursor != null && stored(space).passes(cursor) ? cursor.position() : 0;
   }
 
   /** Whether any of a space's work is unsaved, or has yet to be covered by a complete sync. */

@@ -12,9 +12,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Edits;
-import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -129,6 +127,20 @@ class DisputedGrantStoriesTest {
   }
 
   @Test
+  void itAlsoShowsToMembersWhoHadTheGrantOnlyFromAShipmate() {
+    saveWorkUnderAGrantOfTheThiefs();
+    quay.meet(other, mate);
+    quay.edit(thief, space, 1);
+    List<Hash> unsaved = List.of(newest(thief));
+    quay.meet(thief, admin);
+    revoke(thief);
+
+    quay.meet(admin, mate);
+
+    assertThat(List.of(held(mate), held(admin))).containsOnly(unsaved);
+  }
+
+  @Test
   void aNewcomerAtSeaHoldsNoWorkUnderTheGrantsBeforeItsOwn() {
     core(admin).remove(space, mate.name);
     saveWorkUnderAGrantOfTheThiefs();
@@ -139,12 +151,7 @@ class DisputedGrantStoriesTest {
     quay.upToDate(other);
     core(mate).run(() -> core(mate).revocations().take(core(other).revocations().list().entries()));
 
-    for (Item item : Quay.inOrder(other, space)) {
-      if (!core(mate).verifiedStore().store().space(space).knows(item.id())) {
-        core(mate).run(() -> core(mate).outbox().publish(item, new Batch()));
-      }
-    }
-    core(mate).run(() -> core(mate).removals().bearWitness());
+    Quay.handOverWithoutReceipts(other, mate, space);
 
     assertThat(core(mate).verifiedStore().access(space).testimonyOn(thief.id)).isNotEmpty();
     assertThat(held(mate)).doesNotContain(saved);

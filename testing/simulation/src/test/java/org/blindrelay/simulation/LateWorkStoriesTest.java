@@ -251,7 +251,7 @@ class LateWorkStoriesTest {
     revokeWithoutRemoving(thief);
     SyncOptions accessOnly = SyncOptions.defaults().withAccessOnly(true);
     quay.sync(other, accessOnly);
-    quay.meet(chief, other);
+    Quay.handOverWithoutReceipts(chief, other, space);
     assertThat(held(other)).as("at sea").containsExactly(thief.name);
     quay.upToDate(other);
 
@@ -277,12 +277,7 @@ class LateWorkStoriesTest {
     quay.upToDate(other);
     quay.meet(other, mate);
     core(thief).remove(space, other.name);
-    for (Item item : Quay.inOrder(thief, space)) {
-      if (!core(mate).verifiedStore().store().space(space).knows(item.id())) {
-        core(mate).run(() -> core(mate).outbox().publish(item, new Batch()));
-      }
-    }
-    core(mate).run(() -> core(mate).removals().bearWitness());
+    Quay.handOverWithoutReceipts(thief, mate, space);
     assertThat(held(mate)).isEmpty();
     quay.edit(other, space, 1);
     List<Item> ofTarget = Quay.inOrder(other, space);

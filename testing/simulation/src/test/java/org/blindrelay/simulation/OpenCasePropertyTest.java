@@ -2,6 +2,7 @@ package org.blindrelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.Scenario.Host.FORGETFUL;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.SyncOptions;
@@ -54,6 +56,17 @@ class OpenCasePropertyTest {
     }
   }
 
+  @Test
+  void afterARestoreReceiptsKeepJustTheSavedWorkWhoeverHasIt() {
+    for (int seed = 0; seed < SEEDS; seed += 2) {
+      try {
+        new Voyage(seed, FORGETFUL).runAfterARestore(Decision.values()[seed % 3]);
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
   private record Holding(Set<Hash> items, Hash list) {}
 
   private static final class Voyage {
@@ -67,7 +80,11 @@ class OpenCasePropertyTest {
     private Set<Hash> saved = Set.of();
 
     Voyage(int seed) {
-      quay = new Quay(seed, new Scenario(HONEST, 3, 1, 1, 7, 0, 0, 0), 10 * MILLI);
+      this(seed, HONEST);
+    }
+
+    Voyage(int seed, Scenario.Host host) {
+      quay = new Quay(seed, new Scenario(host, 3, 1, 1, 7, 0, 0, 0), 10 * MILLI);
       List<Tablet> tablets = quay.world.tablets;
       target = tablets.get(1);
       deputy = tablets.get(2);
@@ -91,7 +108,7 @@ class OpenCasePropertyTest {
         if (step == raisedAt) {
           core(quay.admin).grant(space, Map.of(target.name, Role.WRITER));
         }
-        step();
+        step(this::sync);
         crew.forEach(this::check);
         if (shortSyncs) {
           Tablet one = any();
@@ -105,11 +122,42 @@ class OpenCasePropertyTest {
       crew.forEach(this::sync);
     }
 
-    private void step() {
+    /** The crew are readers, and the admin may settle the case at any step. */
+    void runAfterARestore(Decision decision) {
+      crew.forEach(one -> core(quay.admin).grant(space, Map.of(one.name, Role.READER)));
+      quay.world.tablets.forEach(quay::upToDate);
+      Runnable backup = quay.backUp();
+      for (int i = 0; i < 3; i++) {
+        quay.edit(target, space, 1);
+        quay.upToDate(target);
+        if (quay.scheduler.between(0, 1) == 0) {
+          quay.upToDate(any());
+        } else {
+          quay.meet(target, any());
+        }
+      }
+      saved = bundles(target);
+      quay.comeBackFrom(backup);
+      decision.makeUnsettled(quay, target, deputy, space);
+      int settledAt = quay.scheduler.between(0, 2 * STEPS);
+      for (int step = 0; step < STEPS; step++) {
+        if (step == settledAt) {
+          quay.upToDate(quay.admin);
+        }
+        step(quay::upToDate);
+        crew.forEach(this::check);
+      }
+      crew.forEach(quay::upToDate);
+      sync(quay.admin);
+      crew.forEach(this::sync);
+      assertThat(bundles(quay.admin)).containsAll(saved);
+    }
+
+    private void step(Consumer<Tablet> sync) {
       Tablet one = any();
       Tablet other = any();
       switch (quay.scheduler.between(0, 6)) {
-        case 0 -> sync(one);
+        case 0 -> sync.accept(one);
         case 1, 2 -> {
           if (mayEdit()) {
             quay.edit(target, space, 1);

@@ -14,6 +14,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Edits;
@@ -150,6 +151,31 @@ final class Quay {
   void meet(Tablet one, Tablet other) {
     new Meeting(one.run()).dial(other);
     scheduler.sleep(30 * SECOND);
+  }
+
+  /** Passes on a space's items as a shipmate would who keeps no receipts for them. */
+  static void handOverWithoutReceipts(Tablet from, Tablet to, Hash space) {
+    for (Item item : inOrder(from, space)) {
+      if (!core(to).verifiedStore().store().space(space).knows(item.id())) {
+        core(to).run(() -> core(to).outbox().publish(item, new Batch()));
+      }
+    }
+    core(to).run(() -> core(to).removals().bearWitness());
+  }
+
+  /** Decides the map with which the operator confirms a restore. */
+  void beginGeneration() {
+    ClusterMap old = world.map;
+    long next = old.version() + 1;
+    List<ClusterMap.Partition> placed = List.of(new ClusterMap.Partition(next, List.of(0, 1, 2)));
+    world.decided(new ClusterMap(old.cluster(), next, old.nodes(), placed, old.seeds(), next));
+  }
+
+  /** Takes every server back to a backup, in a new generation. */
+  void comeBackFrom(Runnable backup) {
+    beginGeneration();
+    world.servers.forEach(Server::configure);
+    backup.run();
   }
 
   /** Returns what takes every server back to this moment. */

@@ -6,16 +6,17 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore loses saved work, which goes up again after a decision about its author. */
 class RestoredWorkStoriesTest {
@@ -83,7 +84,7 @@ class RestoredWorkStoriesTest {
     quay.edit(author, space, 1);
     List.of(author, mate, mate).forEach(quay::upToDate);
     List<Hash> late = held(mate);
-    comeBackFrom(restore);
+    quay.comeBackFrom(restore);
     Decision.REVOKE.makeUnsettled(quay, author, chief, space);
 
     List.of(admin, mate, admin, mate).forEach(quay::upToDate);
@@ -95,19 +96,25 @@ class RestoredWorkStoriesTest {
   @ParameterizedTest
   @CsvSource({"REVOKE,false", "REVOKE,true", "DEMOTE,false", "DEMOTE,true"})
   void itStaysThoughItsGrantWasLostTooAndLooksLate(Decision decision, boolean isSettledFirst) {
-    Hash late = loseSavedWork(true);
+    loseSavedWork(true);
+    core(chief).grant(space, Map.of(carrier.name, Role.ADMIN));
+    quay.meet(chief, mate);
     decision.makeUnsettled(quay, chief, carrier, space);
     if (isSettledFirst) {
       quay.upToDate(admin);
     }
 
-    List.of(author, carrier, mate).forEach(quay::upToDate);
+    List.of(author, mate).forEach(quay::upToDate);
     if (!isSettledFirst) {
-      assertThat(held(mate)).containsExactly(late);
+      assertThat(held(mate)).isEmpty();
     }
     List.of(admin, mate, carrier).forEach(quay::upToDate);
 
-    assertThat(List.of(held(admin), held(mate), held(carrier))).containsOnly(List.of(late));
+    for (Tablet tablet : List.of(admin, mate, carrier)) {
+      assertThat(held(tablet)).isEmpty();
+      assertThat(roleOf(tablet, author)).as("its grant was saved").isEqualTo(Role.WRITER);
+      assertThat(roleOf(tablet, carrier)).as("its promotion was not").isEqualTo(Role.WRITER);
+    }
   }
 
   @Test
@@ -121,14 +128,85 @@ class RestoredWorkStoriesTest {
     }
   }
 
-  @Test
-  void itsAuthorCannotSpeakForWorkUnderSuchAGrant() {
-    Hash late = loseSavedWork(true);
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aNewcomerKeepsItsOwnGrantAndWorkOnlyIfTheGrantWasSaved(
+      boolean wasSaved, boolean isSettledFirst) {
+    core(admin).remove(space, author.name);
+    core(admin).with(parts -> parts.administration().promote(chief.name));
+    Runnable restore = backUp(Map.of());
+    core(chief).grant(space, Map.of(author.name, Role.WRITER));
+    quay.meet(chief, author);
+    quay.edit(author, space, 1);
+    if (wasSaved) {
+      quay.upToDate(author);
+    }
+    quay.comeBackFrom(restore);
     Decision.REVOKE.makeUnsettled(quay, chief, carrier, space);
 
-    List.of(author, carrier, admin, author, admin).forEach(quay::upToDate);
+    List.of(isSettledFirst ? admin : mate, author, admin, author, admin).forEach(quay::upToDate);
 
-    assertThat(held(admin)).contains(late).hasSizeGreaterThan(1);
+    assertThat(held(admin)).hasSize(wasSaved ? 0 : 1);
+    assertThat(roleOf(admin, author)).isEqualTo(wasSaved ? Role.WRITER : null);
+    assertThat(roleOf(author, author)).isEqualTo(roleOf(admin, author));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REVOKE,false", "REVOKE,true", "DEMOTE,false", "DEMOTE,true", "SUSPEND,false"})
+  void itStaysIfOnlyAReaderHasIt(Decision decision, boolean isSettledFirst) {
+    core(admin).grant(space, Map.of(mate.name, Role.READER));
+    Hash late = loseSavedWork();
+    quay.meet(author, mate);
+    decision.makeUnsettled(quay, author, chief, space);
+
+    List.of(isSettledFirst ? admin : mate, mate, admin, mate).forEach(quay::upToDate);
+
+    assertThat(List.of(held(admin), held(mate))).containsOnly(List.of(late));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itStaysIfTheOnlyCopyCameFromAShipmate(Decision decision) {
+    Hash late = loseSavedWork();
+    decision.makeUnsettled(quay, author, chief, space);
+
+    List.of(admin, carrier, admin, carrier).forEach(quay::upToDate);
+
+    assertThat(List.of(held(admin), held(carrier))).containsOnly(List.of(late));
+  }
+
+  @Test
+  void aSavedRemovalStaysThoughItsAuthorIsRevoked() {
+    Runnable restore = backUp(Map.of());
+    core(chief).remove(space, author.name);
+    List.of(chief, mate).forEach(quay::upToDate);
+    quay.comeBackFrom(restore);
+    Decision.REVOKE.makeUnsettled(quay, chief, carrier, space);
+
+    List.of(admin, mate, admin, mate).forEach(quay::upToDate);
+
+    assertThat(roleOf(mate, author)).isNull();
+    assertThat(core(mate).verifiedStore().access(space).rights().suspended()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void receiptsOfAClusterThatHasLostADemotionLetNoLateEditIn(boolean isClosed) {
+    quay.comeBackFrom(backUp(Map.of()));
+    Runnable restore = backUp(Map.of());
+    Decision.DEMOTE.makeUnsettled(quay, author, chief, space);
+    quay.edit(author, space, 1);
+    quay.meet(author, mate);
+    List.of(mate, isClosed ? admin : mate, mate).forEach(quay::upToDate);
+    List<Hash> late = held(mate);
+    quay.comeBackFrom(restore);
+
+    List.of(author, mate, author, mate).forEach(quay::upToDate);
+    assertThat(core(mate).verifiedStore().access(space).testimonyOn(author.id))
+        .anyMatch(record -> record.action() instanceof Action.Proof);
+    assertThat(held(mate)).hasSize(1).isEqualTo(late);
+    List.of(admin, mate).forEach(quay::upToDate);
+    assertThat(List.of(held(admin), held(mate))).containsOnly(late);
   }
 
   @ParameterizedTest
@@ -138,7 +216,7 @@ class RestoredWorkStoriesTest {
     core(admin).with(parts -> parts.administration().promote(chief.name));
     quay.world.tablets.forEach(quay::upToDate);
     if (isRestored) {
-      comeBackFrom(quay.backUp());
+      quay.comeBackFrom(quay.backUp());
     }
     quay.world.tablets.forEach(quay::upToDate);
     core(chief).with(parts -> parts.revoker().revoke(author.name, Erase.NO));
@@ -163,11 +241,7 @@ class RestoredWorkStoriesTest {
 
   /** Returns a later bundle, which was never saved. */
   private Hash loseSavedWork(boolean andItsGrant) {
-    Role role = andItsGrant ? Role.READER : Role.WRITER;
-    core(admin).grant(space, Map.of(chief.name, Role.ADMIN, author.name, role));
-    quay.world.tablets.forEach(quay::upToDate);
-    quay.world.tablets.forEach(quay::upToDate);
-    Runnable restore = quay.backUp();
+    Runnable restore = backUp(andItsGrant ? Map.of(author.name, Role.READER) : Map.of());
     if (andItsGrant) {
       core(chief).grant(space, Map.of(author.name, Role.WRITER));
       List.of(chief, author).forEach(quay::upToDate);
@@ -177,17 +251,21 @@ class RestoredWorkStoriesTest {
     quay.edit(author, space, 1);
     List<Item> items = Quay.inOrder(author, space);
     quay.meet(author, carrier);
-    comeBackFrom(restore);
+    quay.comeBackFrom(restore);
     return items.get(items.size() - 1).id();
   }
 
-  private void comeBackFrom(Runnable restore) {
-    ClusterMap old = quay.world.map;
-    long next = old.version() + 1;
-    List<ClusterMap.Partition> placed = List.of(new ClusterMap.Partition(next, List.of(0, 1, 2)));
-    quay.world.decided(new ClusterMap(old.cluster(), next, old.nodes(), placed, old.seeds(), next));
-    quay.world.servers.forEach(Server::configure);
-    restore.run();
+  /** Gives these roles, makes the chief an admin, and lets all sync before the backup. */
+  private Runnable backUp(Map<String, Role> roles) {
+    core(admin).grant(space, Map.of(chief.name, Role.ADMIN));
+    core(admin).grant(space, roles);
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.world.tablets.forEach(quay::upToDate);
+    return quay.backUp();
+  }
+
+  private Role roleOf(Tablet judge, Tablet tablet) {
+    return core(judge).verifiedStore().access(space).rights().role(tablet.id);
   }
 
   private List<Hash> held(Tablet tablet) {

@@ -13,7 +13,6 @@ import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.Wraps;
 import org.blindrelay.client.HeldEdits;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is known of saved work outlasts a restore, and the role of the one who knew it. */
 class WordForLostWorkStoriesTest {
@@ -74,7 +74,7 @@ class WordForLostWorkStoriesTest {
 
   @ParameterizedTest
   @EnumSource
-  void aWordOutlastsItsAuthorsRole(Leaving leaving) {
+  void receiptsOutlastTheRoleOfWhoeverShowedThem(Leaving leaving) {
     quay.upToDate(mate);
     Hash late = editUnsaved();
     restore();
@@ -90,7 +90,7 @@ class WordForLostWorkStoriesTest {
 
   @ParameterizedTest
   @EnumSource
-  void oneThatIsGivenAfterwardsKeepsNothing(Leaving leaving) {
+  void theWordOfAFormerWriterKeepsNothing(Leaving leaving) {
     quay.upToDate(chief);
     Hash late = editUnsaved();
     restore();
@@ -107,6 +107,22 @@ class WordForLostWorkStoriesTest {
 
     assertThat(core(admin).verifiedStore().access(space).has(word.id())).isTrue();
     assertThat(List.of(held(admin), held(chief), held(carrier))).containsOnly(List.of(late));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWordThatAnEarlierReleaseStoredStillKeepsWorkThatHasNoReceipts(boolean isSettledFirst) {
+    Hash spokenFor = editUnsaved();
+    Hash late = editUnsaved();
+    restore();
+    Decision.REVOKE.makeUnsettled(quay, author, chief, space);
+    quay.upToDate(isSettledFirst ? admin : mate);
+
+    Item word = wordOfMateFor(spokenFor);
+    core(carrier).run(() -> core(carrier).outbox().publish(word, new Batch()));
+    List.of(carrier, admin, carrier).forEach(quay::upToDate);
+
+    assertThat(List.of(held(admin), held(carrier))).containsOnly(List.of(late));
   }
 
   private Item wordOfMateFor(Hash bundle) {
@@ -136,10 +152,7 @@ class WordForLostWorkStoriesTest {
   /** The nodes are running by the time that the operator confirms it. */
   private void restore() {
     backup.run();
-    ClusterMap old = quay.world.map;
-    long next = old.version() + 1;
-    List<ClusterMap.Partition> placed = List.of(new ClusterMap.Partition(next, List.of(0, 1, 2)));
-    quay.world.decided(new ClusterMap(old.cluster(), next, old.nodes(), placed, old.seeds(), next));
+    quay.beginGeneration();
     quay.world.servers.forEach(server -> server.adopt(quay.world.map));
     quay.scheduler.sleep(30 * SECOND);
     quay.awaitVoting();

@@ -24,8 +24,10 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.CutoffProof;
+import org.blindrelay.reconcile.ReceiptProof;
+import org.blindrelay.reconcile.ReceiptProof.Validity;
+import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,15 +36,21 @@ import org.jspecify.annotations.Nullable;
 final class Attestations {
   private static final int MAX_CACHED_PROOFS = 1024;
 
-  private final Store store;
+  private final VerifiedStore verifiedStore;
   private final Trust trust;
   private final KeptMarks kept;
   private final Supplier<@Nullable ClusterMap> cluster;
   private final Map<Hash, Optional<CutoffProof>> proofs = new LruMap<>(MAX_CACHED_PROOFS);
+  private final Map<Hash, ReceiptProof> receipts = new LruMap<>(MAX_CACHED_PROOFS);
+  private boolean hasChecked;
   private @Nullable ClusterMap checkedUnder;
 
-  Attestations(Store store, Trust trust, KeptMarks kept, Supplier<@Nullable ClusterMap> cluster) {
-    this.store = store;
+  Attestations(
+      VerifiedStore verifiedStore,
+      Trust trust,
+      KeptMarks kept,
+      Supplier<@Nullable ClusterMap> cluster) {
+    this.verifiedStore = verifiedStore;
     this.trust = trust;
     this.kept = kept;
     this.cluster = cluster;
@@ -51,17 +59,37 @@ final class Attestations {
   /** Whether the map under which the replicas' signatures were checked has been replaced. */
   @SuppressWarnings("ReferenceEquality") // A map may be large, and is asked for at each bundle.
   boolean forgetIfStale() {
-    boolean stale = !proofs.isEmpty() && checkedUnder != cluster.get();
+    boolean stale = hasChecked && checkedUnder != cluster.get();
     if (stale) {
-      proofs.clear();
+      forget();
     }
     return stale;
   }
 
+  void forget() {
+    proofs.clear();
+    receipts.clear();
+    hasChecked = false;
+  }
+
+  private @Nullable ClusterMap mapForChecks() {
+    hasChecked = true;
+    checkedUnder = cluster.get();
+    return checkedUnder;
+  }
+
   /** Whether, by this device's map, the cluster has ever come back from backups. */
   boolean isRestored() {
+    return generation() > 0;
+  }
+
+  @Nullable ClusterMap map() {
+    return cluster.get();
+  }
+
+  long generation() {
     ClusterMap map = cluster.get();
-    return map != null && map.generation() > 0;
+    return map == null ? 0 : map.generation();
   }
 
   Attestation of(SpaceAccess access, OpenCase open) {
@@ -73,15 +101,20 @@ final class Attestations {
             .ifPresent(
                 proof -> {
                   Source source = proof.restored() ? Source.RESTORED_REPLICAS : Source.REPLICAS;
-                  words.add(traced(access, record, source, proof.bundles(), proof.records()));
+                  words.add(
+                      traced(
+                          access, record, source, proof.epoch(), proof.bundles(), proof.records()));
                 });
+      } else if (record.action() instanceof Action.Proof proof
+          && proof.decision().equals(decision)) {
+        words.add(receiptsIn(access, open, record, proof));
       } else if (record.action() instanceof Action.Witness witness
           && (witness.lost() ? List.of(decision) : groundsOf(open)).contains(witness.decision())
           && mayWitness(access, open, record.author(), witness.lost())) {
         words.add(
             witness.lost()
-                ? traced(access, record, Source.WRITER, witness.bundles(), List.of())
-                : traced(access, record, Source.MEMBER, witness.bundles(), witness.records()));
+                ? traced(access, record, Source.WRITER, 0, witness.bundles(), List.of())
+                : traced(access, record, Source.MEMBER, 0, witness.bundles(), witness.records()));
       }
     }
     return new Attestation(access, kept, decision, words);
@@ -104,12 +137,26 @@ final class Attestations {
 
   private Optional<CutoffProof> proofIn(
       SpaceAccess access, AccessRecord record, Action.Dating dating) {
-    ClusterMap map = cluster.get();
-    checkedUnder = map;
+    ClusterMap map = mapForChecks();
     return proofs.computeIfAbsent(
         record.id(),
         id ->
             Optional.ofNullable(map == null ? null : CutoffProof.of(access.space(), dating, map)));
+  }
+
+  /** Receipts that do not check out name nothing, and are awaited: more items or a map may help. */
+  private Word receiptsIn(
+      SpaceAccess access, OpenCase open, AccessRecord record, Action.Proof proof) {
+    ClusterMap map = mapForChecks();
+    ReceiptProof checked = receipts.get(record.id());
+    if (map != null && (checked == null || checked.validity() == Validity.INCOMPLETE)) {
+      checked = ReceiptProof.check(verifiedStore, access.space(), proof, open.record(), map);
+      receipts.put(record.id(), checked);
+    }
+    return checked != null && checked.validity() == Validity.VALID
+        ? traced(
+            access, record, Source.RECEIPTS, checked.generation(), proof.bundles(), proof.records())
+        : new Word(record, Source.UNCHECKED, 0, List.of(), List.of(record.id()));
   }
 
   /**
@@ -156,13 +203,14 @@ final class Attestations {
       SpaceAccess access,
       AccessRecord record,
       Source source,
+      long version,
       List<Hash> bundles,
       List<Hash> records) {
-    SpaceStore space = store.space(access.space());
+    SpaceStore space = verifiedStore.store().space(access.space());
     List<Hash> here = new ArrayList<>();
     List<Hash> missing = new ArrayList<>();
     records.forEach(head -> (access.has(head) ? here : missing).add(head));
     bundles.stream().filter(head -> !kept.trace(space, record.id(), head)).forEach(missing::add);
-    return new Word(record, source, here, missing);
+    return new Word(record, source, version, here, missing);
   }
 }

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
@@ -25,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this device knows of each {@link OpenCase}: which of the items the replicas have called
- * late, from where on those that have come since it heard are yet to be dated, and which were saved
- * when it heard. That decides what it asks, warns of and records, but never what it shows.
+ * late, and from where on those that have come since it heard are yet to be dated. That decides
+ * what it asks, warns of and records, but never what it shows.
  *
  * <p>A position is stored with the running hash of the log before it, and stands for nothing once
  * the log has been renumbered, as by freeing, salvage or mending its order.
@@ -34,22 +33,12 @@ import org.jspecify.annotations.Nullable;
 final class LateBundles {
   static final long NONE = Long.MAX_VALUE;
 
-  /** Nothing counts as saved that lies past so many unsaved items. */
-  private static final int MAX_UNSAVED = 1024;
-
   /**
    * What is known of one case.
    *
    * @param firstUndated the position from which its items have not been dated, or {@link #NONE}
    */
   record Dating(long firstUndated, Set<Hash> late) {}
-
-  /** What the replicas have said of one item. */
-  enum Date {
-    UNKNOWN,
-    EARLY,
-    LATE
-  }
 
   private final VerifiedStore verifiedStore;
   private final Engine engine;
@@ -204,114 +193,24 @@ final class LateBundles {
     save(space, open, new Dating(firstUndated, all));
   }
 
-  /** Notes what is saved as this device first hears of a decision. None of that can be late. */
-  void heard(Hash space, OpenCase open, Batch batch) {
-    byte[] key = savedKey(space, open);
-    if (engine.get(PRIVATE, key) == null) {
-      SpaceStore store = verifiedStore.store().space(space);
-      long length = outbox.saved().lengthWhenInformed(space);
-      Hash record = open.record();
-      // A removal may have been here long before it failed.
-      length = record == null ? length : Math.min(length, store.position(record));
-      batch.put(PRIVATE, key, encode(space, savedUpTo(store, length, new BitSet())));
-    }
-  }
-
-  /**
-   * The same as it makes the decision, when the whole log is older. Having signed it proves no such
-   * thing: another folder with the same key hears of it together with the late work.
-   */
-  void decided(Hash space, OpenCase open, Batch batch) {
-    byte[] key = savedKey(space, open);
-    if (engine.get(PRIVATE, key) == null) {
-      SpaceStore store = verifiedStore.store().space(space);
-      BitSet unsaved = outbox.saved().unsavedPositions(space);
-      batch.put(PRIVATE, key, encode(space, savedUpTo(store, store.end().position(), unsaved)));
-    }
-  }
-
-  private static Dating savedUpTo(SpaceStore store, long length, BitSet unsaved) {
-    unsaved.set(Math.toIntExact(length + 1));
-    Set<Hash> ids = new TreeSet<>();
-    int at = unsaved.nextSetBit(0);
-    for (; at <= length && ids.size() < MAX_UNSAVED; at = unsaved.nextSetBit(at + 1)) {
-      ids.add(store.entry(at).id());
-    }
-    return new Dating(at, ids);
-  }
-
   /** For a revocation that has proved void, so that a real one finds nothing noted. */
   void forget(Hash space, OpenCase open, Batch batch) {
-    Stream.of(key(space, open), savedKey(space, open), unprovedKey(space, open))
+    Stream.of(key(space, open), unprovedKey(space, open))
         .filter(key -> engine.get(PRIVATE, key) != null)
         .forEach(key -> batch.delete(PRIVATE, key));
   }
 
-  /** Tells the items that were saved when this device heard. */
-  Predicate<Hash> savedBefore(Hash space, OpenCase open) {
-    Dating then = whenHeard(space, open);
-    SpaceStore store = verifiedStore.store().space(space);
-    return id ->
-        store.knows(id) && store.position(id) < then.firstUndated && !then.late.contains(id);
-  }
-
-  private Dating whenHeard(Hash space, OpenCase open) {
-    byte[] row = engine.get(PRIVATE, savedKey(space, open));
-    return row == null ? new Dating(1, Set.of()) : decode(space, row);
-  }
-
-  /**
-   * Call it once the replicas have answered. Notes whether there is work that only that answer
-   * shows to have come in time, and that a restore could therefore make look late.
-   */
+  /** Notes that there is work which only the replicas' answer shows to have come in time. */
   void noteUnproved(Hash space, OpenCase open) {
-    SpaceStore store = verifiedStore.store().space(space);
-    Dating then = whenHeard(space, open);
-    long first = then.late.stream().mapToLong(store::position).min().orElse(then.firstUndated);
-    Predicate<Hash> isKnown = savedBefore(space, open).or(of(space, open).late::contains);
-    StoredBundles.forEach(
-        store,
-        Math.max(0, first - 1),
-        (id, header) -> {
-          if (header.context().author().equals(open.device())
-              && !isKnown.test(id)
-              && !hasUnproved(space, open)) {
-            note(space, unprovedKey(space, open), Set.of());
-          }
-        });
+    engine.write(new Batch().put(PRIVATE, unprovedKey(space, open), new byte[0]));
   }
 
   boolean hasUnproved(Hash space, OpenCase open) {
     return engine.get(PRIVATE, unprovedKey(space, open)) != null;
   }
 
-  /** For one item that matters although its author's case may be settled. */
-  void noteDate(Hash space, OpenCase open, Hash item, boolean isLate) {
-    note(space, dateKey(space, open, item), isLate ? Set.of(item) : Set.of());
-  }
-
-  Date dateOf(Hash space, OpenCase open, Hash item) {
-    byte[] row = engine.get(PRIVATE, dateKey(space, open, item));
-    if (row == null) {
-      return Date.UNKNOWN;
-    }
-    return decode(space, row).late.isEmpty() ? Date.EARLY : Date.LATE;
-  }
-
-  private void note(Hash space, byte[] key, Set<Hash> ids) {
-    engine.write(new Batch().put(PRIVATE, key, encode(space, new Dating(NONE, ids))));
-  }
-
-  private byte[] savedKey(Hash space, OpenCase open) {
-    return Rows.LATE.key(space, new Encoder().id(cause(open)).string("saved").hash());
-  }
-
   private byte[] unprovedKey(Hash space, OpenCase open) {
     return Rows.LATE.key(space, new Encoder().id(cause(open)).string("unproved").hash());
-  }
-
-  private byte[] dateKey(Hash space, OpenCase open, Hash item) {
-    return Rows.LATE.key(space, new Encoder().id(cause(open)).string("date").id(item).hash());
   }
 
   /** Of a bundle or an access record. */

@@ -4,9 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,24 +13,19 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
-import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.format.Bundle;
-import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps work that was saved before a decision about its author, and that a restore has made look
- * late. The same goes for a decision about the admin who gave the author its role. A writer who
- * knew it to be saved says so in a record. If the removal has been recorded by then, a mark in that
- * shows that restored replicas dated it, and an admin admits the work.
+ * Brings back saved bundles and records that a removal has left out because a restore made them
+ * look late. Such a removal has a mark, which shows that restored replicas dated it. Any device
+ * with receipts from before the restore publishes them, and an admin then admits what they prove.
  */
 final class LostWork {
   private final Workspace workspace;
@@ -62,7 +54,7 @@ final class LostWork {
   }
 
   /** The cases that a removal has settled by the word of restored replicas, its own first. */
-  List<OpenCase> settledBy(AccessRecord removal) {
+  private List<OpenCase> settledBy(AccessRecord removal) {
     Action.Remove remove = (Action.Remove) removal.action();
     PublicKey device = remove.device();
     Action.Demotion closes = remove.closes();
@@ -79,97 +71,96 @@ final class LostWork {
     return cases.stream().filter(open -> remove.overruled().contains(mark(open))).collect(toList());
   }
 
-  /** Takes from what the replicas call late all that is known to have come in time. */
-  List<Hash> unlessSaved(OpenCase open, Collection<Hash> calledLate) {
-    boolean restored = holds.attestations.isRestored();
-    List<Hash> late = new ArrayList<>(calledLate);
-    if (restored) {
-      attest(open, late);
-    }
-    if (restored || workspace.trust.isRevokerIn(open)) {
-      late.removeIf(holds.late.savedBefore(space, open));
-    }
-    Attestation testimony = holds.attestations.of(access, open);
-    late.removeIf(id -> isDatable(id) && testimony.proves(id, restored));
-    return late;
-  }
-
-  private boolean isDatable(Hash id) {
-    return !access.has(id) || access.record(id).action().requires() == Role.ADMIN;
-  }
-
-  /** Speaks for a bundle that is about to go up again, as may the grants on which it rests. */
-  void lost(Hash bundle) {
-    ChangeContext context =
-        canMend() && !holds.cases(access).all().isEmpty() ? contextOf(bundle) : null;
-    if (context != null) {
-      OpenCases<Attestation> cases = holds.cases(access);
-      Set<OpenCase> bearing = new LinkedHashSet<>(cases.of(context.author()));
-      if (access.has(context.grant())) {
-        access.lineOf(context.grant()).stream()
-            .filter(grant -> !grant.founds())
-            .forEach(grant -> bearing.addAll(cases.of(grant.author())));
-      }
-      bearing.forEach(open -> attest(open, List.of(bundle)));
-    }
-  }
-
-  private boolean canMend() {
-    return holds.attestations.isRestored() && !workspace.verifiedStore.isAccessDamaged(space);
-  }
-
-  private @Nullable ChangeContext contextOf(Hash bundle) {
-    byte[] body = workspace.verifiedStore.store().space(space).body(bundle);
-    return body == null || !Bundle.isBundle(body)
-        ? null
-        : BundleHeader.ofStored(space, body).context();
-  }
-
-  /** Speaks for held work, and as an admin admits it. Returns whether it recorded anything. */
+  /** Proves what it can, and as an admin admits it. Returns whether it recorded anything. */
   boolean mend() {
-    if (!canMend()) {
+    if (!holds.attestations.isRestored()
+        || space.equals(workspace.organization.directory())
+        || workspace.verifiedStore.isAccessDamaged(space)
+        || access.rights().removals().stream().allMatch(each -> settledBy(each).isEmpty())) {
       return false;
     }
     Object before = access.stamp();
-    Map<Hash, List<OpenCase>> settled = new LinkedHashMap<>();
-    Map<OpenCase, List<Hash>> byCase = new LinkedHashMap<>();
-    for (Hash id : holds.held(space)) {
-      ChangeContext context = contextOf(id);
-      if (context != null) {
-        List<OpenCase> cases = new ArrayList<>(holds.cases(access).of(context.author()));
-        cases.addAll(holds.cases(access).against(context.grant()));
-        if (cases.isEmpty()) {
-          cases = settledAgainst(id, context);
-          settled.put(id, cases);
-        }
-        cases.forEach(open -> byCase.computeIfAbsent(open, key -> new ArrayList<>()).add(id));
-      }
-    }
-    byCase.forEach(this::attest);
-    PublicKey self = workspace.identity.id();
-    // An admission that is itself discounted would be made again at every round.
-    if (access.rights().role(self) == Role.ADMIN
-        && holds.cases(access).rights().role(self) == Role.ADMIN
-        && holds.cases(access).of(self).isEmpty()) {
-      admit(settled);
-    }
+    mend(undercutRecords());
+    mend(heldBundles());
     return !before.equals(access.stamp());
   }
 
-  /** None, if anything holds the bundle but marked removals. */
-  private List<OpenCase> settledAgainst(Hash bundle, ChangeContext context) {
-    Rights rights = access.rights();
+  /** Takes items, each with all the settled cases that it must have come before. */
+  private void mend(Map<Hash, List<OpenCase>> items) {
+    Map<OpenCase, List<Hash>> byCase = new LinkedHashMap<>();
+    items.forEach(
+        (id, cases) ->
+            cases.forEach(open -> byCase.computeIfAbsent(open, key -> new ArrayList<>()).add(id)));
+    Set<Hash> saved = new TreeSet<>();
+    byCase.values().forEach(saved::addAll);
+    long generation = holds.attestations.generation();
+    byCase.forEach(
+        (open, ids) -> {
+          List<Hash> own = new ArrayList<>(ids);
+          own.removeIf(id -> !open.device().equals(authorOf(id)));
+          new Proving(workspace, space).prove(open, own);
+          Attestation attestation = holds.attestations.of(access, open);
+          ids.stream()
+              .filter(id -> !attestation.provesBefore(generation, id))
+              .forEach(saved::remove);
+        });
+    if (!saved.isEmpty() && isUndisputedAdmin()) {
+      workspace.membership(space).recordAdmissions(saved);
+    }
+  }
+
+  /** An admission that is itself discounted would be made again at every round. */
+  private boolean isUndisputedAdmin() {
+    PublicKey self = workspace.identity.id();
+    return access.rights().role(self) == Role.ADMIN
+        && holds.cases(access).rights().role(self) == Role.ADMIN
+        && holds.cases(access).of(self).isEmpty();
+  }
+
+  private Map<Hash, List<OpenCase>> undercutRecords() {
+    Map<Hash, List<OpenCase>> records = new LinkedHashMap<>();
+    for (AccessRecord record : access.records()) {
+      if (!access.rights().stands(record.id()) && !holds.hasOpenCase(access, record.author())) {
+        records.put(record.id(), ifAllMarked(settledAgainst(record)));
+      }
+    }
+    return records;
+  }
+
+  private Map<Hash, List<OpenCase>> heldBundles() {
+    Map<Hash, List<OpenCase>> bundles = new LinkedHashMap<>();
+    for (Hash id : holds.held(space)) {
+      ChangeContext context = StoredBundles.contextOf(store(), id);
+      if (context != null
+          && !holds.hasOpenCase(access, context.author())
+          && holds.cases(access).against(context.grant()).isEmpty()) {
+        bundles.put(id, ifAllMarked(settledAgainst(id, context)));
+      }
+    }
+    return bundles;
+  }
+
+  /** For each removal that holds a bundle, the cases that it has marked. */
+  private List<List<OpenCase>> settledAgainst(Hash bundle, ChangeContext context) {
     List<List<OpenCase>> byRemoval = new ArrayList<>();
-    for (AccessRecord removal : rights.endings(context.author(), context.grant())) {
+    for (AccessRecord removal : access.rights().endings(context.author(), context.grant())) {
       if (!holds.kept.keeps(space, removal.id(), bundle)) {
         byRemoval.add(settledBy(removal, open -> concerns(open, bundle, context)));
       }
     }
-    for (AccessRecord grant : access.lineOf(context.grant())) {
-      for (AccessRecord removal : rights.undercutBy(grant)) {
-        byRemoval.add(settledBy(removal, open -> open.reaches(access, grant.authority())));
-      }
-    }
+    // A writer of 0.3.0 spoke for the work under a grant, and not for the grant.
+    access.lineOf(context.grant()).forEach(grant -> byRemoval.addAll(settledAgainst(grant)));
+    return byRemoval;
+  }
+
+  private List<List<OpenCase>> settledAgainst(AccessRecord record) {
+    return access.rights().undercutBy(record).stream()
+        .map(removal -> settledBy(removal, open -> open.reaches(access, record.authority())))
+        .collect(toList());
+  }
+
+  /** None, if any of the removals has no mark. */
+  private static List<OpenCase> ifAllMarked(List<List<OpenCase>> byRemoval) {
     return byRemoval.contains(List.<OpenCase>of())
         ? List.of()
         : byRemoval.stream().flatMap(List::stream).distinct().collect(toList());
@@ -185,56 +176,16 @@ final class LostWork {
 
   /** What a decision's author had seen is traced only while its case is open. */
   private boolean concerns(OpenCase open, Hash bundle, ChangeContext context) {
-    SpaceStore store = workspace.verifiedStore.store().space(space);
-    open.kept(access).forEach(head -> holds.kept.trace(store, requireNonNull(open.record()), head));
+    open.kept(access)
+        .forEach(head -> holds.kept.trace(store(), requireNonNull(open.record()), head));
     return holds.concerns(access, open, bundle, context);
   }
 
-  private void admit(Map<Hash, List<OpenCase>> settled) {
-    Map<OpenCase, Attestation> testimony = new HashMap<>();
-    settled.values().stream()
-        .flatMap(List::stream)
-        .distinct()
-        .forEach(open -> testimony.put(open, holds.attestations.of(access, open)));
-    List<Hash> saved = new ArrayList<>();
-    settled.forEach(
-        (id, cases) -> {
-          if (!cases.isEmpty()
-              && testimony.entrySet().stream()
-                  .allMatch(
-                      each -> !cases.contains(each.getKey()) || each.getValue().proves(id, true))) {
-            saved.add(id);
-          }
-        });
-    if (!saved.isEmpty()) {
-      workspace.membership(space).admit(saved);
-    }
+  private @Nullable PublicKey authorOf(Hash id) {
+    return LateBundles.authorOf(workspace.verifiedStore.item(space, store().position(id)));
   }
 
-  /** Names those of these bundles that were saved when this device heard, unless a record does. */
-  private void attest(OpenCase open, List<Hash> items) {
-    Predicate<Hash> wasSaved = holds.late.savedBefore(space, open);
-    Set<Hash> lost = new HashSet<>(items);
-    lost.removeIf(id -> access.has(id) || !wasSaved.test(id));
-    PublicKey self = workspace.identity.id();
-    if (lost.isEmpty()
-        || !holds.attestations.mayWitness(access, open, self, true)
-        || holds.cases(access).isWriterInDoubt(self)) {
-      return;
-    }
-    Attestation testimony = holds.attestations.of(access, open);
-    Set<PublicKey> authors = new TreeSet<>();
-    for (Hash id : lost) {
-      ChangeContext context = contextOf(id);
-      if (!testimony.proves(id, false) && !holds.hasWord(access, testimony, id)) {
-        authors.add(context == null ? open.device() : context.author());
-      }
-    }
-    for (PublicKey author : authors) {
-      List<Hash> heads = new KeptBundles(workspace, space).headsOf(author, wasSaved);
-      Hash decision = open.decision(workspace.trust.list());
-      Action word = new Action.Witness(open.device(), decision, heads, List.of(), true);
-      workspace.recorder.record(space, word, Wrapping.NONE, new Batch());
-    }
+  private SpaceStore store() {
+    return workspace.verifiedStore.store().space(space);
   }
 }

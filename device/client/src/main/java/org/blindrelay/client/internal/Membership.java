@@ -384,9 +384,16 @@ public final class Membership {
             "Bundle " + bundle.brief() + " is not held. 'space held' lists those that are.");
       }
     }
-    for (List<Hash> some : Chunks.of(new ArrayList<>(new TreeSet<>(bundles)), MAX_LISTED_IDS)) {
+    recordAdmissions(bundles);
+  }
+
+  /** Gives effect to held bundles, or to records that a removal undercuts. */
+  void recordAdmissions(Collection<Hash> items) {
+    Hash authority = workspace.recorder.authority(access(), Role.ADMIN);
+    for (List<Hash> some : Chunks.of(new ArrayList<>(new TreeSet<>(items)), MAX_LISTED_IDS)) {
       Hash admission =
-          workspace.recorder.record(space, new Action.Admit(some), Wrapping.NONE, new Batch());
+          workspace.recorder.record(
+              space, authority, new Action.Admit(some), Wrapping.NONE, new Batch());
       Recalls.publish(admission, some, access(), workspace);
     }
   }

@@ -22,8 +22,8 @@ import org.blindrelay.format.PublicKey;
 
 /**
  * A space's {@link OpenCase open cases} at one moment, with a verdict on each, and the rights that
- * are left once the records that came late, and the removals and grants that may have, are
- * discounted. Those rights decide only what is held, and never who is a member.
+ * are left once the records that came late, and the removals, grants and admissions that may have,
+ * are discounted. Those rights decide only what is held, and never who is a member.
  */
 final class OpenCases<V extends Verdict> {
   private final SpaceAccess access;
@@ -58,6 +58,9 @@ final class OpenCases<V extends Verdict> {
         discounted.add(removal.id());
       }
     }
+    rights.admissionsOfRecords().stream()
+        .filter(this::mayBeLate)
+        .forEach(admission -> discounted.add(admission.id()));
     for (int before = -1; before != discounted.size(); ) {
       before = discounted.size();
       rights = access.rightsWithout(discounted);

@@ -90,11 +90,11 @@ final class Quarantine {
     this.verifiedStore = verifiedStore;
     this.engine = verifiedStore.store().engine();
     this.kept = new KeptMarks(engine);
-    this.attestations = new Attestations(verifiedStore.store(), trust, kept, cluster);
+    this.attestations = new Attestations(verifiedStore, trust, kept, cluster);
     verifiedStore.observe(this::arrived);
   }
 
-  private void arrived(Item item) {
+  void arrived(Item item) {
     PublicKey author = LateBundles.authorOf(item);
     if (author != null && !isPlain(verifiedStore.access(item.space()))) {
       SpaceAccess access = verifiedStore.access(item.space());
@@ -144,7 +144,7 @@ final class Quarantine {
                         && holds.test(view.cases.verdict(open)));
   }
 
-  /** Whether its grant only looks late after a restore, and a writer knew it to be saved. */
+  /** Whether its grant only looks late after a restore, and a writer of 0.3.0 spoke for it. */
   private boolean outlivesItsGrant(SpaceAccess access, Hash bundle, Hash grant) {
     OpenCases<Attestation> cases = cases(access);
     List<OpenCase> against = cases.against(grant);
@@ -153,19 +153,10 @@ final class Quarantine {
         && against.stream()
             .map(cases::verdict)
             .allMatch(
-                each -> each.isDated() && !each.isLate(bundle) && hasWord(access, each, bundle));
-  }
-
-  /** Whether a writer whose own role is not in doubt has said that a bundle was saved in time. */
-  boolean hasWord(SpaceAccess access, Attestation attestation, Hash bundle) {
-    return attestation.ids().stream()
-        .map(access::record)
-        .anyMatch(
-            record ->
-                record.action() instanceof Action.Witness word
-                    && word.lost()
-                    && kept.keeps(access.space(), record.id(), bundle)
-                    && !cases(access).isWriterInDoubt(record.author()));
+                each ->
+                    each.isDated()
+                        && !each.isLate(bundle)
+                        && each.writersFor(bundle).anyMatch(by -> !cases.isWriterInDoubt(by)));
   }
 
   /** Whether a case against its author would hold a bundle that came late. */
@@ -211,30 +202,29 @@ final class Quarantine {
             new OpenCases<>(
                 access,
                 trust,
-                open -> {
-                  Verdict belief = late.belief(access.space(), open);
-                  return open.equals(dated)
-                      ? belief
-                      : either(belief, attestations.of(access, open));
-                },
+                open ->
+                    either(
+                        late.belief(access.space(), open),
+                        attestations.of(access, open),
+                        open.equals(dated)),
                 // Work under a grant that proves late is held whatever the removal keeps.
                 (verdict, grant) -> false),
             verdict -> Set.of(),
             verdict -> Set.of()));
   }
 
-  private Verdict either(Verdict belief, Attestation attestation) {
+  private Verdict either(Verdict belief, Attestation attestation, boolean isFresh) {
+    Predicate<Hash> recorded = item -> !isFresh && attestation.isLate(item);
     boolean restored = attestations.isRestored();
     return new Verdict() {
       @Override
       public boolean isLate(Hash item) {
-        return (belief.isLate(item) || attestation.isLate(item))
-            && !attestation.proves(item, restored);
+        return (belief.isLate(item) || recorded.test(item)) && !attestation.proves(item, restored);
       }
 
       @Override
       public boolean mayBeLate(Hash item) {
-        return (belief.mayBeLate(item) || attestation.isLate(item))
+        return (belief.mayBeLate(item) || recorded.test(item))
             && !attestation.proves(item, restored);
       }
     };
@@ -285,6 +275,7 @@ final class Quarantine {
     return !grant.founds()
         && cases(access).all().contains(open)
         && !cases(access).verdict(open).isDated()
+        && !cases(access).verdict(open).proves(grant.id(), false)
         && late.belief(access.space(), open).mayBeLate(grant.id());
   }
 
@@ -293,6 +284,7 @@ final class Quarantine {
     LateBundles.Belief belief = late.belief(access.space(), open);
     return concerns(access, open, bundle, context)
         && !cases(access).verdict(open).isDated()
+        && !cases(access).verdict(open).proves(bundle, false)
         && (belief.mayBeLate(bundle)
             || (open.kind() == OpenCase.Kind.DEMOTED && !belief.isDated(bundle)));
   }
@@ -364,6 +356,7 @@ final class Quarantine {
   }
 
   void reload() {
+    attestations.forget();
     views.clear();
   }
 
@@ -375,20 +368,11 @@ final class Quarantine {
     if (view == null || !view.stamp.equals(access.stamp()) || !view.list.equals(trust.list())) {
       OpenCases<Attestation> cases =
           new OpenCases<>(
-              access,
-              trust,
-              open -> attestations.of(access, open),
-              (attestation, grant) -> doubtsGrant(access, attestation, grant));
+              access, trust, open -> attestations.of(access, open), Attestation::doubtsGrant);
       view = compute(access, cases, Attestation::ids, Attestation::missing);
       views.put(access.space(), view);
     }
     return view;
-  }
-
-  /** A witness accepts the grants before its own, or a newcomer's word would hold all the work. */
-  private static boolean doubtsGrant(SpaceAccess access, Attestation attestation, Hash grant) {
-    return attestation.mayBeLate(grant)
-        && attestation.ids().stream().noneMatch(word -> access.follows(word, grant));
   }
 
   /** The functions say which records a verdict rests on, and which items it awaits. */

@@ -5,10 +5,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
@@ -16,9 +17,9 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.sync.Outbox;
 
 /**
- * Calls back devices whose removal has failed after all, or whose work was admitted. A device stops
- * following a space when it learns of its removal, so only a new notice in its inbox makes it look
- * again.
+ * Calls back devices whose removal has failed after all, or whose work or grant was admitted. A
+ * device stops following a space when it learns of its removal, so only a new notice in its inbox
+ * makes it look again.
  */
 final class Recalls {
   private Recalls() {}
@@ -41,19 +42,24 @@ final class Recalls {
         });
   }
 
-  /** Tells the removed authors of some bundles that this record has admitted them. */
-  static void publish(Hash admission, List<Hash> bundles, SpaceAccess access, Workspace workspace) {
+  /** Tells the removed authors of admitted bundles, and those whose admitted grants stand again. */
+  static void publish(Hash admission, List<Hash> items, SpaceAccess access, Workspace workspace) {
     Set<PublicKey> authors = new TreeSet<>();
-    for (Hash bundle : bundles) {
-      byte[] body = workspace.verifiedStore.store().space(access.space()).body(bundle);
-      if (body != null) {
-        authors.add(BundleHeader.ofStored(access.space(), body).context().author());
+    Set<PublicKey> grantees = new TreeSet<>();
+    for (Hash id : items) {
+      ChangeContext context =
+          StoredBundles.contextOf(workspace.verifiedStore.store().space(access.space()), id);
+      if (context != null) {
+        authors.add(context.author());
+      } else if (access.has(id)) {
+        access.record(id).grants().forEach(grant -> grantees.add(grant.device().id()));
       }
     }
+    addDependants(access, grantees);
     authors.removeIf(access::isMember);
-    authors.forEach(
-        author ->
-            workspace.outbox.publish(new Notice(author, access.space(), admission), new Batch()));
+    Stream.concat(authors.stream(), grantees.stream().filter(access::isMember))
+        .map(device -> new Notice(device, access.space(), admission))
+        .forEach(notice -> workspace.outbox.publish(notice, new Batch()));
   }
 
   /** Adds the devices whose grants rest on those of the given ones. */

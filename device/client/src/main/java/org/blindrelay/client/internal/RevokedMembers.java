@@ -54,9 +54,7 @@ final class RevokedMembers implements Removals {
     Set<PublicKey> due = dueIn(access);
     byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
     forgetVoidRevocations(access, batch);
-    noteWhatIsSaved(access, batch);
     if (!due.isEmpty()
-        || new LapsedWords(workspace, access.space()).exist()
         || !workspace.trust.unremoved(access).isEmpty()
         || !OpenCase.in(access, access.rights()).isEmpty()
         || (!workspace.revocations.list().entries().isEmpty()
@@ -74,27 +72,6 @@ final class RevokedMembers implements Removals {
           .filter(device -> list.names(device) && !list.isRevoked(device))
           .forEach(device -> late().forget(access.space(), OpenCase.revoked(device), batch));
     }
-  }
-
-  private void noteWhatIsSaved(SpaceAccess access, Batch batch) {
-    Set<OpenCase> heard = new LinkedHashSet<>(OpenCase.in(access, access.rights()));
-    workspace.trust.revokedIn(access).forEach(device -> heard.add(OpenCase.revoked(device)));
-    LostWork lostWork = new LostWork(workspace, access.space());
-    access.rights().removals().stream().map(lostWork::settledBy).forEach(heard::addAll);
-    heard.forEach(open -> late().heard(access.space(), open, batch));
-  }
-
-  /** Call it as this device adds to the list, before any of these spaces is reviewed. */
-  void decided(RevocationList before, List<Hash> spaces) {
-    Batch batch = new Batch();
-    for (Hash space : spaces) {
-      workspace.trust.revokedIn(workspace.verifiedStore.access(space)).stream()
-          .filter(device -> !before.isRevoked(device))
-          .map(OpenCase::revoked)
-          .filter(workspace.trust::isRevokerIn)
-          .forEach(open -> late().decided(space, open, batch));
-    }
-    workspace.engine.write(batch);
   }
 
   /** Removing a device again settles any dispute that it is part of. */
@@ -209,13 +186,6 @@ final class RevokedMembers implements Removals {
         otherCases(each).stream().filter(other -> !due.contains(other)).forEach(due::add);
       }
     }
-    for (Hash space : spacesUnderReview()) {
-      new LapsedWords(workspace, space)
-          .undated().stream()
-              .map(open -> new Due(space, open.device(), open.record()))
-              .filter(each -> !due.contains(each))
-              .forEach(due::add);
-    }
     due.sort(Comparator.comparing(each -> each.record() == null));
     return due;
   }
@@ -254,7 +224,6 @@ final class RevokedMembers implements Removals {
     BitSet unsaved = workspace.outbox.saved().unsavedPositions(due.space());
     return !workspace.verifiedStore.isAccessDamaged(due.space())
         && (late().isRipe(due.space(), caseOf(due), unsaved)
-            || new LapsedWords(workspace, due.space()).isRipe(caseOf(due), unsaved)
             || (isRemoval(due) && !otherCases(due).isEmpty())
             || isToOverrule(due));
   }
@@ -304,10 +273,9 @@ final class RevokedMembers implements Removals {
     if (workspace.verifiedStore.isAccessDamaged(due.space())) {
       return;
     }
-    List<Hash> late = new LostWork(workspace, due.space()).unlessSaved(caseOf(due), calledLate);
+    List<Hash> late = new Proving(workspace, due.space()).unlessProved(caseOf(due), calledLate);
     BitSet unsaved = workspace.outbox.saved().unsavedPositions(due.space());
     late().dated(due.space(), caseOf(due), late, unsaved);
-    new LapsedWords(workspace, due.space()).dated(caseOf(due), calledLate, unsaved);
     if (dueIn(access).contains(due.device())) {
       if (due.record() == null) {
         removeIfAble(due, new Cutoff(late, heads));
@@ -357,9 +325,16 @@ final class RevokedMembers implements Removals {
     new Witnessing(workspace, due.space()).proved(caseOf(due), dating);
   }
 
+  /** The item reaches the replicas anew, so they must be asked about it again. */
   @Override
-  public void lost(Hash space, Hash bundle) {
-    new LostWork(workspace, space).lost(bundle);
+  public void lost(Hash space, Hash id) {
+    if (workspace.engine.get(PRIVATE, Rows.REVOKED_MEMBERS.key(space)) != null) {
+      long position = workspace.verifiedStore.store().space(space).position(id);
+      Item item = position == 0 ? null : workspace.verifiedStore.item(space, position);
+      if (item != null) {
+        workspace.holds.arrived(item);
+      }
+    }
   }
 
   @Override

@@ -260,11 +260,7 @@ public final class Revoker {
               content));
     }
     if (!entries.isEmpty()) {
-      RevocationList before = list();
-      List<Hash> spaces = new ArrayList<>(List.of(workspace.organization.directory()));
-      workspace.spaces.all().forEach(state -> spaces.add(state.id()));
       workspace.revocations.queue(entries);
-      workspace.revokedMembers.decided(before, spaces);
       workspace.spaces.catchUp();
     }
   }

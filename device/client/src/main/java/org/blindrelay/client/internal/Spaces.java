@@ -193,6 +193,9 @@ public final class Spaces {
     Role role = access.rights().role(workspace.identity.id());
     if (role != null) {
       new KeyRepairs(workspace, access).run();
+    } else {
+      // A former member catches up with nothing, and may alone have the receipts for its grant.
+      new LostWork(workspace, space).mend();
     }
     if (role == Role.ADMIN) {
       Recalls.publish(access, workspace.outbox);

@@ -3,9 +3,11 @@ package org.blindrelay.client.internal;
 import java.util.function.BiConsumer;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
 
 /** Reads bundles' headers from a space's log. Damaged items are passed over. */
 final class StoredBundles {
@@ -35,5 +37,13 @@ final class StoredBundles {
         }
       }
     }
+  }
+
+  /** Null unless the item is a bundle that can be read here. */
+  static @Nullable ChangeContext contextOf(SpaceStore store, Hash id) {
+    byte[] body = store.body(id);
+    return body == null || !Bundle.isBundle(body)
+        ? null
+        : BundleHeader.ofStored(store.id(), body).context();
   }
 }
