@@ -1,6 +1,6 @@
 # dates-3: a restore undoes a revoked admin's saved grant
 
-Status: partly fixed. The work stays, but the role can still be undone. It is a gap in the fix of [thieves-4](bug-thieves-4-restore-holds-a-revoked-tablets-work.md); 0.2.0 has it too.
+Status: fixed in 0.4.0, by [receipts](receipts-as-proof.md). The first part of this note is about the partial fix of 0.3.0. It was a gap in the fix of [thieves-4](bug-thieves-4-restore-holds-a-revoked-tablets-work.md); 0.2.0 has it too.
 
 A tester of the dates that travel found it. An admin made a reader a writer and was revoked, and the cluster was restored to before both. The grant came back after the revocation, so the restored replicas called it late,
 and the new writer's saved report was held.
@@ -25,4 +25,8 @@ or a thief could promote a reader to speak for itself.
 
 **Tests.** `RestoredWorkStoriesTest.itStaysThoughItsGrantWasLostToo…`, all four cases of which I saw fail without the fix. `itsAuthorCannotSpeak…` guards against admitting too much.
 
-**Script.** `known-bugs/run dates-3` shows what is left.
+## The fix of 0.4.0
+
+"No safe fix" was too strong: it held only for members' words. Receipts prove a grant whoever shows them, even its own holder. If the removal has undercut it by then, an admin's next sync admits the grant itself. A revoked admin's saved removals stay in the same way.
+
+**Tests.** `RestoredWorkStoriesTest.itStaysThoughItsGrantWasLostToo…` now demands the role too, and that an unsaved promotion is undone. `aNewcomerKeepsItsOwnGrantAndWorkOnlyIfTheGrantWasSaved` replaces `itsAuthorCannotSpeak…`, which demanded that saved work be held.

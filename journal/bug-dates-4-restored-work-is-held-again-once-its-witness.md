@@ -17,3 +17,5 @@ Two testers of the dates that travel each found it, and one calls it seals-5. A 
 **Cost.** Between the lapse and that sync the work is held, and reported so. In a restored cluster, a hostile writer's word now outlasts its role, as its saved edits do. That goes for a word that reaches the cluster between a removal at sea and the removal's upload, too.
 
 **Tests.** `WordForLostWorkStoriesTest.aWordOutlastsItsAuthorsRole`, whose three cases I saw fail without the fix. `oneThatIsGivenAfterwardsKeepsNothing` fails if the dates are ignored.
+
+**Since 0.4.0,** [receipts](receipts-as-proof.md) replace the word, and outlast the role of whoever showed them. `LapsedWords` is deleted, and the first test is `receiptsOutlastTheRoleOfWhoeverShowedThem`.

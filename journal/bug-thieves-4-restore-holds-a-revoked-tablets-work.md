@@ -1,6 +1,6 @@
 # After a restore, a revoked tablet's saved work can be held
 
-Status: partly fixed. It stays if a writer knows it to have been saved, but not if only readers do. It came with the fix of [K8](bug-k8-restore-undoes-a-revocation.md).
+Status: fixed in 0.4.0, by [receipts](receipts-as-proof.md). The first part of this note is about the partial fix of 0.3.0. It came with the fix of [K8](bug-k8-restore-undoes-a-revocation.md).
 
 The tester of the new rules for thieves found this. A tablet's report is saved, the tablet is revoked by an administrator who has not seen the report, and the cluster is restored to before both. A shipmate uploads the report again, and it is held.
 
@@ -24,3 +24,9 @@ complete sync, and work that an admin's own `space remove` has left out.
 **Cost.** A sync writes one more small row for each space that has grown. In a cluster that was ever restored, a hostile writer can give effect to a revoked device's late edits.
 
 **Tests.** `RestoredWorkStoriesTest`. I saw all ten cases fail without the fix.
+
+## The fix of 0.4.0
+
+I had rejected receipts because they were on the lost tablet. That was the wrong conclusion: a reader's answer is signed too, and can be made a receipt. Any member now publishes those, and no writer speaks for lost work.
+
+**Tests.** `RestoredWorkStoriesTest.itStaysIfOnlyAReaderHasIt` and `itStaysIfTheOnlyCopyCameFromAShipmate`. `OpenCasePropertyTest.afterARestore…` tries random voyages of a crew of readers.
