@@ -20,6 +20,9 @@ final class Findings {
    */
   boolean asksAll;
 
+  /** Whether a round has been added just to get receipts. */
+  boolean wentBackForReceipts;
+
   /** The spaces that turned the device away in the last round. */
   final Set<Hash> closedSpaces = new LinkedHashSet<>();
 

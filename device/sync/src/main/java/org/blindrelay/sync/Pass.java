@@ -254,7 +254,7 @@ final class Pass implements Download.Events {
     download.spaces().stream()
         .filter(each -> each.space().equals(Notice.inboxOf(host.signer().publicKey())))
         .forEach(inbox -> new Reminders(host).heard(inbox.incarnations()));
-    if (publishesOnCatchingUp()) {
+    if (publishesOnCatchingUp() || goesBackForReceipts()) {
       goOn();
       return;
     }
@@ -288,6 +288,15 @@ final class Pass implements Download.Events {
       }
     }
     return any;
+  }
+
+  /** This may be the last sync before a voyage. It goes back once at most, so that it ends. */
+  private boolean goesBackForReceipts() {
+    if (findings.wentBackForReceipts) {
+      return false;
+    }
+    findings.wentBackForReceipts = download.spaces().stream().anyMatch(SpaceDownload::lacksReceipts);
+    return findings.wentBackForReceipts;
   }
 
   /** Refused work and missing keys. */

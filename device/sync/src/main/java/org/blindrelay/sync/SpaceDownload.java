@@ -212,12 +212,8 @@ final class SpaceDownload {
    * last.
    */
   boolean vouch(boolean mayBeLast) {
-    boolean signed =
-        chosen.stream()
-            .allMatch(
-                one -> one.listing.getStatus() == Listing.Status.FOLLOWS && !one.listing.getMore());
     if (!quorumEnded(Outcome.COMPLETE)
-        || !(signed || mayBeLast)
+        || !(isAllSigned() || mayBeLast)
         || !chosen.stream().allMatch(this::isSound)) {
       return false;
     }
@@ -225,6 +221,21 @@ final class SpaceDownload {
     chosen.forEach(one -> lacking.addAll(PositionSet.upTo(length(), reached(one).listed())));
     round.host.outbox().saved().vouch(space, PositionSet.upTo(length(), lacking));
     return true;
+  }
+
+  /** Whether the signed answers named all that was pulled. */
+  private boolean isAllSigned() {
+    return chosen.stream()
+        .allMatch(
+            one -> one.listing.getStatus() == Listing.Status.FOLLOWS && !one.listing.getMore());
+  }
+
+  /** Whether trees or later pages have brought items that another read would get receipts for. */
+  boolean lacksReceipts() {
+    return quorumEnded(Outcome.COMPLETE)
+        && !isAllSigned()
+        && !Wire.hashes(ask.getUnproved())
+            .containsAll(kept().proved.unprovedHeads(space, reached(chosen.get(0)).listed()));
   }
 
   long lengthWhenAsked() {

@@ -85,6 +85,19 @@ class ReceiptStoriesTest {
   }
 
   @Test
+  void soCanAReaderWhoseCursorsNoLongerFitTheReplicasLogs() {
+    Runnable restore = quay.backUp();
+    quay.edit(writer, space, 1);
+    write(1);
+    List.of(writer, author, reader).forEach(quay::upToDate);
+    restore.run();
+    Hash report = write(1);
+    List.of(author, reader).forEach(quay::upToDate);
+
+    assertThat(provedBy(reader)).contains(report);
+  }
+
+  @Test
   void aSyncWithNothingNewAsksForNoReceiptAndGetsNone() {
     write(3);
     List.of(author, reader).forEach(quay::upToDate);
