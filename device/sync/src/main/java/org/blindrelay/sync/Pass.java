@@ -295,7 +295,8 @@ final class Pass implements Download.Events {
     if (findings.wentBackForReceipts) {
       return false;
     }
-    findings.wentBackForReceipts = download.spaces().stream().anyMatch(SpaceDownload::lacksReceipts);
+    findings.wentBackForReceipts =
+        download.spaces().stream().anyMatch(SpaceDownload::lacksReceipts);
     return findings.wentBackForReceipts;
   }
 
