@@ -60,7 +60,7 @@ class OpenCasePropertyTest {
   void afterARestoreReceiptsKeepJustTheSavedWorkWhoeverHasIt() {
     for (int seed = 0; seed < SEEDS; seed += 2) {
       try {
-        new Voyage(seed, FORGETFUL).runAfterARestore(Decision.values()[seed % 3]);
+        new Voyage(seed, FORGETFUL).runAfterARestore(List.of(Decision.values()).get(seed % 3));
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed, e);
       }
