@@ -14,7 +14,8 @@ import org.blindrelay.server.Disk;
 record Checkout(Path dir) {
   static final Path ROOT = Path.of(System.getProperty("blindrelay.root"));
 
-  private static final String NODE_OPTIONS = "server/daemon/src/main/resources/org/blindrelay/server";
+  private static final String NODE_OPTIONS =
+      "server/daemon/src/main/resources/org/blindrelay/server";
 
   private static Checkout shared;
 

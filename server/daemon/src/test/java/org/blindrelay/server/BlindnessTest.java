@@ -31,7 +31,7 @@ class BlindnessTest {
             "node",
             "membership",
             "transport",
-            "server");
+            "daemon");
     for (String module : List.of("secrets", "merge", "sync", "client")) {
       assertThat(getClass().getResource("/org/blindrelay/" + module)).isNull();
     }
