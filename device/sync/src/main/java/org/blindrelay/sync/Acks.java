@@ -125,7 +125,7 @@ final class Acks {
       engine().write(batch);
     }
     if (!entries.isEmpty()) {
-      host.outbox().receipts().keep(entries.get(0).space(), pair);
+      host.outbox().receipts().keep(entries.get(0).space(), pair, host);
     }
     tally.progress += vouched.size();
     retire(vouched);

@@ -36,6 +36,17 @@ public final class NodeKeys {
     return batch;
   }
 
+  /** The map for proofs has a founding key in place of each of these, which sign receipts now. */
+  static void keepSuccessorsOfFounders(SyncHost host) {
+    ClusterMap founded = host.mapForProofs();
+    if (founded != null) {
+      Batch batch = keep(Batch.recomputable(), host.map(), founded);
+      if (!batch.writes().isEmpty()) {
+        host.verifiedStore().store().engine().write(batch);
+      }
+    }
+  }
+
   static byte[] encode(ClusterMap.Node node) {
     Encoder entry = new Encoder();
     MapCodec.node(entry, node);

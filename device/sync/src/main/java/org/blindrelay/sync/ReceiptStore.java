@@ -68,7 +68,8 @@ public final class ReceiptStore {
   }
 
   /** Takes a quorum's receipts, by node, whose signatures have been checked. */
-  void keep(Hash space, Map<Integer, Receipt> receipts) {
+  void keep(Hash space, Map<Integer, Receipt> receipts, SyncHost host) {
+    NodeKeys.keepSuccessorsOfFounders(host);
     keep(space, quorumOf(receipts), Receipts.nameOf(receipts), ProvedItems.MAX_ITEMS_AT_ONCE);
   }
 

@@ -436,7 +436,7 @@ final class SpaceDownload {
   private void keepReceipts() {
     receipts.keySet().removeIf(node -> chosen.stream().noneMatch(one -> one.slot == slotOf(node)));
     if (hasQuorum && receipts.size() == chosen.size()) {
-      kept().keep(space, receipts);
+      kept().keep(space, receipts, round.host);
     }
   }
 

@@ -104,9 +104,11 @@ final class MoveFaults {
     giveMap(dice.pick(world.tablets), dice.pick(world.maps));
   }
 
+  /** As the operator's {@code cluster.json} has it, which goes on naming the founding keys. */
   private void giveMap(Tablet tablet, ClusterMap map) {
     world.note("tablet has an old map", tablet + " " + map.version());
-    tablet.run().act(run -> run.core.connect(ClusterMapJson.print(map)));
+    String file = ClusterMapJson.printAfter(ClusterMapJson.print(world.maps.get(0)), map);
+    tablet.run().act(run -> run.core.connect(file));
   }
 
   private void dieForGood() {
