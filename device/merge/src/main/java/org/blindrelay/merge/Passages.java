@@ -80,7 +80,9 @@ final class Passages {
 
   private Set<Integer> splices(Range passage) {
     Set<Integer> splices = new HashSet<>();
-    transcript.runs(passage.from(), passage.to(), merge).forEach(run -> run.forEachSplice(splices::add));
+    transcript
+        .runs(passage.from(), passage.to(), merge)
+        .forEach(run -> run.forEachSplice(splices::add));
     return splices;
   }
 

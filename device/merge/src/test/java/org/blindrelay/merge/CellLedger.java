@@ -79,7 +79,9 @@ final class CellLedger {
                 act.kind != Kind.UNDO && act.wrote.getOrDefault(cell, List.of()).contains(value));
   }
 
-  /** Whether a user who had every write of a cell has changed it by hand. Only that edit is owed. */
+  /**
+   * Whether a user who had every write of a cell has changed it by hand. Only that edit is owed.
+   */
   boolean wasReplaced(Device device, String cell) {
     List<Act> last =
         last(knownTo(device).stream().filter(act -> act.wrote.containsKey(cell)).toList());
@@ -135,8 +137,9 @@ final class CellLedger {
 
   /** This excuses only what was inside a row. The row itself must stay. */
   private static boolean wasRemovedFromEachCopy(String cell, List<Act> last) {
-    return last.size() > 1 && last.stream().allMatch(act -> act.thinnedCopies(cell))
- && last.stream().anyMatch(act -> act.wrote.get(cell).size() < act.was.get(cell).size());
+    return last.size() > 1
+        && last.stream().allMatch(act -> act.thinnedCopies(cell))
+        && last.stream().anyMatch(act -> act.wrote.get(cell).size() < act.was.get(cell).size());
   }
 
   private static boolean wereBothKept(String cell, List<Act> known) {

@@ -135,7 +135,10 @@ final class FigureStory implements Stories.Story {
     }
   }
 
-  /** Typing in a text may settle a conflict over all of it, and erasing a sentence or restoring an author's wording one in that. */
+  /**
+   * Typing in a text may settle a conflict over all of it, and erasing a sentence or restoring an
+   * author's wording one in that.
+   */
   private static String overwritten(Device device, FigureEdits.Edit edit) {
     if (!(edit instanceof FigureEdits.Splice splice)) {
       return ((FigureEdits.Write) edit).cell();
@@ -149,7 +152,11 @@ final class FigureStory implements Stories.Story {
     boolean settles =
         device.conflicts().stream()
             .filter(conflict -> conflict.pointer().equals(splice.pointer()))
-            .anyMatch(conflict -> erasesSentence || conflict.kind() != Conflict.Kind.TEXT || TwoTypists.texts(conflict).indexOf(result) > 0);
+            .anyMatch(
+                conflict ->
+                    erasesSentence
+                        || conflict.kind() != Conflict.Kind.TEXT
+                        || TwoTypists.texts(conflict).indexOf(result) > 0);
     return settles ? WHATEVER_IT_HIDES : null;
   }
 
@@ -211,7 +218,8 @@ final class FigureStory implements Stories.Story {
           || choice.isDisputed(cell)
           || !before.shown.get(cell).equals(now)
           || !after.legible(cell).containsAll(before.legible(cell))
-          || (!now.isEmpty() && rewritten.stream().anyMatch(at -> (cell + "/").startsWith(at + "/")))) {
+          || (!now.isEmpty()
+              && rewritten.stream().anyMatch(at -> (cell + "/").startsWith(at + "/")))) {
         act.write(cell, before.legible(cell).equals(now) ? now : before.shown.get(cell), now);
       }
     }
@@ -268,7 +276,10 @@ final class FigureStory implements Stories.Story {
               && !wrote.isEmpty()
               && before.offered(cell).containsAll(wrote);
       if (isExact || stoodBesideCopy || before.versions(cell).contains(wrote)) {
-        undo.write(cell, isExact && !isBack ? before.shown.get(cell) : wrote, isBack ? old.was.get(cell) : after.shown.get(cell));
+        undo.write(
+            cell,
+            isExact && !isBack ? before.shown.get(cell) : wrote,
+            isBack ? old.was.get(cell) : after.shown.get(cell));
       }
       require(isBack || isExact || after.isDisputed(cell), "undo missed", cell);
     }
@@ -276,7 +287,10 @@ final class FigureStory implements Stories.Story {
       Set<String> others = before.offered(cell);
       old.wrote.getOrDefault(cell, List.of()).forEach(others::remove);
       others.removeIf(value -> !ledger.wasWritten(cell, value));
-      require(ledger.wasReplaced(device, cell) || after.offered(cell).containsAll(others), "undo took others' work", cell);
+      require(
+          ledger.wasReplaced(device, cell) || after.offered(cell).containsAll(others),
+          "undo took others' work",
+          cell);
     }
     ledger.check(device, after);
   }
