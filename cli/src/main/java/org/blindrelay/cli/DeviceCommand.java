@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.OrganizationView;
@@ -71,10 +72,14 @@ final class DeviceCommand {
   @Command(description = "On an administrator's device: list the enrolled devices.")
   void list(@Mixin Report report) {
     List<EnrolledDevice> devices = home.get(device -> device.organization().devices());
-    Table table = new Table("DEVICE", "ID", "STANDING");
+    Table table = new Table("DEVICE", "ID", "STANDING", "PERSON");
     for (EnrolledDevice each : devices) {
       String standing = each.administrator() ? "administrator" : "enrolled";
-      table.row(Names.shown(each.name()), each.id().brief(), each.revoked() ? "revoked" : standing);
+      table.row(
+          Names.shown(each.name()),
+          each.id().brief(),
+          each.revoked() ? "revoked" : standing,
+          Names.shown(Objects.toString(each.person(), "")));
     }
     report.print(devices, table.lines());
   }

@@ -214,8 +214,15 @@ final class DocCommand {
   }
 
   static String describe(Revision revision) {
+    String person = revision.person() == null ? "" : " (" + revision.person() + ")";
     String held = revision.held() ? "  (held)" : "";
-    return revision.id().brief() + "  " + revision.author() + "  " + revision.summary() + held;
+    return revision.id().brief()
+        + "  "
+        + revision.author()
+        + person
+        + "  "
+        + revision.summary()
+        + held;
   }
 
   <T> T read(Target target, Function<Document, T> reader) {

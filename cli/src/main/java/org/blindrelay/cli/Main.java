@@ -114,6 +114,7 @@ public final class Main {
         new OrgCommand(home),
         new DeviceCommand(home),
         new SpaceCommand(home),
+        new PeopleCommand(home),
         new RosterCommand(home),
         new RecoveryCommand(home),
         new DocCommand(home),

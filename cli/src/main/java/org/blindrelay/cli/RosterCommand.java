@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
 import java.io.IOException;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,9 +16,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.blindrelay.access.Role;
-import org.blindrelay.cli.Roster.Row;
+import org.blindrelay.cli.RosterFile.Row;
 import org.blindrelay.client.Device;
-import org.blindrelay.client.OrganizationView;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.internal.Names;
 import org.blindrelay.format.BlindrelayException;
@@ -43,10 +41,7 @@ final class RosterCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The roster.")
   Path file;
 
-  @Option(
-      names = "--invites",
-      paramLabel = "DIR",
-      description = "Where to write NAME.json for each device with a request.")
+  @Option(names = "--invites", paramLabel = "DIR", description = RosterRequests.INVITES_HELP)
   @Nullable Path invites;
 
   @Option(names = "--create-spaces", description = "Make the spaces that do not exist yet.")
@@ -62,12 +57,6 @@ final class RosterCommand implements Callable<Integer> {
 
   private final Home home;
 
-  /** By device name. */
-  private final Map<String, String> requests = new LinkedHashMap<>();
-
-  /** Of those requests. */
-  private final Map<String, String> fingerprints = new HashMap<>();
-
   /** By space, then by device name. */
   private final Map<String, Map<String, Role>> roles = new LinkedHashMap<>();
 
@@ -77,9 +66,10 @@ final class RosterCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<Row> rows = Input.parse(file, Roster::parse);
+    List<Row> rows = Input.parse(file, RosterFile::parse);
+    RosterRequests requests = new RosterRequests(file);
+    requests.read(rows);
     rows.forEach(this::collect);
-    rows.forEach(this::checkFingerprint);
     if (dryRun) {
       Table table = new Table("DEVICE", "SPACE", "ROLE", "REQUEST", "FINGERPRINT");
       rows.forEach(
@@ -89,40 +79,28 @@ final class RosterCommand implements Callable<Integer> {
                   Names.shown(r.space()),
                   Objects.toString(r.role(), ""),
                   Names.shown(r.request()),
-                  fingerprints.getOrDefault(r.device(), "")));
+                  requests.fingerprintOf(r.device())));
       Output.print(table.lines());
       return Exit.OK;
     }
-    if (invites == null && !requests.isEmpty()) {
-      throw new Exit.UsageException("the roster has requests. Name a folder with --invites DIR.");
-    }
+    requests.requireFolder(invites);
     try (Device device = home.open()) {
       Map<String, Space> spaces = new HashMap<>();
       device.spaces().forEach(space -> spaces.put(space.name(), space));
-      checkAgainst(device, spaces, skipRevoked(device, rows));
-      InviteFolder folder =
-          invites == null || requests.isEmpty()
-              ? null
-              : new InviteFolder(invites, requests.keySet());
-      List<String> made = device.core().transact(() -> apply(device, spaces, rows));
-      if (folder != null) {
-        write(made, folder);
-      }
+      checkAgainst(device, spaces, skipRevoked(device, rows, requests.byDevice), requests.byDevice);
+      requests.checkEnrolled(device);
+      InviteFolder folder = requests.openFolder(invites);
+      requests.write(
+          device.core().transact(() -> apply(device, spaces, rows, requests.byDevice)), folder);
     }
     Output.note(
-        ("Enrolled " + Output.count(requests.size(), "device") + ", and set ")
+        ("Enrolled " + Output.count(requests.byDevice.size(), "device") + ", and set ")
             + Output.count(roles.values().stream().mapToLong(Map::size).sum(), "role")
             + (" in " + Output.count(roles.size(), "space") + "." + SpaceCommand.SYNC_NEXT));
     return Exit.OK;
   }
 
   private void collect(Row row) {
-    if (!row.request().isEmpty()) {
-      String request = readRequest(row);
-      if (!requests.computeIfAbsent(row.device(), name -> request).equals(request)) {
-        throw row.problem("an earlier row has another request for " + row.device() + ".");
-      }
-    }
     Role role = row.role();
     if (role != null) {
       Map<String, Role> members = roles.computeIfAbsent(row.space(), name -> new HashMap<>());
@@ -132,34 +110,8 @@ final class RosterCommand implements Callable<Integer> {
     }
   }
 
-  private String readRequest(Row row) {
-    try {
-      String json = Input.text(file.resolveSibling(row.request().replace('\\', '/')));
-      OrganizationView.Request request = OrganizationView.readRequest(json);
-      check(request.name().equals(row.device()), "its request is from " + request.name() + ".");
-      fingerprints.put(row.device(), request.fingerprint());
-      return json;
-    } catch (IOException e) {
-      throw row.problem(Exit.reason(e));
-    } catch (BlindrelayException | InvalidPathException e) {
-      throw row.problem(String.valueOf(e.getMessage()));
-    }
-  }
-
-  /** A spreadsheet may have it on any of the device's rows. */
-  private void checkFingerprint(Row row) {
-    String actual = fingerprints.get(row.device());
-    if (actual != null && !row.fingerprint().isEmpty()) {
-      try {
-        FingerprintCheck.require(row.fingerprint(), actual);
-      } catch (BlindrelayException e) {
-        throw row.problem(String.valueOf(e.getMessage()));
-      }
-    }
-  }
-
   /** Returns the rows that are left. */
-  private List<Row> skipRevoked(Device device, List<Row> rows) {
+  private List<Row> skipRevoked(Device device, List<Row> rows, Map<String, String> requests) {
     Set<String> revoked = RosterGuard.revoked(device, rows, requests);
     requests.keySet().removeAll(revoked);
     roles.values().forEach(members -> members.keySet().removeAll(revoked));
@@ -193,7 +145,8 @@ final class RosterCommand implements Callable<Integer> {
     }
   }
 
-  private void checkAgainst(Device device, Map<String, Space> spaces, List<Row> rows) {
+  private void checkAgainst(
+      Device device, Map<String, Space> spaces, List<Row> rows, Map<String, String> requests) {
     Map<String, PublicKey> ids = new HashMap<>();
     requests.forEach((name, request) -> ids.put(name, RosterGuard.requester(request)));
     Map<Map.Entry<String, PublicKey>, Role> given = new HashMap<>();
@@ -208,11 +161,6 @@ final class RosterCommand implements Callable<Integer> {
         check(
             role == null || given.computeIfAbsent(Map.entry(row.space(), id), key -> role) == role,
             "an earlier row gives the same device another role there.");
-        if (!row.fingerprint().isEmpty() && !requests.containsKey(row.device())) {
-          FingerprintCheck.require(
-              row.fingerprint(),
-              device.core().with(parts -> parts.administration().fingerprint(row.device())));
-        }
         if (!row.space().isEmpty() && checkedSpaces.add(row.space())) {
           checkSpace(row.space(), spaces.get(row.space()));
         }
@@ -232,8 +180,12 @@ final class RosterCommand implements Callable<Integer> {
   }
 
   /** Returns the invites. It is one transaction, so a refusal takes all of it back. */
-  private List<String> apply(Device device, Map<String, Space> spaces, List<Row> rows) {
-    List<String> made = device.organization().enroll(List.copyOf(requests.values()));
+  private Map<String, String> apply(
+      Device device, Map<String, Space> spaces, List<Row> rows, Map<String, String> requests) {
+    Iterator<String> inOrder =
+        device.organization().enroll(List.copyOf(requests.values())).iterator();
+    Map<String, String> made = new LinkedHashMap<>();
+    requests.keySet().forEach(name -> made.put(name, inOrder.next()));
     roles.keySet().forEach(name -> spaces.computeIfAbsent(name, device::createSpace));
     if (!override) {
       skipOvertakenRows(device, spaces, rows);
@@ -249,21 +201,5 @@ final class RosterCommand implements Callable<Integer> {
           }
         });
     return made;
-  }
-
-  private void write(List<String> made, InviteFolder folder) throws IOException {
-    Table table = new Table("DEVICE", "REQUEST'S FINGERPRINT", "INVITE'S FINGERPRINT");
-    Iterator<String> names = requests.keySet().iterator();
-    for (String invite : made) {
-      String name = names.next();
-      folder.write(name, invite);
-      table.row(
-          name,
-          requireNonNull(fingerprints.get(name)),
-          OrganizationView.fingerprintOfInvite(invite));
-    }
-    Output.print(table.lines());
-    Output.note(
-        "Each device must show the same fingerprints, at 'device request' and 'device join'.");
   }
 }

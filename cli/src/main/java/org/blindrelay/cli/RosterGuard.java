@@ -12,7 +12,7 @@ import java.util.Set;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
-import org.blindrelay.cli.Roster.Row;
+import org.blindrelay.cli.RosterFile.Row;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.Space;

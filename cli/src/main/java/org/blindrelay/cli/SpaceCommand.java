@@ -2,6 +2,7 @@ package org.blindrelay.cli;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
@@ -135,10 +136,14 @@ final class SpaceCommand {
   @Command(description = "List a space's members.")
   void members(@Mixin Name name, @Mixin Report report) {
     List<Member> members = home.get(device -> device.space(name.space).members());
-    Table table = new Table("DEVICE", "ROLE", "GRANTED BY");
+    Table table = new Table("DEVICE", "ROLE", "GRANTED BY", "PERSON");
     members.forEach(
         member ->
-            table.row(Names.shown(member.name()), member.role(), Names.shown(member.grantedBy())));
+            table.row(
+                Names.shown(member.name()),
+                member.role(),
+                Names.shown(member.grantedBy()),
+                Names.shown(Objects.toString(member.person(), ""))));
     report.print(members, table.lines());
   }
 }

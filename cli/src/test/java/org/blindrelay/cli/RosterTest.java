@@ -19,7 +19,7 @@ class RosterTest {
             "sep=;\rCrew 2027;;\r\rRole;Note;Device name;Space;\rwriter;\"x\ry\";t1;Ærø;\rreader;;t2;a, b",
             "tablet\tspace\trole\n t1\u00a0\tÆrø \twriter\n\ntablet\tspace\trole\nt2\ta, b\treader\n");
     for (String file : files) {
-      assertThat(Roster.parse(file))
+      assertThat(RosterFile.parse(file))
           .extracting(row -> row.device() + "/" + row.space() + "/" + row.role())
           .containsExactly("t1/Ærø/writer", "t2/a, b/reader");
     }
@@ -47,12 +47,12 @@ class RosterTest {
             "no rows")
         .forEach(
             (file, error) ->
-                assertThatThrownBy(() -> Roster.parse(file)).hasMessageContaining(error));
+                assertThatThrownBy(() -> RosterFile.parse(file)).hasMessageContaining(error));
   }
 
   @Test
   void aComplaintSpellsOutWhatWasPastedUnseen() {
-    assertThatThrownBy(() -> Roster.parse("device,space,role\nt\u200b1\u001b[0m,,writer"))
+    assertThatThrownBy(() -> RosterFile.parse("device,space,role\nt\u200b1\u001b[0m,,writer"))
         .hasMessageContaining("'t<U+200B>1<U+001B>[0m'");
   }
 
@@ -61,6 +61,6 @@ class RosterTest {
     byte[] file =
         "sep=;\rCrew;;\r\rRole;Note;Device;Space\rwriter;\"x\ry\";t1;a\rreader;;t2;b"
             .getBytes(UTF_8);
-    Mutations.fuzz(file, 3000, bytes -> Roster.parse(new String(bytes, UTF_8)));
+    Mutations.fuzz(file, 3000, bytes -> RosterFile.parse(new String(bytes, UTF_8)));
   }
 }

@@ -1,6 +1,12 @@
 package org.blindrelay.client;
 
 import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
 
-/** An entry in the organization's directory. */
-public record EnrolledDevice(String name, PublicKey id, boolean administrator, boolean revoked) {}
+/**
+ * An entry in the organization's directory.
+ *
+ * @param person whose it is, or null if no roster has said
+ */
+public record EnrolledDevice(
+    String name, PublicKey id, boolean administrator, boolean revoked, @Nullable String person) {}

@@ -70,6 +70,11 @@ public final class OrganizationView {
     return administer(Administration::devices);
   }
 
+  /** Its people and teams. */
+  public People people() {
+    return new People(core);
+  }
+
   /** The enrolled device with that name. Throws if there is none, or if it is revoked. */
   public EnrolledDevice device(String name) {
     return administer(administration -> administration.device(name));

@@ -54,12 +54,17 @@ public final class Call {
 
   /** The body, which may have only these keys. An empty one has none. */
   public Fields fields(String... keys) throws IOException {
-    String text = text();
+    return fields(MAX_JSON_BYTES, keys);
+  }
+
+  /** The same with another limit, for a load whose body is read in its turn. */
+  public Fields fields(long maxBytes, String... keys) throws IOException {
+    String text = text(maxBytes);
     return new Fields(text.isEmpty() ? new JsonObject() : Json.parse(text), keys);
   }
 
   public JsonElement json() throws IOException {
-    return Json.parse(text());
+    return Json.parse(text(MAX_JSON_BYTES));
   }
 
   /** The body. One that says it is longer is refused at once, and any other when it proves so. */
@@ -146,8 +151,8 @@ public final class Call {
     };
   }
 
-  private String text() throws IOException {
-    return utf8(received != null ? received : body(MAX_JSON_BYTES).readAllBytes());
+  private String text(long maxBytes) throws IOException {
+    return utf8(received != null ? received : body(maxBytes).readAllBytes());
   }
 
   /** The server has checked the escapes, and gives each other byte as one character. */

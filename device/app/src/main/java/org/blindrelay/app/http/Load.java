@@ -14,7 +14,10 @@ public enum Load {
   QUERY(256 << 20),
 
   /** Some chunks of an attachment. Its body is not read before its turn. */
-  FILE(16 << 20);
+  FILE(16 << 20),
+
+  /** All of the people. Its body is not read before its turn. */
+  ROSTER(4L << 30);
 
   /** A body or an answer of up to this size is not counted, since every connection may have one. */
   static final int SMALL_BYTES = 32 << 10;
@@ -28,6 +31,10 @@ public enum Load {
 
   Load(long heapBytesPerCall) {
     turns = new Budget(heapBytesPerCall);
+  }
+
+  boolean readsBodyInTurn() {
+    return this == FILE || this == ROSTER;
   }
 
   Budget.Share awaitTurn() {

@@ -112,7 +112,7 @@ public final class Routes {
     Budget.Share room = Load.ANSWERS.take(0);
     try {
       byte[] answer;
-      try (Budget.Share unusedBody = route.load == Load.FILE ? null : call.receive()) {
+      try (Budget.Share unusedBody = route.load.readsBodyInTurn() ? null : call.receive()) {
         if (route.method.equals("GET") || route.method.equals("DELETE")) {
           call.fields(); // None of them takes a body.
         }

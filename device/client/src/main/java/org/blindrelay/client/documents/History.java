@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -81,10 +82,14 @@ final class History {
   }
 
   List<Revision> revisions(Function<PublicKey, String> deviceNames) {
-    return revisions(inOrder(), deviceNames);
+    return revisions(inOrder(), deviceNames, device -> Optional.empty());
   }
 
-  static List<Revision> revisions(List<Change> changes, Function<PublicKey, String> deviceNames) {
+  static List<Revision> revisions(
+      List<Change> changes,
+      Function<PublicKey, String> deviceNames,
+      Function<PublicKey, Optional<String>> owners) {
+    Map<PublicKey, Optional<String>> people = new HashMap<>();
     Map<PublicKey, String> names = new HashMap<>();
     List<Revision> revisions = new ArrayList<>();
     for (Change change : changes) {
@@ -95,7 +100,8 @@ final class History {
               change.author(),
               change.dependencies(),
               ChangeSummary.describe(change.plaintext()),
-              change.held()));
+              change.held(),
+              people.computeIfAbsent(change.author(), owners).orElse(null)));
     }
     return revisions;
   }

@@ -371,7 +371,13 @@ final class StoredDocument implements Document {
   @Override
   public void history(Consumer<Revision> reader) {
     try (HistoryReader changes = locked(() -> new HistoryReader(withHistory()))) {
-      Supplier<List<Revision>> next = () -> History.revisions(changes.next(), this::nameOf);
+      Supplier<List<Revision>> next =
+          () ->
+              History.revisions(
+                  changes.next(),
+                  this::nameOf,
+                  device ->
+                      Optional.ofNullable(documents.shared.keyring().personOf(space, device)));
       for (List<Revision> some = locked(next); !some.isEmpty(); some = locked(next)) {
         some.forEach(reader);
       }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
@@ -71,7 +72,7 @@ public final class Administration {
     return entered.contains(device);
   }
 
-  private boolean isNew(EnrolmentRequest request) {
+  boolean isNew(EnrolmentRequest request) {
     String name = request.name();
     DirectoryEntry known = directory.get(request.keys().id());
     if (known != null && known.revoked()) {
@@ -124,15 +125,17 @@ public final class Administration {
   /** Every enrolled device, in order of name. */
   public List<EnrolledDevice> devices() {
     directory.requireAdministrator();
+    Function<PublicKey, String> owners = workspace.staffing.owners();
     return directory.all().stream()
-        .map(DirectoryEntry::view)
+        .map(entry -> entry.view(owners.apply(entry.keys().id())))
         .sorted(Comparator.comparing(EnrolledDevice::name))
         .collect(toList());
   }
 
   public EnrolledDevice device(String name) {
     directory.requireAdministrator();
-    return active(name).view();
+    DirectoryEntry entry = active(name);
+    return entry.view(workspace.staffing.owners().apply(entry.keys().id()));
   }
 
   /** That of the request by which a device was enrolled. */
@@ -211,11 +214,11 @@ public final class Administration {
     return "this device does not administer " + state.label() + ".";
   }
 
-  private static boolean isAdministered(SpaceState state) {
+  static boolean isAdministered(SpaceState state) {
     return state.role() == Role.ADMIN && !state.name().isEmpty();
   }
 
-  private List<Hash> administeredSpaces() {
+  List<Hash> administeredSpaces() {
     return workspace.spaces.list().stream()
         .filter(Administration::isAdministered)
         .map(SpaceState::id)

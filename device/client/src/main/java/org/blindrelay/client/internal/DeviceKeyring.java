@@ -13,6 +13,7 @@ import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
@@ -41,6 +42,8 @@ public final class DeviceKeyring implements Keyring {
   private final Quarantine quarantine;
   private final MemberNames names;
   private final Map<Hash, Choice> choices = new LruMap<>(MAX_CACHED_SPACES);
+
+  private final Map<Hash, Facts> people = new LruMap<>(MAX_CACHED_SPACES);
 
   DeviceKeyring(
       VerifiedStore verifiedStore,
@@ -197,6 +200,20 @@ public final class DeviceKeyring implements Keyring {
   }
 
   @Override
+  public @Nullable String personOf(Hash space, PublicKey device) {
+    String person = people(space).get(Fact.owner(device));
+    return person.isEmpty() ? null : person;
+  }
+
+  Facts people(Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    byte[] grounds = new Encoder().varint(access.rights().removals().size()).toBytes();
+    return people
+        .computeIfAbsent(space, unused -> new Facts(keys))
+        .catchUp(access, grounds, note -> access.rights().stands(note.id()));
+  }
+
+  @Override
   public @Nullable String whyBehind(Hash space) {
     return coverage.whyBehind(space);
   }
@@ -217,6 +234,7 @@ public final class DeviceKeyring implements Keyring {
 
   void reload() {
     choices.clear();
+    people.clear();
     keys.reload();
     quarantine.reload();
   }

@@ -148,7 +148,7 @@ final class Directory {
     return entry != null && entry.appointment() != null;
   }
 
-  private NoteJudge judge(SpaceAccess access) {
+  NoteJudge judge(SpaceAccess access) {
     return new NoteJudge(access, workspace.revocations.list(), this::isAppointed);
   }
 

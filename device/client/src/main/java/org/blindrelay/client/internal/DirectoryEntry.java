@@ -57,8 +57,14 @@ record DirectoryEntry(
     return appointment != null && !revoked;
   }
 
-  EnrolledDevice view() {
-    return new EnrolledDevice(name, keys.id(), administers(), revoked);
+  /** An administrator of the organization administers every space, whatever a roster says. */
+  boolean followsRoster() {
+    return appointment == null && !revoked;
+  }
+
+  EnrolledDevice view(String person) {
+    return new EnrolledDevice(
+        name, keys.id(), administers(), revoked, person.isEmpty() ? null : person);
   }
 
   Grantee as(Role role) {

@@ -69,4 +69,7 @@ public interface Keyring {
    * {@code name~id}.
    */
   String deviceName(Hash space, PublicKey device);
+
+  /** Whose a device is, by the word of the space's admins, or null if they have not said. */
+  @Nullable String personOf(Hash space, PublicKey device);
 }

@@ -57,7 +57,12 @@ public final class Membership {
       if (role != null && !isRecoveryKey(device) && !workspace.trust.list().isRevoked(device)) {
         Hash grant = requireNonNull(Recorder.grantOf(access, device, role));
         members.add(
-            new Member(nameOf(device), device, role, nameOf(access.record(grant).author())));
+            new Member(
+                nameOf(device),
+                device,
+                role,
+                nameOf(access.record(grant).author()),
+                workspace.keyring.personOf(space, device)));
       }
     }
     members.sort(Comparator.comparing(Member::name).thenComparing(Member::id));
@@ -93,6 +98,8 @@ public final class Membership {
     grantees.forEach(each -> Demotions.carryOver(workspace, access, each.keys().id()));
     recordGrants(grantees);
     Demotions.noteSeen(workspace, access(), demoted);
+    workspace.staffing.name(
+        space, grantees.stream().map(each -> each.keys().id()).collect(toList()));
   }
 
   /**

@@ -68,6 +68,10 @@ public final class Names {
     return name == null || problem(name) != null ? id.brief() : normalized(name);
   }
 
+  static boolean isFit(String name) {
+    return problem(name) == null;
+  }
+
   static String normalized(String name) {
     return Normalizer.normalize(name, Normalizer.Form.NFC);
   }

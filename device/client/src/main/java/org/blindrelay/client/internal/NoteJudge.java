@@ -57,17 +57,31 @@ final class NoteJudge {
   /** Whether the enrolment that an entry tells of is cut. */
   boolean isCut(AccessRecord note, DirectoryEntry entry) {
     PublicKey author = note.author();
-    boolean mayEnrol =
-        author.equals(list.organization().recovery().id())
-            || author.equals(access.record(access.space()).author())
-            || isAppointed.test(author);
-    return !mayEnrol
+    return !mayEnrol(author)
         || (list.isRevoked(author) && !list.keeps(author, list.enrolmentOf(entry.keys().id())));
+  }
+
+  private boolean mayEnrol(PublicKey author) {
+    return author.equals(list.organization().recovery().id())
+        || author.equals(access.record(access.space()).author())
+        || isAppointed.test(author);
+  }
+
+  /**
+   * Whether a note's facts count. Until its removal has dated it, a revoked author's may be a
+   * thief's.
+   */
+  boolean isTrusted(AccessRecord note) {
+    return stands(note) && mayEnrol(note.author()) && (!awaitsRemoval(note) || isSpared(note));
+  }
+
+  private boolean awaitsRemoval(AccessRecord note) {
+    return list.isRevoked(note.author()) && access.rights().isLive(note.author(), note.authority());
   }
 
   /** Until a revoked author's removal has dated its note, a revocation in it may be a thief's. */
   DirectoryEntry believed(AccessRecord note, DirectoryEntry entry) {
-    return list.isRevoked(note.author()) && access.rights().isLive(note.author(), note.authority())
+    return awaitsRemoval(note)
         ? new DirectoryEntry(entry.name(), entry.keys(), entry.appointment(), false)
         : entry;
   }

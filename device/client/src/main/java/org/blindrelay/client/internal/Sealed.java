@@ -16,7 +16,8 @@ enum Sealed {
   SPACE_NAME("space name"),
   DEVICE_NAMES("device names"),
   EARLIER_KEYS("earlier keys"),
-  DIRECTORY_ENTRIES("directory entries");
+  DIRECTORY_ENTRIES("directory entries"),
+  FACTS("facts");
 
   /** Names are padded to a multiple of this, to blur their lengths. */
   private static final int PADDING_BYTES = 64;

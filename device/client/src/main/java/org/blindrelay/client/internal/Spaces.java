@@ -11,6 +11,7 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.Roster;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -45,9 +46,19 @@ public final class Spaces {
     this.engine = workspace.engine;
   }
 
-  /** Founds a space that all of the organization's administrators administer. */
+  /** Founds a space, with its default members. */
   public SpaceState create(String proposed) {
+    Hash space = found(proposed).id();
+    workspace.staffing.addDefaultMembers(space);
+    return requireNonNull(current(space));
+  }
+
+  /** Founds a space that all of the organization's administrators administer. */
+  SpaceState found(String proposed) {
     String name = Names.checked("space", proposed);
+    if (name.equals(Roster.EVERY_SPACE)) {
+      throw new BlindrelayException("The name * stands for every space. Choose another.");
+    }
     Credential credential = workspace.directory.requireAdministrator();
     catchUp();
     Hash namesake = named(name);

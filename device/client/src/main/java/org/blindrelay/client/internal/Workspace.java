@@ -43,6 +43,7 @@ public final class Workspace {
   final Coverage coverage;
   final Directory directory;
   final Administration administration;
+  final Staffing staffing;
 
   Workspace(
       Engine engine,
@@ -73,6 +74,7 @@ public final class Workspace {
         new Documents(verifiedStore, outbox, keyring, identity.signer(), random, bundleLimit);
     directory = new Directory(this);
     administration = new Administration(this);
+    staffing = new Staffing(this);
   }
 
   /** Makes good what damage has left, as far as this device can by itself. */
@@ -91,6 +93,10 @@ public final class Workspace {
 
   public Administration administration() {
     return administration;
+  }
+
+  public Staffing staffing() {
+    return staffing;
   }
 
   public Revoker revoker() {
@@ -133,5 +139,6 @@ public final class Workspace {
     revocations.reload();
     keyring.reload();
     documents.reload();
+    staffing.reload();
   }
 }

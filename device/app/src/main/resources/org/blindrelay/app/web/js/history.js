@@ -60,9 +60,9 @@ export function showHistory(editor, canWrite) {
   }
 
   function item(row, index) {
-    const [{ author, held }] = row.revisions;
+    const [{ author, person, held }] = row.revisions;
     const detail = [
-      author,
+      person ? `${person} (${author})` : author,
       row.revisions.length > 1 && count(row.revisions.length, 'edit'),
       held && 'held, without effect',
       index === 0 && 'the present report',

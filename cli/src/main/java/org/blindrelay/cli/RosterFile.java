@@ -20,11 +20,12 @@ import org.blindrelay.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a roster as spreadsheets save it. The header is the first row that names a device column
- * and one other that we know, and it decides the separator. Rows above it, empty rows and unknown
- * columns are passed over. Anything unclear is refused, with its line.
+ * Reads a roster as spreadsheets save it. The header is the first row that names a device column,
+ * or in a roster of people a person column, and one other that we know, and it decides the
+ * separator. Rows above it, empty rows and unknown columns are passed over. Anything unclear is
+ * refused, with its line.
  */
-final class Roster {
+final class RosterFile {
   static final int MAX_ROWS = 1_000_000;
   private static final int MAX_LINES_BEFORE_HEADER = 50;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
@@ -32,6 +33,8 @@ final class Roster {
   /** The known columns, each with the headings that it goes by, in lower-case letters only. */
   private enum Column {
     DEVICE("device|devicename|tablet|tabletname"),
+    PERSON("person|personname"),
+    TEAM("team|teamname"),
     SPACE("space|spacename"),
     ROLE("role"),
     REQUEST("request|requestfile"),
@@ -52,13 +55,11 @@ final class Roster {
     }
   }
 
-  /**
-   * One row. Absent text is empty.
-   *
-   * @param role present exactly if the space is
-   */
+  /** One row. Absent text is empty. */
   record Row(
       long line,
+      String person,
+      String team,
       String device,
       String space,
       @Nullable Role role,
@@ -66,20 +67,31 @@ final class Roster {
       String fingerprint) {
 
     FormatException problem(String text) {
-      return Roster.problem(line, text);
+      return RosterFile.problem(line, text);
     }
   }
 
   private final List<String> lines;
+  private final boolean hasPeople;
   private final Map<Column, Integer> columns = new EnumMap<>(Column.class);
   private List<String> header = List.of();
 
-  private Roster(String text) {
+  private RosterFile(String text, boolean hasPeople) {
+    this.hasPeople = hasPeople;
     this.lines = text.replaceFirst("^\uFEFF", "").lines().toList();
   }
 
+  /** A roster of devices. Each row has a device, and a role exactly if it has a space. */
   static List<Row> parse(String text) {
-    Roster roster = new Roster(text);
+    return parse(new RosterFile(text, false), "'device,space,role' or 'device,request'");
+  }
+
+  /** A roster of people and teams, whose rows are left for the library to judge. */
+  static List<Row> parseWithPeople(String text) {
+    return parse(new RosterFile(text, true), "'person,device,team,space,role'");
+  }
+
+  private static List<Row> parse(RosterFile roster, String exampleHeader) {
     for (int line = 0; line < Math.min(roster.lines.size(), MAX_LINES_BEFORE_HEADER); line++) {
       for (char separator : SEPARATORS) {
         if (roster.takeHeader(line, separator)) {
@@ -87,13 +99,12 @@ final class Roster {
         }
       }
     }
-    throw new FormatException(
-        "no header row. Start with one such as 'device,space,role' or 'device,request'.");
+    throw new FormatException("no header row. Start with one such as " + exampleHeader + ".");
   }
 
   private boolean takeHeader(int line, char separator) {
     try (CSVParser parser = CSVParser.parse(lines.get(line), format(separator))) {
-      header = parser.stream().findFirst().map(Roster::cells).orElse(List.of());
+      header = parser.stream().findFirst().map(RosterFile::cells).orElse(List.of());
     } catch (IOException | UncheckedIOException e) {
       return false; // Not a row with this separator.
     }
@@ -105,7 +116,10 @@ final class Roster {
         columns.put(column, named.indexOf(column));
       }
     }
-    if (!columns.containsKey(Column.DEVICE) || columns.size() < 2) {
+    if (!hasPeople) {
+      columns.keySet().removeAll(List.of(Column.PERSON, Column.TEAM));
+    }
+    if (!columns.containsKey(hasPeople ? Column.PERSON : Column.DEVICE) || columns.size() < 2) {
       return false;
     }
     columns.forEach(
@@ -146,14 +160,23 @@ final class Roster {
     String space = cell(cells, Column.SPACE);
     String role = cell(cells, Column.ROLE);
     String request = cell(cells, Column.REQUEST);
-    if (device.isEmpty()) {
+    if (!hasPeople && device.isEmpty()) {
       throw problem(line, "it names no device.");
-    } else if (space.isEmpty() != role.isEmpty() || (space.isEmpty() && request.isEmpty())) {
+    } else if (!hasPeople
+        && (space.isEmpty() != role.isEmpty() || (space.isEmpty() && request.isEmpty()))) {
       throw problem(line, "'" + device + "' needs both a space and a role, or only a request.");
     }
     try {
       Role parsed = role.isEmpty() ? null : Role.parse(role);
-      return new Row(line, device, space, parsed, request, cell(cells, Column.FINGERPRINT));
+      return new Row(
+          line,
+          cell(cells, Column.PERSON),
+          cell(cells, Column.TEAM),
+          device,
+          space,
+          parsed,
+          request,
+          cell(cells, Column.FINGERPRINT));
     } catch (FormatException e) {
       throw problem(line, String.valueOf(e.getMessage()));
     }

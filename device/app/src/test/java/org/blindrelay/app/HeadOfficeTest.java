@@ -1,0 +1,49 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import java.nio.file.Path;
+import org.blindrelay.client.Member;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The calls for head office, on an administrator's device. */
+class HeadOfficeTest {
+  private Ship ship;
+  private Caller office;
+
+  @BeforeEach
+  void sail(@TempDir Path dir) {
+    ship = new Ship(dir);
+    ship.serveShipmate();
+    office = new Caller(dir.resolve("admin/app"));
+  }
+
+  @AfterEach
+  void dock() {
+    ship.close();
+  }
+
+  @Test
+  void aRosterIsPlannedAndAppliedAndALeaverIsRevoked() {
+    String rows =
+        "'rows': [{'person': 'p', 'device': 'tablet-1', 'team': 'south'},"
+            + " {'team': 'south', 'space': 'borealis', 'role': 'writer'}]";
+    JsonObject plan = office.ok("POST", "/v1/roster/plan", "{" + rows + "}");
+    assertThat(plan.get("steps").toString()).contains("\"remove\"", "\"create_space\"");
+    office.fails(
+        409, "POST", "/v1/roster/apply", "{" + rows + ", 'confirm': 'yes'}", "Plan it again");
+    office.ok("POST", "/v1/roster/apply", "{" + rows + ", 'confirm': " + plan.get("code") + "}");
+    assertThat(ship.shipmate.space("aurora").members()).map(Member::name).containsExactly("admin");
+    office.ok("POST", "/v1/people/p/rename", "{'name': 'q'}");
+    assertThat(office.get("/v1/teams").toString()).contains("[\"q\"]", "{\"borealis\":\"writer\"}");
+    assertThat(office.ok("POST", "/v1/people/q/revoke", "").toString()).contains("tablet-1");
+    assertThat(office.get("/v1/people").getAsJsonArray("people")).isEmpty();
+    office.fails(400, "POST", "/v1/roster/plan", "{}", "rows");
+    office.fails(400, "POST", "/v1/roster/plan", "{'rows': [{'device': 'd'}]}", "needs a person");
+    ship.caller().fails(409, "GET", "/v1/people", "", "not an administrator");
+  }
+}

@@ -1,0 +1,86 @@
+package org.blindrelay.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.internal.Core;
+
+/**
+ * The organization's people and teams, for its administrators. They are kept in the encrypted
+ * directory, and reach other administrators through syncs. Thread-safe.
+ *
+ * <pre>{@code
+ * Roster roster = new Roster(List.of(
+ *     Roster.device("inspector-1", "tablet-1"),
+ *     Roster.member("inspector-1", "north"),
+ *     Roster.teamRole("north", "aurora", Role.WRITER)));
+ * RosterPlan plan = people.plan(roster); // Show its steps to the user.
+ * people.apply(roster, plan.code());
+ * }</pre>
+ */
+public final class People {
+  private final Core core;
+
+  People(Core core) {
+    this.core = core;
+  }
+
+  /**
+   * One person.
+   *
+   * @param devices all that are not revoked, whether the last roster listed them or not
+   * @param roles the person's own, by space, without those of their teams
+   */
+  public record Person(
+      String name, Set<String> devices, Set<String> teams, Map<String, Role> roles) {}
+
+  /** One team, with its roles by space. */
+  public record Team(String name, Set<String> people, Map<String, Role> roles) {}
+
+  /** What was done, and the invite of each device that had a request, by its name. */
+  public record Applied(RosterPlan plan, Map<String, String> invites) {}
+
+  /** Everyone who has a device, a team or a role, in order of name. */
+  public List<Person> list() {
+    return core.with(parts -> parts.staffing().people());
+  }
+
+  /** Every team that has a member or a role, in order of name. */
+  public List<Team> teams() {
+    return core.with(parts -> parts.staffing().teams());
+  }
+
+  /**
+   * Works out what applying a roster would do, and changes nothing. A person's devices are to have
+   * exactly the roles that it gives. Devices that are nobody's, and administrators of the
+   * organization, keep theirs.
+   */
+  public RosterPlan plan(Roster roster) {
+    return core.with(parts -> parts.staffing().plan(roster));
+  }
+
+  /**
+   * Applies all of a roster or nothing. Sync first: a removed device's edits that this device has
+   * not seen become {@linkplain Space#held held}.
+   *
+   * @param code that of the plan which was confirmed. If the steps now differ, it throws.
+   */
+  public Applied apply(Roster roster, String code) {
+    return core.with(parts -> parts.staffing().apply(roster, code));
+  }
+
+  /**
+   * Takes a person off everything: {@linkplain OrganizationView#revoke(String, Erase) revokes} each
+   * device that was ever theirs, and ends their teams and roles. Returns those devices.
+   */
+  public List<EnrolledDevice> revoke(String person, Erase erase) {
+    return core.with(parts -> parts.staffing().revoke(person, erase));
+  }
+
+  /** Changes a person's name, in the history of their earlier edits too. */
+  public void rename(String person, String newName) {
+    core.run(() -> core.workspace().staffing().rename(person, newName));
+  }
+}

@@ -1,0 +1,41 @@
+package org.blindrelay.client;
+
+import java.util.List;
+import org.blindrelay.access.Role;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The difference between a {@link Roster} and what this device knows.
+ *
+ * @param warnings what the roster asks for, and applying it will not do
+ * @param code names these very steps, for {@link People#apply}
+ */
+public record RosterPlan(List<Step> steps, List<String> warnings, String code) {
+  /** What a step does. The last two change who can read and write. */
+  public enum Kind {
+    ENROL,
+    CREATE_SPACE,
+    /** A device becomes a person's, or is listed again. */
+    ASSIGN,
+    /** A person's device is no longer listed. It stays theirs, and has no role. */
+    UNLIST,
+    JOIN,
+    LEAVE,
+    /** A person's or a team's role is given, changed or taken away. */
+    SET_ROLE,
+    /** A device gets a role in a space, or another role. */
+    GRANT,
+    /** A device is removed from a space. */
+    REMOVE
+  }
+
+  /** One difference. Text that does not apply is empty, and null is no role. */
+  public record Step(
+      Kind kind,
+      String person,
+      String device,
+      String team,
+      String space,
+      @Nullable Role before,
+      @Nullable Role after) {}
+}
