@@ -67,7 +67,7 @@ class StaffingTest {
             teamRole(
                 "t" + random.nextInt(3),
                 space,
-                Role.values()[random.nextInt(Role.values().length)]));
+                List.of(READER, WRITER, Role.ADMIN).get(random.nextInt(3))));
         rows.add(
             personRole("p" + random.nextInt(6), space, random.nextBoolean() ? READER : WRITER));
       }
