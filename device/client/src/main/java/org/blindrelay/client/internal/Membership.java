@@ -97,9 +97,9 @@ public final class Membership {
     requireRemovable(demoted);
     grantees.forEach(each -> Demotions.carryOver(workspace, access, each.keys().id()));
     recordGrants(grantees);
-    Demotions.noteSeen(workspace, access(), demoted);
     workspace.staffing.name(
         space, grantees.stream().map(each -> each.keys().id()).collect(toList()));
+    Demotions.noteSeen(workspace, access(), demoted);
   }
 
   /**
