@@ -15,7 +15,7 @@ final class TextOrigins {
   /** By their writes, the texts that it is made of, if it runs several together. */
   final Map<Integer, String> joined = new LinkedHashMap<>();
 
-  /** The writes whose strings have been spliced, if there are several. The latest comes first. */
+  /** The writes whose strings have been spliced, if they have rivals. The latest comes first. */
   final List<Integer> rivals = new ArrayList<>();
 
   /** The changes that spliced a text which a concurrent write was replacing. */
@@ -156,6 +156,8 @@ final class TextOrigins {
     }
     if (spliced.size() > 1) {
       rivals.addAll(spliced);
+    } else if (spliced.size() == 1 && hasErasedRival(spliced.get(0), writes)) {
+      rivals.add(spliced.get(0));
     }
     Predicate<Run> lackedOne =
         run -> !spliced.stream().allMatch(w -> history.saw(run.inserter(), w));
@@ -168,6 +170,13 @@ final class TextOrigins {
     if (joined.size() < 2) {
       joined.clear();
     }
+  }
+
+  /** Whether a string's rival that began empty has lost typing, as splicing any string makes it. */
+  private boolean hasErasedRival(int string, List<Slot.Write> writes) {
+    return transcript.runs.stream()
+        .filter(run -> !run.isShown() && !history.saw(run.inserter(), string))
+        .anyMatch(run -> writes.stream().anyMatch(w -> history.saw(run.inserter(), w.node())));
   }
 
   private String text(Predicate<Run> isWanted) {

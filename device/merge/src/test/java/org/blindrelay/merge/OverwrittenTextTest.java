@@ -142,6 +142,19 @@ class OverwrittenTextTest extends TwoTypists {
   }
 
   @Test
+  void typingInAStringKeepsARivalThatBeganEmptyOnOffer() {
+    start("{}");
+    a.put("{'t':''}");
+    change(a, "Plate 8 mm", Style.SPLICE);
+    b.edit(deeper -> {});
+    b.put("{'t':'Renewed'}");
+    merged();
+    change(b, "Renewed.", Style.SPLICE);
+    merged();
+    assertThat(texts(only())).contains("Renewed.", "Plate 8 mm");
+  }
+
+  @Test
   void twoStringsThatRunTogetherConflictThoughOneTypistHadBoth() {
     start("{}");
     a.put("{'t':'Keel 12 m.'}");
