@@ -64,6 +64,7 @@ typed there. Keeping the transcript between listings was not tried.
 | 100,000 from 71,000,000 | 13 | 7 | 6 | 0 |
 | 100,000 from 72,000,000 | 13 | 4 | 6 | 3 |
 | 100,000 from 73,000,000 | 7 | 1 | 1 | 5 |
+| 100,000 from 74,000,000 | 6 | 1 | 0 | 5 |
 
 None of the reports was a garbled sentence without a conflict. Each fix has a test that failed without it.
 
@@ -72,6 +73,7 @@ None of the reports was a garbled sentence without a conflict. Each fix has a te
 | 71006142 | Clearing the remnant of a removed note ended a conflict that its author never had. | `TextOrigins` looks behind every write, not only the first that has stranded typing. |
 | 71009340 | An erasure in the later of two equal strings vanished beside that string's removal. | Erasers are stranded as typists are. |
 | 73021882 | A string arrived that equalled a text, and hid the typing that was stranded in that. | `Suspects` reviews the hidden text too. |
+| 74012137 | Typing in a string took a rival that began as an empty text out of sight. | Such a text is a rival like any other. |
 | 71081668 | One typed in a conflict, and another who lacked it erased the rest. Together that settled it. | One who had it must have left nothing of it. |
 | 72035843 | Two rewrites each added a sentence. Both stayed in every outcome. | Sentences that two changes each edited together are judged together. |
 | 71039310, 72079437, 72089931 | An outcome ran a later sentence into an author's, or put it inside. | `LaterTyping` and `Wordings` keep them apart. |
@@ -86,4 +88,6 @@ cells in a row that showed twice, and did not know that going back may write a r
   settles it. Seed 72047571 shows it. Keeping erasers by the write that they were made in would depend on the order of arrival, since the state forgets overwritten writes. No fix was built.
 - Going back over a text that has a `value` conflict is written as splices, and can leave `text` conflicts with outcomes that are mere fragments (72035628).
 - Going back can take one row without an `id` for another. A shipmate's concurrent write is then offered, but as a member of the wrong row (73059624).
-- The judge takes a fragment that follows a sentence for a part of it (72082221, 73042091, 73066859, 73093402), and cannot tell two copies of a row apart (73076986).
+- The judge takes a fragment that follows a sentence for a part of it (72082221, 73042091, 73066859, 73093402, 74003090, 74097881), and cannot tell two copies of a row apart
+  (73076986, 74036643). It also wants an undo to keep offering a sentence that the same user had overwritten (74096124).
+- 74073889 reports a lost sentence in a text whose conflict is still open. I did not trace it.
