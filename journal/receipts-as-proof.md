@@ -46,8 +46,25 @@ Two traps each have a test:
 
 ## What each half gained
 
-The first half changes nothing that a device shows: it only collects the receipts. With the second, the three scripts and their controls pass.
+The first half changes nothing that a device shows: it only collects the receipts. With it alone, 17 of the 36 cases of `RestoredWorkStoriesTest` fail, as does the test of wards-2. With both, they pass, and so do the three scripts and their controls.
 It also deletes the writer's statement for lost work, the repeating of such statements (`LapsedWords`, 180 lines), and the rows that remembered what was saved when a device heard of a decision.
+
+## What the simulation found
+
+After each seed, `ProofClaims` demands that a member can prove all that it calls saved. That found two gaps in the first half.
+
+- **One seed of 600 (51).** One replica's log no longer fitted the reader's cursor, so its signed listing named nothing. The reader was up to date with work that it could not prove, and might have sailed so.
+  Such a sync now adds one round. My first test of it passed without the fix: with all three logs reordered, comparing trees forces a second round anyway. It takes exactly one.
+- **16 of 60 seeds with moves.** In a cluster founded before 0.3.0, the map for proofs names founding keys, so after a rotation the device could not find the key of its newer receipts. It now keeps those entries too.
+  The first guess was that the simulation's old maps left the founding keys out. They did, unlike the operator's file, but with that alone mended the 16 failed.
+  I did not make `org connect` keep earlier founding keys, since it is also how a false map is replaced.
+
+| Planted fault | Caught by |
+| --- | --- |
+| `bulk-gets-no-receipts` | Seed 1 |
+| `receipt-context-stale` | Seed 1 |
+| `answer-nonce-unsigned`, refitted | Seed 22 |
+| `proof-from-one-receipt` | None of 150 seeds. I added `ReceiptStoriesTest.eachReceiptOfAProofMustCoverTheWork`, which does. |
 
 ## Cost
 

@@ -84,17 +84,41 @@ class ReceiptStoriesTest {
     assertThat(askedAbout(frames)).contains(report).hasSizeLessThan(3);
   }
 
-  @Test
-  void soCanAReaderWhoseCursorsNoLongerFitTheReplicasLogs() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void soCanAReaderWhoseCursorNoLongerFitsOneReplicasLog(int reordered) {
     Runnable restore = quay.backUp();
     quay.edit(writer, space, 1);
     write(1);
     List.of(writer, author, reader).forEach(quay::upToDate);
+    Runnable restoreFirstOrder = quay.backUp();
     restore.run();
+    quay.upToDate(author);
+    Server server = quay.world.servers.get(reordered);
+    var inAnotherOrder = server.disk().backUp();
+    restoreFirstOrder.run();
+    server.replaceDisk(inAnotherOrder, quay.scheduler.now());
+    quay.awaitVoting();
     Hash report = write(1);
     List.of(author, reader).forEach(quay::upToDate);
 
     assertThat(provedBy(reader)).contains(report);
+  }
+
+  @Test
+  void eachReceiptOfAProofMustCoverTheWork() {
+    Hash first = write(1);
+    quay.upToDate(author);
+    ReceiptQuorum.Signed earlier = quorumIn(proofs(author, null).get(0)).getSigned(0);
+    Hash second = write(1);
+    quay.upToDate(author);
+    ReceiptQuorum.Builder mixed = quorumIn(proofs(author, null).get(0)).toBuilder();
+    mixed.setSigned(mixed.getSigned(1).getNode() == earlier.getNode() ? 1 : 0, earlier);
+    byte[] receipts = mixed.build().toByteArray();
+    Action.Proof proof = new Action.Proof(author.id, Hash.ZERO, List.of(), List.of(), receipts);
+
+    assertThat(validity(author, naming(proof, first))).isEqualTo(Validity.VALID);
+    assertThat(validity(author, naming(proof, second))).isEqualTo(Validity.INVALID);
   }
 
   @Test
