@@ -1,9 +1,11 @@
 package org.blindrelay.cli;
 
 import java.util.List;
+import org.blindrelay.client.Device;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
-import org.blindrelay.client.Space;
+import org.blindrelay.client.Roster;
+import org.blindrelay.client.Searchable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,13 +14,20 @@ import picocli.CommandLine.Parameters;
 /** Declares what queries and searches can use. */
 @Command(name = "index", description = "Declare indexes on this device, for 'query' and 'search'.")
 final class IndexCommand {
-  static final String SPACE_HELP = "The space's name.";
+  static final String SPACE_HELP = "The space's name, or '*' for all spaces as one.";
   private static final String NAME_HELP = "The index's name.";
 
   private final Home home;
 
   IndexCommand(Home home) {
     this.home = home;
+  }
+
+  /** An earlier release may have called a space "*". That one is then meant. */
+  static Searchable scope(Device device, String name) {
+    return name.equals(Roster.EVERY_SPACE) && !device.hasSpace(name)
+        ? device.allSpaces()
+        : device.space(name);
   }
 
   @Command(
@@ -42,7 +51,7 @@ final class IndexCommand {
     int documents =
         home.get(
             device -> {
-              Space space = device.space(spaceName);
+              Searchable space = scope(device, spaceName);
               space.declare(index);
               return space.query(Query.all().limit(0)).total();
             });
@@ -53,7 +62,7 @@ final class IndexCommand {
   void list(
       @Parameters(paramLabel = "SPACE", description = SPACE_HELP) String space,
       @Mixin Report report) {
-    List<Index> indexes = home.get(device -> device.space(space).indexes());
+    List<Index> indexes = home.get(device -> scope(device, space).indexes());
     Table table = new Table("NAME", "KIND", "POINTERS");
     for (Index index : indexes) {
       List<String> pointers = index.pointers();
@@ -69,6 +78,6 @@ final class IndexCommand {
   void drop(
       @Parameters(index = "0", paramLabel = "SPACE", description = SPACE_HELP) String space,
       @Parameters(index = "1", paramLabel = "NAME", description = NAME_HELP) String name) {
-    home.run(device -> device.space(space).dropIndex(name));
+    home.run(device -> scope(device, space).dropIndex(name));
   }
 }

@@ -1,13 +1,20 @@
 package org.blindrelay.cli;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.gson.JsonObject;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.Changes;
 import org.blindrelay.client.DocumentChange;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
+import org.blindrelay.client.Searchable;
 import org.blindrelay.client.Space;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,7 +68,7 @@ final class QueryCommands {
       options.run(home, this::filter);
     }
 
-    private Filter filter(Space space) {
+    private Filter filter(Searchable space) {
       List<String> indexes =
           index != null
               ? List.of(index)
@@ -111,14 +118,50 @@ final class QueryCommands {
 
     @Override
     public void run() {
-      Changes changes = home.get(device -> device.space(space).changes(token, limit));
-      if (changes.restarted()) {
+      Runnable print =
+          home.get(
+              device -> {
+                if (IndexCommand.scope(device, space) instanceof Space one) {
+                  Changes page = one.changes(token, limit);
+                  return () -> print(page);
+                }
+                AllSpaces.Updates page = device.allSpaces().changes(token, limit);
+                return () -> print(page);
+              });
+      print.run();
+    }
+
+    private void print(Changes page) {
+      report.print(page, page.documents().stream().map(Feed::describe).toList());
+      end(page.restarted(), page.more(), page.token());
+    }
+
+    private void print(AllSpaces.Updates page) {
+      page.warnings().forEach(Output::warn);
+      report.print(page, page.documents().stream().map(Feed::describe).toList());
+      end(page.restarted(), page.more(), page.token());
+    }
+
+    private void end(boolean restarted, boolean more, String next) {
+      if (restarted) {
         Output.warn("that token is not from this feed, so it starts from the beginning");
       }
-      report.print(changes, changes.documents().stream().map(Feed::describe).toList());
       if (!report.json) {
-        Output.note((changes.more() ? "There is more. " : "") + "Next: --since " + changes.token());
+        Output.note((more ? "There is more. " : "") + "Next: --since " + next);
       }
+    }
+
+    private static String describe(AllSpaces.Update update) {
+      JsonObject value = update.value();
+      return String.join(
+          "\t",
+          update.space(),
+          describe(new DocumentChange(update.name(), update.exists(), update.status())),
+          update.authors().stream()
+              .map(each -> Objects.requireNonNullElse(each.person(), each.name()))
+              .distinct()
+              .collect(joining(", ")),
+          value == null ? "" : Json.print(value));
     }
 
     private static String describe(DocumentChange change) {

@@ -9,12 +9,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.Stack;
 import java.util.function.Function;
+import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Group;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
-import org.blindrelay.client.Space;
+import org.blindrelay.client.Searchable;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +102,7 @@ final class QueryOptions {
   }
 
   /** Prints the answer, once the device is closed again. */
-  void run(Home home, Function<Space, Filter> also) {
+  void run(Home home, Function<Searchable, Filter> also) {
     Query query = query();
     String group = countBy;
     if (group == null) {
@@ -110,7 +111,7 @@ final class QueryOptions {
           listing,
           home.get(
               device -> {
-                Space space = device.space(spaceName);
+                Searchable space = IndexCommand.scope(device, spaceName);
                 return list(space, query.where(also.apply(space)), listing);
               }));
       return;
@@ -118,7 +119,7 @@ final class QueryOptions {
     List<Group> groups =
         home.get(
             device -> {
-              Space space = device.space(spaceName);
+              Searchable space = IndexCommand.scope(device, spaceName);
               space.query(Query.all().limit(0)).warnings().forEach(Output::warn);
               return space.countBy(group, Filter.and(query.filter(), also.apply(space)));
             });
@@ -141,12 +142,20 @@ final class QueryOptions {
   private record Listed(int rows, int total, @Nullable String next, Set<String> warnings) {}
 
   /** Asks for as many pages as it takes, since long values make a page short. */
-  private static Listed list(Space space, Query query, Listing listing) {
+  private static Listed list(Searchable space, Query query, Listing listing) {
     Listed listed = new Listed(0, 0, query.after(), new LinkedHashSet<>());
     do {
       QueryResult page = space.query(query.after(listed.next).limit(query.limit() - listed.rows));
       page.rows()
-          .forEach(row -> listing.add(row, () -> row.name() + "\t" + Json.print(row.value())));
+          .forEach(
+              row ->
+                  listing.add(
+                      row,
+                      () ->
+                          (space instanceof AllSpaces ? row.space() + "\t" : "")
+                              + row.name()
+                              + "\t"
+                              + Json.print(row.value())));
       listed.warnings.addAll(page.warnings());
       listed =
           new Listed(listed.rows + page.rows().size(), page.total(), page.next(), listed.warnings);

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +38,24 @@ class GuidesTest {
         .results()
         .map(block -> block.group(1))
         .collect(joining());
+  }
+
+  @Test
+  void allSpaces() throws IOException, SQLException {
+    String repo = "repo='" + Checkout.ROOT + "'\n";
+    String commands = commandsOf("all-spaces.md");
+    assertThat(shell.ok(repo + commands))
+        .contains("aurora\tsurvey-2027\t{", "deneb\tsurvey-2027\t{", "1\t\"deneb\"")
+        .contains("aurora\tsurvey-2027\texists\tsaved\ttablet-1\t{", "2 changed; up to date");
+    shell.ok("blindrelay --home admin doc delete deneb survey-2027");
+    assertThat(shell.ok(repo + commands.substring(commands.lastIndexOf("java -cp"))))
+        .contains("1 changed");
+    try (Connection sql = DriverManager.getConnection("jdbc:sqlite:" + dir.resolve("fleet.db"));
+        ResultSet row =
+            sql.createStatement()
+                .executeQuery("SELECT group_concat(space || ' ' || authors) FROM documents")) {
+      assertThat(row.getString(1)).isEqualTo("aurora tablet-1");
+    }
   }
 
   @Test

@@ -133,7 +133,7 @@ class StatusTest extends WithPort {
     reader
         .core()
         .observeWrites(
-            () -> {
+            batch -> {
               if (reader.core().syncActivity().isRunning()) {
                 decrypted.add(reader.core().documents().changesDecrypted());
               }

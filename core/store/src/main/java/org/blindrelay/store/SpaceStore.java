@@ -470,7 +470,8 @@ public final class SpaceStore {
     grewSinceTidy = false;
   }
 
-  int number() {
+  /** What stands for the space in the keys of most of its rows, or 0 while it has none. */
+  public int number() {
     return number;
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,22 @@ public final class Store {
   /** Whether a row of the index may have a body under the same key. */
   public static boolean mayHaveBody(byte[] key) {
     return key[2] == Row.LOG.tag || key[2] == Row.PART.tag;
+  }
+
+  /** The space that a row belongs to. Null if none, or if it goes by a number that is not given. */
+  public static @Nullable Hash spaceOf(byte[] key, Map<Integer, Hash> byNumber) {
+    try {
+      Decoder in = new Decoder(key);
+      int tag = (int) (in.fixed(3) & 0xff);
+      if (tag == Row.META.tag || tag == Row.FEED.tag) {
+        return null;
+      } else if (tag == Row.SPACE.tag || tag == Row.DAMAGED.tag || tag == Row.AWAITED.tag) {
+        return in.hash();
+      }
+      return byNumber.get(in.varint(Integer.MAX_VALUE));
+    } catch (FormatException e) {
+      return null; // The key has rotted.
+    }
   }
 
   /** Forgets everything that is cached in memory. */

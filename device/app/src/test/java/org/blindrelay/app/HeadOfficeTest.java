@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import java.nio.file.Path;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.Member;
+import org.blindrelay.client.Space;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,36 @@ class HeadOfficeTest {
   @AfterEach
   void dock() {
     ship.close();
+  }
+
+  @Test
+  void oneIndexServesEverySpaceUntilOneIsErased() {
+    Caller tablet = ship.caller();
+    tablet.ok("PUT", "/v1/all/indexes/words", "{'text': ['']}");
+    String search = "{'where': {'index': 'words', 'matches': 'crack'}}";
+    ship.ours("survey").put("{\"hull\": \"cracked\"}");
+    assertThat(tablet.ok("POST", "/v1/all/query", search).get("total").getAsInt()).isOne();
+    String token = tablet.get("/v1/all/changes").get("token").getAsString();
+
+    Space borealis = ship.shipmate.createSpace("borealis");
+    borealis.add("tablet-1", Role.READER);
+    borealis.document("survey").put("{\"weld\": \"cracks\"}");
+    ship.meet();
+    assertThat(tablet.ok("POST", "/v1/all/count", "{'by': '$space'}").getAsJsonArray("groups"))
+        .hasSize(2);
+    assertThat(tablet.get("/v1/all/changes?token=" + token).getAsJsonArray("documents"))
+        .singleElement()
+        .asString()
+        .contains("\"space\":\"borealis\"", "cracks", "\"name\":\"admin\"");
+
+    borealis.remove("tablet-1");
+    ship.meet(ship.shipmate, ship.tablet);
+    ship.meet();
+    ship.tablet.space("borealis").erase(true);
+    assertThat(tablet.ok("POST", "/v1/all/query", search).get("total").getAsInt()).isOne();
+    assertThat(tablet.get("/v1/all/changes?token=" + token).toString())
+        .contains("\"restarted\":true")
+        .doesNotContain("cracks");
   }
 
   @Test

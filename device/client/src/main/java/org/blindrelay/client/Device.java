@@ -239,6 +239,11 @@ public final class Device implements AutoCloseable {
     return new Space(core, queries, core.with(parts -> parts.spaces().find(name)));
   }
 
+  /** Whether this device has a space with that name. */
+  public boolean hasSpace(String name) {
+    return core.with(parts -> parts.spaces().lookUp(name) != null);
+  }
+
   /**
    * The spaces on this device, in order of name. One whose first download has not yet brought this
    * device's grant is left out. One whose key is missing is listed, and throws when it is read.
@@ -247,6 +252,11 @@ public final class Device implements AutoCloseable {
     return core.with(parts -> parts.spaces().list()).stream()
         .map(state -> new Space(core, queries, state))
         .collect(toList());
+  }
+
+  /** One set of indexes, and one feed, over the documents of all those spaces. */
+  public AllSpaces allSpaces() {
+    return new AllSpaces(queries);
   }
 
   /** Syncs with the cluster until this device is up to date or the time is up. */

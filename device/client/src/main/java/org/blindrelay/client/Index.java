@@ -5,8 +5,8 @@ import org.blindrelay.client.query.Fields;
 import org.blindrelay.format.BlindrelayException;
 
 /**
- * What to keep of each document so that it can be found. An index belongs to one space on one
- * device; see {@link Space#declare}.
+ * What to keep of each document so that it can be found. An index belongs to one space, or to all
+ * of them, on one device; see {@link Searchable#declare}.
  *
  * <p>In a pointer, {@code *} stands for every item of a list: {@code /findings/*}{@code /severity}.
  *
@@ -22,6 +22,9 @@ public record Index(String name, Kind kind, List<String> pointers) {
 
   /** The built-in field index of whether a document has conflicts. */
   public static final String CONFLICTS = "$conflicts";
+
+  /** In {@link AllSpaces} only: the built-in field index of the spaces' names. */
+  public static final String SPACE = "$space";
 
   public static final int MAX_PER_SPACE = 64;
   public static final int MAX_POINTERS = 32;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     heap.
  */
 public record QueryResult(List<Row> rows, int total, @Nullable String next, List<String> warnings) {
-  /** One document, with a copy of its whole value. */
-  public record Row(String name, JsonObject value, DocumentStatus status, boolean hasConflicts) {}
+  /** One document, with a copy of its whole value, and its space's name. */
+  public record Row(
+      String name, JsonObject value, DocumentStatus status, boolean hasConflicts, String space) {}
 }

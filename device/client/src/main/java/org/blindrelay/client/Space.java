@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Documents shared by the same devices. Every call works offline, and is durable on this device
  * when it returns; other devices learn of it through syncs. Thread-safe.
  */
-public final class Space {
+public final class Space implements Searchable {
   private final Core core;
   private final Queries queries;
   private final Hash id;
@@ -100,47 +100,40 @@ public final class Space {
     return queries.withHeldEdits(id);
   }
 
-  /** Why {@link #documents} and their values may lack some edits. */
+  @Override
   public List<String> warnings() {
     List<String> warnings = new ArrayList<>(queries.warnings(id));
     warnings.addAll(queries.hiddenEdits(id));
     return warnings;
   }
 
-  /**
-   * Adds an index on this device, or changes the one of that name. Declaring the same again costs
-   * nothing, so an application can at every start. The index is built in the background, and a
-   * query that comes sooner waits for it.
-   */
+  @Override
   public void declare(Index index) {
     queries.declare(id, index);
     queries.indexSoon();
   }
 
-  /** Drops a declared index, or throws if there is none. The documents stay. */
+  @Override
   public void dropIndex(String indexName) {
     queries.drop(id, indexName);
   }
 
-  /** The declared indexes, oldest first. */
+  @Override
   public List<Index> indexes() {
     return queries.indexes(id);
   }
 
-  /** Answers from all that the device holds now, after indexing whatever is new. */
+  @Override
   public QueryResult query(Query query) {
     return queries.query(id, query);
   }
 
-  /**
-   * Counts the documents that pass a filter by their values in a field index, in ascending order. A
-   * document with several values counts once under each.
-   */
+  @Override
   public List<Group> countBy(String indexName, Filter filter) {
     return queries.countBy(id, indexName, filter);
   }
 
-  /** Tells the listener a query's result at once, and again whenever it changes. */
+  @Override
   public Watch watch(Query query, Listener<QueryResult> listener) {
     return queries.watch(id, query, listener);
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
@@ -20,12 +21,15 @@ import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
+import org.blindrelay.client.Searchable;
 import org.blindrelay.client.Space;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
+import org.jspecify.annotations.Nullable;
 
-/** Indexes, queries and the change feed of one space. */
+/** Indexes, queries and the change feed, of one space or of all. */
 final class QueryRoutes {
+  private static final String ALL = "/v1/all";
   private static final int MAX_ROWS = 1000;
   private static final int USUAL_ROWS = 100;
 
@@ -36,19 +40,25 @@ final class QueryRoutes {
   }
 
   void addTo(Routes routes) {
-    routes.add("GET", SPACE + "/indexes", call -> indexes(targets.space(call)));
-    routes.add("PUT", SPACE + "/indexes/{index}", this::declare);
-    routes.add("DELETE", SPACE + "/indexes/{index}", this::drop);
+    addTo(routes, SPACE, targets::space);
+    addTo(routes, ALL, call -> targets.device().allSpaces());
     Routes queries = routes.with(Load.QUERY);
-    queries.add("POST", SPACE + "/query", this::query);
     queries.add("POST", SPACE + "/deleted", this::deleted);
     queries.add("POST", SPACE + "/held", this::held);
-    queries.add("POST", SPACE + "/count", this::count);
-    queries.add("GET", SPACE + "/changes", this::changes);
+    queries.add("GET", SPACE + "/changes", call -> changes(call, targets.space(call)::changes));
+    queries.add(
+        "GET", ALL + "/changes", call -> changes(call, targets.device().allSpaces()::changes));
   }
 
-  private Object declare(Call call) throws IOException {
-    Space space = targets.space(call);
+  private void addTo(Routes routes, String path, Function<Call, Searchable> scope) {
+    routes.add("GET", path + "/indexes", call -> indexes(scope.apply(call)));
+    routes.add("PUT", path + "/indexes/{index}", call -> declare(call, scope.apply(call)));
+    routes.add("DELETE", path + "/indexes/{index}", call -> drop(call, scope.apply(call)));
+    routes.with(Load.QUERY).add("POST", path + "/query", call -> query(call, scope.apply(call)));
+    routes.with(Load.QUERY).add("POST", path + "/count", call -> count(call, scope.apply(call)));
+  }
+
+  private Object declare(Call call, Searchable space) throws IOException {
     Fields body = call.fields("field", "text");
     Optional<List<String>> text = body.texts("text");
     if (text.isPresent() == body.value("field").isPresent()) {
@@ -62,24 +72,23 @@ final class QueryRoutes {
     return indexes(space);
   }
 
-  private Object drop(Call call) {
-    Space space = targets.space(call);
+  private Object drop(Call call, Searchable space) {
     space.dropIndex(call.name("index"));
     return indexes(space);
   }
 
-  private static Object indexes(Space space) {
+  private static Object indexes(Searchable space) {
     return Map.of("indexes", space.indexes());
   }
 
-  private QueryResult query(Call call) throws IOException {
+  private QueryResult query(Call call, Searchable space) throws IOException {
     Fields body = call.fields("where", "order_by", "descending", "limit", "after", "select");
     Query query =
         Query.all().where(where(body)).limit(body.number("limit", 1, MAX_ROWS, USUAL_ROWS));
     String order = body.text("order_by").orElse(Index.NAME);
     query = body.flag("descending") ? query.orderByDescending(order) : query.orderBy(order);
     query = body.text("after").map(query::after).orElse(query);
-    QueryResult result = targets.space(call).query(query);
+    QueryResult result = space.query(query);
     result.rows().forEach(row -> select(body, row));
     return result;
   }
@@ -109,7 +118,7 @@ final class QueryRoutes {
     long bytes = 0;
     for (int i = 0; i < Math.min(limit, names.size()) && bytes < Footprint.LIMIT / 2; i++) {
       try {
-        QueryResult.Row row = select(body, lastVersion(space.document(names.get(i))));
+        QueryResult.Row row = select(body, lastVersion(space, space.document(names.get(i))));
         rows.add(row);
         bytes += Footprint.of(row.value());
       } catch (TooLargeException e) {
@@ -119,9 +128,10 @@ final class QueryRoutes {
     return new QueryResult(rows, names.size(), null, warnings);
   }
 
-  private static QueryResult.Row lastVersion(Document document) {
+  private static QueryResult.Row lastVersion(Space space, Document document) {
     JsonObject value = document.readAt(document.heads());
-    return new QueryResult.Row(document.name(), value, document.status(), hasConflicts(document));
+    return new QueryResult.Row(
+        document.name(), value, document.status(), hasConflicts(document), space.name());
   }
 
   private static boolean hasConflicts(Document document) {
@@ -141,15 +151,15 @@ final class QueryRoutes {
     return row;
   }
 
-  private Object count(Call call) throws IOException {
+  private Object count(Call call, Searchable space) throws IOException {
     Fields body = call.fields("by", "where");
-    return Map.of("groups", targets.space(call).countBy(body.requiredText("by"), where(body)));
+    return Map.of("groups", space.countBy(body.requiredText("by"), where(body)));
   }
 
-  private Object changes(Call call) {
+  private static Object changes(Call call, BiFunction<@Nullable String, Integer, Object> feed) {
     Fields wanted = call.parameters("token", "limit");
     int limit = wanted.number("limit", 1, MAX_ROWS, USUAL_ROWS);
-    return targets.space(call).changes(wanted.text("token").orElse(null), limit);
+    return feed.apply(wanted.text("token").orElse(null), limit);
   }
 
   private static Filter where(Fields body) {

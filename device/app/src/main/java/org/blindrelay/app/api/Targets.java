@@ -27,14 +27,11 @@ record Targets(Device device) {
 
   Space space(Call call) {
     String name = Normalizer.normalize(call.name("space"), Normalizer.Form.NFC);
-    return device.spaces().stream()
-        .filter(space -> space.name().equals(name))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new HttpError(
-                    Code.NOT_FOUND,
-                    "this device has no space '" + name + "'; see /v1/status, or sync"));
+    if (!device.hasSpace(name)) {
+      throw new HttpError(
+          Code.NOT_FOUND, "this device has no space '" + name + "'; see /v1/status, or sync");
+    }
+    return device.space(name);
   }
 
   Document document(Call call) {

@@ -115,6 +115,7 @@ public final class BacklogSalvage {
         List.of(Rows.OPEN_BUNDLE, Rows.OPEN_PAGE, Rows.SNAPSHOT, Rows.SECTION, Rows.CATALOG)) {
       Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
     }
+    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
     if (givenUp.contains(OpenBundle.lastSealed(engine, space))) {
       // An author's bundles may fork, as those of a restored tablet do.
       engine.write(new Batch().delete(PRIVATE, Rows.LAST_BUNDLE.key(space).toBytes()));

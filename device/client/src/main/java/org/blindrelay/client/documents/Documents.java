@@ -159,6 +159,7 @@ public final class Documents {
     for (Rows rows : kinds) {
       Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
     }
+    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
     upkeep.forget(space);
     reload();
   }
@@ -173,6 +174,7 @@ public final class Documents {
       batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
     }
     engine.write(batch);
+    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
     upkeep.forget(space);
     upkeep.takeUpDue();
   }
@@ -197,7 +199,7 @@ public final class Documents {
     return editing;
   }
 
-  void checkNotEditing() {
+  public void checkNotEditing() {
     if (editing) {
       throw new BlindrelayException(
           "an edit function called a document; use only the transaction that it is given");

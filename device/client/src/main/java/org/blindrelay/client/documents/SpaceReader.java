@@ -1,8 +1,12 @@
 package org.blindrelay.client.documents;
 
+import static java.util.stream.Collectors.toList;
+
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,12 +15,14 @@ import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Conflict;
@@ -26,7 +32,7 @@ import org.blindrelay.merge.Past;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.SnapshotIndex;
-import org.blindrelay.store.Batch;
+import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
@@ -75,6 +81,9 @@ public final class SpaceReader {
    */
   public record Reading(int size, Supplier<Shown> shown) {}
 
+  /** Stands for a space's id in the keys of the catalog of all spaces. */
+  public static final Hash ALL_SPACES = Hash.ZERO;
+
   private final Documents documents;
   private final DocumentSource.Shared shared;
   private final Hash space;
@@ -99,17 +108,19 @@ public final class SpaceReader {
     return new Encoder().u8('q').u8('i');
   }
 
+  public static boolean isCatalogKey(byte[] key) {
+    return Rows.CATALOG.isKindOf(key);
+  }
+
   /** If a row belongs to a catalog, deletes all of that catalog. */
   public static void dropCatalogOf(byte[] key, Engine engine) {
-    if (Rows.CATALOG.isKindOf(key)) {
+    if (isCatalogKey(key)) {
       dropCatalog(Rows.parse(key).hash(), engine);
     }
   }
 
   public static void dropCatalog(Hash space, Engine engine) {
-    Batch batch = new Batch();
-    batch.deleteAll(engine, Engine.Table.PRIVATE, catalogKey(space).toBytes());
-    engine.write(batch);
+    Deletion.inPages(engine, Engine.Table.PRIVATE, catalogKey(space).toBytes());
   }
 
   /** The present view. Its cost follows the outbox and the held bundles, not the log. */
@@ -263,6 +274,28 @@ public final class SpaceReader {
   /** The value of a document that exists. */
   public JsonObject valueOf(Topic document) {
     return documents.show(new Address(space, document), false, merged -> merged.value());
+  }
+
+  /** The devices whose changes to a document are not held, in order of name. It decrypts none. */
+  public List<AllSpaces.Author> authors(Topic document) {
+    DocumentSource source = new DocumentSource(shared, new Address(space, document));
+    Set<PublicKey> devices = new HashSet<>();
+    source.unsealed().forEach(change -> devices.add(change.context().author()));
+    source.visit(
+        0,
+        (bundle, slice) -> {
+          if (slice != null && !source.isHeld(slice)) {
+            devices.add(slice.header().context().author());
+          }
+          return true;
+        });
+    return devices.stream()
+        .map(
+            device ->
+                new AllSpaces.Author(
+                    source.nameOf(device), device, shared.keyring().personOf(space, device)))
+        .sorted(Comparator.comparing(AllSpaces.Author::name))
+        .collect(toList());
   }
 
   /** Why the space's documents may lack some edits, or be other than their history has them. */

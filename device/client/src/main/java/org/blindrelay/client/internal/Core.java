@@ -3,6 +3,7 @@ package org.blindrelay.client.internal;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.access.Credential;
@@ -169,7 +170,7 @@ public final class Core implements LoopHost {
   }
 
   /** Runs the observer, under the lock, at every write to the store, durable or not. */
-  public void observeWrites(Runnable observer) {
+  public void observeWrites(Consumer<Batch> observer) {
     engine.writeObservers.add(observer);
   }
 

@@ -25,9 +25,9 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
   private static final Comparator<Fact> ORDER =
       Comparator.comparing(Fact::kind).thenComparing(Fact::subject).thenComparing(Fact::object);
 
-  /** By the role's name. A lower role has lesser text. */
-  private static final Map<String, String> ROLE_VALUES =
-      Map.of("reader", "1", "writer", "2", "approver", "3", "admin", "4");
+  /** A lower role has lesser text. */
+  private static final Map<Role, String> ROLE_VALUES =
+      Map.of(Role.READER, "1", Role.WRITER, "2", Role.ADMIN, "4");
 
   enum Kind {
     /** A device, to the person whose it is. */
@@ -53,7 +53,7 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
   }
 
   static String valueOf(Role role) {
-    return requireNonNull(ROLE_VALUES.get(role.toString()));
+    return requireNonNull(ROLE_VALUES.get(role));
   }
 
   static @Nullable Role role(String value) {

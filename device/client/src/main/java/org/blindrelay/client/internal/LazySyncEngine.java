@@ -2,6 +2,7 @@ package org.blindrelay.client.internal;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
@@ -19,7 +20,7 @@ final class LazySyncEngine extends ForwardingEngine {
   final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
   /** Run at each write, durable or not. Thread-safe. */
-  final List<Runnable> writeObservers = new CopyOnWriteArrayList<>();
+  final List<Consumer<Batch>> writeObservers = new CopyOnWriteArrayList<>();
 
   private long unsyncedBytes;
   private long durableWrites;
@@ -91,7 +92,7 @@ final class LazySyncEngine extends ForwardingEngine {
             durableWrites++;
             batch.writes().forEach(row -> unsyncedBytes += row.bytes());
           }
-          writeObservers.forEach(Runnable::run);
+          writeObservers.forEach(observer -> observer.accept(batch));
           super.write(batch);
         });
   }

@@ -78,14 +78,18 @@ public final class Spaces {
     return requireNonNull(current(space));
   }
 
-  /** The space with that name. Throws if there is none. */
-  public SpaceState find(String name) {
+  public @Nullable SpaceState lookUp(String name) {
     Hash space = named(name);
     if (space == null) {
       catchUp();
       space = named(name);
     }
-    SpaceState state = space == null ? null : stored(space);
+    return space == null ? null : stored(space);
+  }
+
+  /** The space with that name. Throws if there is none. */
+  public SpaceState find(String name) {
+    SpaceState state = lookUp(name);
     if (state == null) {
       throw new BlindrelayException(
           "This device has no space called "
@@ -103,6 +107,12 @@ public final class Spaces {
     List<SpaceState> states = all();
     states.removeIf(state -> !isListed(state));
     return states;
+  }
+
+  /** Whether {@link #list} has it. */
+  public boolean isListed(Hash space) {
+    SpaceState state = space.equals(workspace.organization.directory()) ? null : current(space);
+    return state != null && isListed(state);
   }
 
   /** Whether its download has come far enough to say what the space is to this device. */

@@ -9,63 +9,50 @@ import java.util.Random;
 import java.util.Set;
 import org.blindrelay.client.DocumentChange;
 import org.blindrelay.client.documents.LogView;
-import org.blindrelay.client.documents.SharedWork;
 import org.blindrelay.client.documents.SizedCache;
-import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.documents.SpaceReader.Reading;
 import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.client.query.CatalogRows.Kind;
-import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Footprint;
-import org.blindrelay.merge.Snapshot;
-import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one space's documents show: their entries, postings and feed.
+ * What the documents of one space, or of all spaces, show: their entries, postings and feed.
  *
- * <p>Nothing tells a catalog of a change. It compares the store with the view that it last saw, so
- * neither an edit nor a sync does any work for it, and none can be missed. Each step is one batch
- * in the store's own engine, so after a crash the catalog is never ahead of the documents, and
- * {@link Progress} says how far behind it is. If a step throws, the object is spent.
+ * <p>Nothing tells a catalog of a change. Its {@link Indexer} compares the store with the view that
+ * it last saw, so neither an edit nor a sync does any work for it. Each step is one batch in the
+ * store's own engine, so after a crash the catalog is never ahead of the documents, and {@link
+ * Progress} says how far behind it is. If a step throws, the object is spent.
  */
 final class Catalog {
-  /** Bounds how long a step holds the lock. A bundle costs as much as a document. */
-  private static final int STEP_DOCUMENTS = 512;
-
-  /** Bounds a step's memory, of which a byte of JSON usually takes 30, and at worst 400. */
-  private static final long STEP_BYTES = Math.min(1 << 20, Footprint.LIMIT / 256);
-
-  /** A step's rows lie all over the file, so an fsync for each would rewrite most of it. */
-  private static final int STEPS_PER_SYNC = 16;
-
   /** A longer value is read from its document when a query returns it. */
   private static final int MAX_KEPT_JSON_CHARACTERS = 16 << 10;
 
   final Postings postings;
   final Feed feed;
+  final Progress progress;
   private final Engine engine;
   private final CatalogRows rows;
-  private final Progress progress;
   private final Tree tree;
-  private Schema schema = new Schema(List.of());
+  private Schema schema;
   private byte[] savedProgress;
   private boolean durable;
 
-  /** How many steps the present catching up has taken, and the most work that it had left. */
-  private int steps;
+  /** The space that {@link Progress#space} is of. */
+  private Hash space;
 
-  private long mostLeft;
-  private int stepsPerHold = 1;
+  private @Nullable BitSet existing;
 
-  Catalog(Engine engine, Hash space, SizedCache<Tree.PageId, Page> pages, Random random) {
+  Catalog(Engine engine, Hash scope, SizedCache<Tree.PageId, Page> pages, Random random) {
     this.engine = engine;
-    rows = new CatalogRows(engine, space);
+    space = scope;
+    rows = new CatalogRows(engine, scope);
+    schema = Schema.load(engine, scope);
     byte[] saved = rows.get(rows.key(Kind.PROGRESS));
     progress = saved == null ? new Progress() : Progress.decode(saved);
     savedProgress = progress.encode();
@@ -74,36 +61,61 @@ final class Catalog {
     feed = new Feed(tree, progress, random);
   }
 
+  boolean isOfAllSpaces() {
+    return rows.space.equals(Queries.ALL_SPACES);
+  }
+
   Schema schema() {
     return schema;
   }
 
+  void reloadSchema() {
+    schema = Schema.load(engine, rows.space);
+  }
+
   LogView view() {
-    return progress.view;
+    return progress.space.view;
   }
 
   Entry entry(int document) {
     return Entry.decode(rows.require(rows.key(Kind.ENTRY, document)));
   }
 
+  Hash spaceOf(Entry entry) {
+    return isOfAllSpaces() ? Hash.fromBytes(entry.sortKey(Schema.SPACE_ID).array) : rows.space;
+  }
+
+  /** The documents that a query can judge. The caller may change the set. */
+  BitSet existing() {
+    if (existing == null) {
+      existing = postings.find(Schema.STATUS, Values.NONE, Values.END);
+    }
+    return (BitSet) existing.clone();
+  }
+
+  /** All that the present space has ever had. */
+  BitSet ofPresentSpace() {
+    if (isOfAllSpaces()) {
+      return postings.find(Schema.SPACE_ID, space.toBytes(), Keys.successor(space.toBytes()));
+    }
+    BitSet all = new BitSet();
+    all.set(0, progress.documentCount);
+    return all;
+  }
+
   /** The documents that exist, but that no query can judge in this much memory. */
   BitSet tooLarge() {
-    return progress.passedLimit == 0
-        ? new BitSet()
-        : postings.find(Schema.TOO_LARGE, Values.NONE, Values.END);
+    return postings.findRare(Schema.TOO_LARGE);
   }
 
   /** The deleted documents with edits that their deletion had not seen. */
   BitSet contestedDeletions() {
-    return postings.find(Schema.CONTESTED_DELETIONS, Values.NONE, Values.END);
+    return postings.findRare(Schema.CONTESTED_DELETIONS);
   }
 
-  /** The names of some documents, in order. */
-  List<String> names(BitSet documents) {
-    return names(documents, null, Integer.MAX_VALUE);
-  }
-
-  /** The first of those that come after a name, or with null of all. */
+  /**
+   * The names of some documents, in order: the first that come after a name, or with null of all.
+   */
   List<String> names(BitSet documents, @Nullable String after, int limit) {
     byte[] from = after == null ? Values.NONE : Values.encode(after + "\0");
     List<String> names = new ArrayList<>();
@@ -115,105 +127,29 @@ final class Catalog {
     return names;
   }
 
-  /**
-   * Works for one hold of the lock, and returns whether the catalog is then right. That is one
-   * step, unless others add more between two holds than a step does. Holds then get longer until
-   * each gains on them.
-   */
-  boolean advance(SpaceReader reader) {
-    long before = steps == 0 ? Long.MAX_VALUE : workLeft();
-    for (int taken = 1; !step(reader); taken++) {
-      if (workLeft() < before) {
-        return false;
-      } else if (taken == stepsPerHold) {
-        stepsPerHold = Math.min(2 * stepsPerHold, Integer.MAX_VALUE / 2);
-        return false;
-      }
-    }
-    stepsPerHold = 1;
-    return true;
-  }
-
-  /** Does a bounded amount of work, and returns whether the catalog is then right. */
-  private boolean step(SpaceReader reader) {
-    schema = Schema.load(engine, rows.space);
-    observe(reader);
-    // Without the first key no document can be named. Its arrival brings every item up again.
-    if (progress.view.lackedKeys().contains(rows.space)) {
-      progress.items.clear();
-      progress.documents.clear();
-      progress.outdated = 0;
-    }
-    if (!progress.isDone()) {
-      mostLeft = Math.max(steps == 0 ? 0 : mostLeft, workLeft());
-      work(reader);
-      if (!reader.damaged().equals(progress.view.damaged())) {
-        observe(reader);
-      }
-    }
-    if (!progress.isDone() && !engine.hasRoom()) {
-      throw new BlindrelayException(
-          "the disk is too full to index the latest changes; free some space and ask again");
-    }
-    steps = progress.isDone() ? 0 : steps + 1;
-    if (!Arrays.equals(savedProgress, progress.encode())) {
-      commit(!progress.isDone() && steps % STEPS_PER_SYNC == 0);
-    }
-    return progress.isDone();
-  }
-
-  /** How much of the present catching up is done. */
-  int percentDone() {
-    return (int) (100 * Math.max(mostLeft - workLeft(), 0) / Math.max(mostLeft, 1));
-  }
-
-  /** A bundle is taken to hold a step's worth of documents. */
-  private long workLeft() {
-    return (long) STEP_DOCUMENTS * progress.items.cardinality()
-        + progress.documents.size()
-        + progress.outdated;
-  }
-
-  /** Call it before giving out a token, which must not outlive the places that it has passed. */
-  void makeDurable() {
-    if (!durable && progress.feedEnd > 0) {
-      commit(true);
+  /** Takes up the work in another space. All so far must have been committed. */
+  void turnTo(Hash next) {
+    if (!next.equals(space)) {
+      space = next;
+      byte[] saved = rows.get(rows.key(Kind.SPACE).id(space));
+      progress.space = saved == null ? new SpaceProgress() : SpaceProgress.decode(saved, in -> {});
+      savedProgress = progress.encode();
     }
   }
 
-  private void commit(boolean durably) {
-    postings.flush();
-    tree.flush();
-    savedProgress = progress.encode();
-    rows.put(rows.key(Kind.PROGRESS), savedProgress);
-    rows.commit(durably);
-    durable = durably;
+  /** A document's number, and the round in which it was last read. */
+  record Numbered(int number, long round) {}
+
+  @Nullable Numbered find(Topic document) {
+    byte[] row = rows.get(numberKey(document));
+    Decoder in = row == null ? null : new Decoder(row);
+    return in == null ? null : new Numbered(in.varint(Integer.MAX_VALUE), in.varint());
   }
 
-  private void observe(SpaceReader reader) {
-    LogView now = reader.view();
-    BitSet items = now.changedSince(progress.view);
-    Set<Topic> documents = reader.changedOutsideLog(progress.view, now);
-    if (progress.passedLimit != 0 && progress.passedLimit < Footprint.LIMIT) {
-      tooLarge().stream().forEach(document -> documents.add(entry(document).topic()));
-      progress.passedLimit = 0;
-    }
-    if (progress.mergeVersion != Snapshot.VERSION) {
-      items.set(1, now.end() + 1);
-      documents.addAll(reader.changedOutsideLog(LogView.empty(), now));
-      progress.mergeVersion = Snapshot.VERSION;
-    }
-    if (!schema.digest().equals(progress.indexes)) {
-      progress.outdated = progress.documentCount;
-      progress.round++;
-    }
-    if (!items.isEmpty() || !documents.isEmpty()) {
-      progress.items.or(items);
-      progress.documents.addAll(documents);
-      progress.round++;
-    }
-    progress.view = now;
-    progress.indexes = schema.digest();
+  /** A member of two spaces could give a document of each the same id. */
+  private Encoder numberKey(Topic document) {
+    Encoder key = rows.key(Kind.NUMBER);
+    return (isOfAllSpaces() ? key.id(space) : key).id(document);
   }
 
   /**
@@ -222,7 +158,7 @@ final class Catalog {
    * @param old its entry under that number, if it has one
    * @param wasRead false if what it shows was taken from that entry
    */
-  private record Examined(
+  record Examined(
       Topic topic,
       int number,
       @Nullable Entry old,
@@ -230,60 +166,8 @@ final class Catalog {
       boolean wasRead,
       Set<Term> terms) {}
 
-  /** Only this thread touches the store. Other cores merge, and find the terms. */
-  private void work(SpaceReader reader) {
-    Set<Topic> seen = new HashSet<>();
-    SharedWork<Examined> examined = new SharedWork<>();
-    int size = 0;
-    for (int i = 0; i < STEP_DOCUMENTS && size < STEP_BYTES && !progress.isDone(); i++) {
-      if (!progress.documents.isEmpty()) {
-        Topic document = progress.documents.iterator().next();
-        size += seen.add(document) ? examine(reader, document, examined) : 0;
-        progress.documents.remove(document);
-      } else if (!progress.items.isEmpty()) {
-        int position = progress.items.nextSetBit(0);
-        progress.documents.addAll(reader.documentsAt(position));
-        progress.items.clear(position);
-      } else {
-        int number = --progress.outdated;
-        Entry old = entry(number);
-        if (old.json().isEmpty()) {
-          size += seen.add(old.topic()) ? examine(reader, old.topic(), examined) : 0;
-        } else if (seen.add(old.topic())) {
-          examined.add(() -> withTerms(old.topic(), number, old, old.shown(), false));
-          size += old.json().length();
-        }
-      }
-    }
-    examined.results().forEach(this::enter);
-  }
-
-  /** Reads a document unless that was done in this round, and returns about how large it is. */
-  private int examine(SpaceReader reader, Topic topic, SharedWork<Examined> examined) {
-    byte[] known = rows.get(numberKey(topic));
-    Decoder in = known == null ? null : new Decoder(known);
-    int number = in == null ? -1 : in.varint(Integer.MAX_VALUE);
-    if (in != null && in.varint() == progress.round) {
-      return 0;
-    }
-    Entry old = in == null ? null : entry(number);
-    Reading reading = reader.read(topic, progress.view);
-    examined.add(() -> withTerms(topic, number, old, reading.shown().get(), true));
-    return reading.size();
-  }
-
-  private Examined withTerms(
-      Topic topic, int number, @Nullable Entry old, Shown shown, boolean wasRead) {
-    try {
-      return new Examined(topic, number, old, shown, wasRead, schema.terms(shown));
-    } catch (TooLargeException e) {
-      Shown bare = shown.tooLarge();
-      return new Examined(topic, number, old, bare, wasRead, schema.terms(bare));
-    }
-  }
-
-  /** Brings one document's entry up to date. */
-  private void enter(Examined examined) {
+  /** Brings the entry of one of the present space's documents up to date. */
+  void enter(Examined examined) {
     Topic topic = examined.topic;
     Entry old = examined.old;
     Shown shown = examined.shown;
@@ -295,14 +179,15 @@ final class Catalog {
     int number = old == null ? progress.documentCount++ : examined.number;
     long place = old == null ? 0 : old.feedPlace();
     if (old == null || !old.digest().equals(shown.digest())) {
-      place = feed.append(place, new DocumentChange(name, shown.exists(), shown.status()));
+      place = feed.append(place, new DocumentChange(name, shown.exists(), shown.status()), number);
     }
     if (shown.isTooLarge()) {
-      progress.passedLimit = Footprint.LIMIT;
+      progress.space.passedLimit = Footprint.LIMIT;
     }
     relist(number, old == null ? Set.of() : new HashSet<>(old.terms()), terms);
     boolean keep =
-        !schema.declared().isEmpty() && shown.json().length() <= MAX_KEPT_JSON_CHARACTERS;
+        (isOfAllSpaces() || !schema.declared().isEmpty())
+            && shown.json().length() <= MAX_KEPT_JSON_CHARACTERS;
     String json = keep ? shown.json() : "";
     Entry entry =
         new Entry(
@@ -313,20 +198,46 @@ final class Catalog {
     }
   }
 
-  private Encoder numberKey(Topic document) {
-    return rows.key(Kind.NUMBER).id(document);
-  }
-
   private void relist(int document, Set<Term> before, Set<Term> after) {
     for (Term term : before) {
       if (!after.contains(term)) {
-        postings.set(document, term, false);
+        list(document, term, false);
       }
     }
     for (Term term : after) {
       if (!before.contains(term)) {
-        postings.set(document, term, true);
+        list(document, term, true);
       }
     }
+  }
+
+  private void list(int document, Term term, boolean listed) {
+    postings.set(document, term, listed);
+    if (existing != null && term.index() == Schema.STATUS) {
+      existing.set(document, listed);
+    }
+  }
+
+  /** Call it before giving out a token, which must not outlive the places that it has passed. */
+  void makeDurable() {
+    if (!durable && progress.feedEnd > 0) {
+      commit(true);
+    }
+  }
+
+  boolean hasUncommitted() {
+    return !Arrays.equals(savedProgress, progress.encode());
+  }
+
+  void commit(boolean durably) {
+    postings.flush();
+    tree.flush();
+    savedProgress = progress.encode();
+    rows.put(rows.key(Kind.PROGRESS), savedProgress);
+    if (!space.equals(rows.space)) {
+      rows.put(rows.key(Kind.SPACE).id(space), progress.space.encode(out -> {}));
+    }
+    rows.commit(durably);
+    durable = durably;
   }
 }

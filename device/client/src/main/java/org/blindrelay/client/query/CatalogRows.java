@@ -36,7 +36,9 @@ final class CatalogRows {
     /** A document's number, to its {@link Entry}. */
     ENTRY('e'),
     /** A document's id, to its number and the round in which it was last examined. */
-    NUMBER('n');
+    NUMBER('n'),
+    /** In the catalog of all spaces: a space, to its {@link SpaceProgress}. */
+    SPACE('v');
 
     private final char letter;
 

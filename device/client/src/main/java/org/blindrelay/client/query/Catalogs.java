@@ -20,6 +20,7 @@ import org.blindrelay.format.LruMap;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A device's catalogs. An answer is worked out under the same hold of the lock that found its
@@ -30,7 +31,7 @@ final class Catalogs {
   private static final long MAX_PAGE_BYTES = Math.min(32 << 20, Footprint.LIMIT / 4);
 
   private final Core core;
-  private final Map<Hash, Catalog> open = new LruMap<>(MAX_OPEN);
+  private final Map<Hash, Indexer> open = new LruMap<>(MAX_OPEN);
   private final SizedCache<Tree.PageId, Page> pages = new SizedCache<>(MAX_PAGE_BYTES);
 
   /** The spaces whose catalogs were found right after the store's last write. */
@@ -39,21 +40,27 @@ final class Catalogs {
   /** What each thread that is catching up found at its last step. */
   private final Map<Thread, IndexProgress> underWay = new ConcurrentHashMap<>();
 
+  final SpaceWrites writes;
+
+  /** It is never closed for want of room, since opening it looks at every space. */
+  private @Nullable Indexer ofAllSpaces;
+
   private long reloads;
 
   Catalogs(Core core) {
     this.core = core;
-    core.observeWrites(right::clear);
+    writes = new SpaceWrites(core);
+    core.observeWrites(batch -> right.clear());
   }
 
-  <T> T answer(Hash space, Function<Catalog, T> question) {
+  <T> T answer(Hash space, Function<Answers, T> question) {
     return answerUnless(() -> false, space, question).orElseThrow(IllegalStateException::new);
   }
 
   /**
    * Gives up, keeping the work done so far, if the condition holds under the lock before a step.
    */
-  <T> Optional<T> answerUnless(BooleanSupplier stop, Hash space, Function<Catalog, T> question) {
+  <T> Optional<T> answerUnless(BooleanSupplier stop, Hash space, Function<Answers, T> question) {
     try {
       return catchUpAndAnswer(stop, space, question);
     } finally {
@@ -71,7 +78,7 @@ final class Catalogs {
   }
 
   private <T> Optional<T> catchUpAndAnswer(
-      BooleanSupplier stop, Hash space, Function<Catalog, T> question) {
+      BooleanSupplier stop, Hash space, Function<Answers, T> question) {
     boolean remade = false;
     AtomicBoolean stopped = new AtomicBoolean();
     while (!stopped.get()) {
@@ -120,33 +127,31 @@ final class Catalogs {
     return core.transact(() -> Schema.spaces(engine()));
   }
 
-  /** Call it under the lock. */
-  SpaceReader reader(Hash space) {
-    return new SpaceReader(core.documents(), space);
+  /** Whether a space may show anything new since a moment of {@link #writes}. */
+  boolean changedSince(Hash space, long moment) {
+    return space.equals(Queries.ALL_SPACES)
+        || core.transact(() -> writes.changedSince(space, moment));
   }
 
-  /** Advances the catalog if need be, and returns it if it is then right. */
-  private Optional<Catalog> rightCatalog(Hash space) {
-    SpaceReader reader = reader(space);
+  /** Advances the catalog if need be, and returns its answers if it is then right. */
+  private Optional<Answers> rightCatalog(Hash space) {
+    core.documents().checkNotEditing();
     if (reloads != core.documents().reloads()) {
       reloads = core.documents().reloads();
       forget();
     }
-    Catalog catalog = open.get(space);
-    if (catalog != null && right.contains(space)) {
-      return Optional.of(catalog);
-    }
     boolean spent = true;
     try {
-      catalog = catalog != null ? catalog : new Catalog(engine(), space, pages, core.random());
-      open.put(space, catalog);
-      boolean done = catalog.advance(reader);
+      Indexer indexer = open(space);
+      boolean done = right.contains(space) || indexer.advance();
       spent = false;
       if (!done) {
-        underWay.put(
-            Thread.currentThread(), new IndexProgress(core.describe(space), catalog.percentDone()));
+        String name = space.equals(Queries.ALL_SPACES) ? "all spaces" : core.describe(space);
+        underWay.put(Thread.currentThread(), new IndexProgress(name, indexer.percentDone()));
+        return Optional.empty();
       }
-      return done && right.add(space) ? Optional.of(catalog) : Optional.empty();
+      right.add(space);
+      return Optional.of(new Answers(core, space, indexer));
     } finally {
       if (spent) {
         forget();
@@ -154,8 +159,18 @@ final class Catalogs {
     }
   }
 
+  private Indexer open(Hash space) {
+    if (!space.equals(Queries.ALL_SPACES)) {
+      return open.computeIfAbsent(space, unused -> new Indexer(core, space, writes, pages));
+    } else if (ofAllSpaces == null) {
+      ofAllSpaces = new Indexer(core, space, writes, pages);
+    }
+    return ofAllSpaces;
+  }
+
   private void forget() {
     open.clear();
+    ofAllSpaces = null;
     pages.clear();
     right.clear();
   }

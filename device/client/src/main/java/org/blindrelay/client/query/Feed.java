@@ -1,12 +1,9 @@
 package org.blindrelay.client.query;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.blindrelay.client.Changes;
 import org.blindrelay.client.DocumentChange;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.format.BlindrelayException;
@@ -15,8 +12,8 @@ import org.blindrelay.format.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A space's documents in the order of their latest changes. Each is listed once, so the feed is no
- * longer than the space.
+ * A catalog's documents in the order of their latest changes. Each is listed once, so the feed is
+ * no longer than the catalog.
  *
  * <p>A device that is restored from a backup gives out the same places again, for other changes. So
  * each opening starts a run with a random id, and a token names its place's run as well.
@@ -39,7 +36,7 @@ final class Feed {
   }
 
   /** Moves a document from its old place, or from 0, to the end. Returns its new place. */
-  long append(long oldPlace, DocumentChange change) {
+  long append(long oldPlace, DocumentChange change, int document) {
     long place = ++progress.feedEnd;
     if (!runStarted) {
       tree.put(key(RUN_TAG, place), new Encoder().varint(random.nextLong()).toBytes());
@@ -49,7 +46,8 @@ final class Feed {
       tree.put(key(PLACE_TAG, oldPlace), null);
     }
     Encoder value = new Encoder().string(change.name()).u8(change.exists() ? 1 : 0);
-    tree.put(key(PLACE_TAG, place), value.string(change.status().name()).toBytes());
+    tree.put(
+        key(PLACE_TAG, place), value.string(change.status().name()).varint(document).toBytes());
     return place;
   }
 
@@ -67,20 +65,54 @@ final class Feed {
     return Long.parseLong(parts.group(1));
   }
 
-  Changes read(@Nullable String token, int limit) {
-    long place = placeOf(token);
-    boolean restarted = token != null && (place > progress.feedEnd || !token.equals(token(place)));
-    place = restarted ? 0 : place;
-    List<DocumentChange> changes = new ArrayList<>();
-    Tree.Range range =
-        tree.range(key(PLACE_TAG, place + 1), key(PLACE_TAG, progress.feedEnd + 1), false);
-    while (changes.size() < limit && range.next()) {
-      Decoder in = new Decoder(range.value());
-      changes.add(
-          new DocumentChange(in.string(), in.u8() == 1, DocumentStatus.valueOf(in.string())));
-      place = new Decoder(range.key(), 1, PLACE_BYTES).fixed(PLACE_BYTES);
+  Reader after(@Nullable String token) {
+    return new Reader(token);
+  }
+
+  /** Stands before the first document until {@link #next} is called. An append spoils it. */
+  final class Reader {
+    final boolean restarted;
+    private final Tree.Range range;
+    private long place;
+
+    private Reader(@Nullable String token) {
+      long given = placeOf(token);
+      restarted =
+          token != null && (given > progress.feedEnd || !token.equals(Feed.this.token(given)));
+      place = restarted ? 0 : given;
+      range = tree.range(key(PLACE_TAG, place + 1), key(PLACE_TAG, progress.feedEnd + 1), false);
     }
-    return new Changes(changes, token(place), place < progress.feedEnd, restarted);
+
+    boolean next() {
+      boolean found = range.next();
+      if (found) {
+        place = new Decoder(range.key(), 1, PLACE_BYTES).fixed(PLACE_BYTES);
+      }
+      return found;
+    }
+
+    DocumentChange change() {
+      return readChange(new Decoder(range.value()));
+    }
+
+    /** The document's number. Places from before version 0.4.0 have none. */
+    int document() {
+      Decoder in = new Decoder(range.value());
+      DocumentChange unused = readChange(in);
+      return in.varint(Integer.MAX_VALUE);
+    }
+
+    String token() {
+      return Feed.this.token(place);
+    }
+
+    boolean hasMore() {
+      return place < progress.feedEnd;
+    }
+  }
+
+  private static DocumentChange readChange(Decoder in) {
+    return new DocumentChange(in.string(), in.u8() == 1, DocumentStatus.valueOf(in.string()));
   }
 
   String endToken() {

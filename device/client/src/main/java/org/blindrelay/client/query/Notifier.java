@@ -32,13 +32,18 @@ final class Notifier {
     private final Hash space;
     private final Listener<T> listener;
 
+    /** When it was last asked, and when that led to its being told all, by {@link SpaceWrites}. */
+    private long askedAt;
+
+    private long toldAt;
+
     Interest(Hash space, Listener<T> listener) {
       this.space = space;
       this.listener = listener;
     }
 
     /** Runs under the device's lock. */
-    abstract T ask(Catalog catalog);
+    abstract T ask(Answers answers);
 
     /** Tells the listener if this is news, and returns whether there is more to ask. */
     abstract boolean tell(T answer);
@@ -65,7 +70,7 @@ final class Notifier {
     worker.setKeepAliveTime(1, TimeUnit.SECONDS);
     worker.allowCoreThreadTimeOut(true);
     worker.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    core.observeWrites(this::written);
+    core.observeWrites(batch -> written());
     syncs.observeEnds(
         moved -> {
           tellSoon();
@@ -112,9 +117,14 @@ final class Notifier {
 
   private <T> void tell(Interest<T> interest) {
     try {
-      Optional<T> answer = ask(interest);
-      if (answer.isPresent() && interests.contains(interest) && interest.tell(answer.get())) {
-        tellSoon();
+      Optional<T> answer =
+          catalogs.changedSince(interest.space, interest.toldAt) ? ask(interest) : Optional.empty();
+      if (answer.isPresent() && interests.contains(interest)) {
+        if (interest.tell(answer.get())) {
+          tellSoon();
+        } else {
+          interest.toldAt = interest.askedAt;
+        }
       }
     } catch (RuntimeException e) {
       fail(interest, e);
@@ -127,7 +137,12 @@ final class Notifier {
     asking = Thread.currentThread();
     try {
       return catalogs.answerUnless(
-          () -> syncs.isMoving() || !interests.contains(interest), interest.space, interest::ask);
+          () -> syncs.isMoving() || !interests.contains(interest),
+          interest.space,
+          answers -> {
+            interest.askedAt = catalogs.writes.watch(interest.space);
+            return interest.ask(answers);
+          });
     } finally {
       asking = null;
     }

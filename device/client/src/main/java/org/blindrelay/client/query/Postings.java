@@ -31,6 +31,8 @@ final class Postings {
   /** For each key, in order, the slots to add, and the complements of those to remove. */
   private final Map<Bytes, List<Integer>> unflushed = new HashMap<>();
 
+  private final Map<Integer, BitSet> rare = new HashMap<>();
+
   Postings(Tree tree, Progress progress) {
     this.tree = tree;
     this.progress = progress;
@@ -38,6 +40,7 @@ final class Postings {
 
   /** Lists a document under a term, or no longer. It shows after {@link #flush}. */
   void set(int document, Term term, boolean listed) {
+    rare.remove(term.index());
     Bytes key = new Bytes(key(document >> BLOCK_BITS, term.index(), term.value().array));
     int slot = (document & ((1 << BLOCK_BITS) - 1)) << 1 | (term.sorts() ? 1 : 0);
     unflushed.computeIfAbsent(key, unused -> new ArrayList<>()).add(listed ? slot : ~slot);
@@ -76,6 +79,12 @@ final class Postings {
       }
     }
     return found;
+  }
+
+  /** All documents in an index that seldom changes. It is not searched again until it has. */
+  BitSet findRare(int index) {
+    return (BitSet)
+        rare.computeIfAbsent(index, unused -> find(index, Values.NONE, Values.END)).clone();
   }
 
   /**

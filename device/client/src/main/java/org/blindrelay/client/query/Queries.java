@@ -1,11 +1,9 @@
 package org.blindrelay.client.query;
 
-import com.google.gson.JsonObject;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.Changes;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Group;
@@ -15,21 +13,19 @@ import org.blindrelay.client.Listener;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Watch;
+import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.Footprint;
-import org.blindrelay.merge.Json;
-import org.blindrelay.merge.TooLargeException;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the queries and feeds of all of a device's spaces. Thread-safe. */
+/** Answers a device's queries and feeds, of one space or of all. Thread-safe. */
 public final class Queries implements AutoCloseable {
+  /** In place of a space's id, for indexes and queries. */
+  public static final Hash ALL_SPACES = SpaceReader.ALL_SPACES;
+
   private static final int LISTENER_PAGE = 1000;
   private static final int NAMES_PAGE = 4096;
-
-  /** A page ends early once its values take this much. A watcher holds two, and their text. */
-  private static final long MAX_PAGE_BYTES = Footprint.LIMIT / 2;
 
   private final Catalogs catalogs;
   private final Notifier notifier;
@@ -93,106 +89,51 @@ public final class Queries implements AutoCloseable {
   }
 
   private List<String> namesAfter(Hash space, @Nullable String after) {
-    return catalogs.answer(
-        space,
-        catalog -> {
-          BitSet all = select(space, catalog, Filter.all());
-          all.or(catalog.tooLarge());
-          return catalog.names(all, after, NAMES_PAGE);
-        });
+    return catalogs.answer(space, answers -> answers.namesAfter(after, NAMES_PAGE));
   }
 
   public List<Group> countBy(Hash space, String index, Filter filter) {
-    return catalogs.answer(
-        space,
-        catalog -> {
-          List<Group> groups = new ArrayList<>();
-          for (Postings.Walk walk = walk(space, catalog, index, filter); walk.next(); ) {
-            groups.add(new Group(Values.decode(walk.value()), walk.count()));
-          }
-          return groups;
-        });
-  }
-
-  private BitSet select(Hash space, Catalog catalog, Filter filter) {
-    return Selection.of(catalog, filter, entry -> valueOf(space, entry));
-  }
-
-  private JsonObject valueOf(Hash space, Entry entry) {
-    return entry.json().isEmpty()
-        ? catalogs.reader(space).valueOf(entry.topic())
-        : Json.parsePrinted(entry.json());
-  }
-
-  private Postings.Walk walk(Hash space, Catalog catalog, String index, Filter filter) {
-    int number = catalog.schema().number(index, Index.Kind.FIELD);
-    return catalog.postings.walk(Postings.Span.whole(number), select(space, catalog, filter));
+    return catalogs.answer(space, answers -> answers.countBy(index, filter));
   }
 
   public QueryResult query(Hash space, Query query) {
-    return catalogs.answer(space, catalog -> run(space, catalog, query));
-  }
-
-  private QueryResult run(Hash space, Catalog catalog, Query query) {
-    Sorter sorter = new Sorter(catalog, query);
-    BitSet documents = select(space, catalog, query.filter());
-    List<Entry> page = sorter.page(documents);
-    List<String> tooLarge = catalog.names(catalog.tooLarge());
-    List<QueryResult.Row> rows = new ArrayList<>();
-    int taken = 0;
-    for (long bytes = 0; taken < sorter.pageSize() && bytes < MAX_PAGE_BYTES; ) {
-      Entry entry = page.get(taken++);
-      try {
-        JsonObject value = valueOf(space, entry);
-        rows.add(new QueryResult.Row(entry.name(), value, entry.status(), entry.hasConflicts()));
-        bytes += Footprint.of(value);
-      } catch (TooLargeException e) {
-        tooLarge.add(entry.name()); // It was indexed with a larger heap.
-      }
-    }
-    String next = page.size() > taken ? sorter.cursor(page.get(taken - 1)) : null;
-    List<String> warnings = catalogs.reader(space).warnings(catalog.view());
-    warnings.addAll(HiddenEdits.warnings(catalog, catalogs.reader(space)));
-    for (String name : tooLarge) {
-      warnings.add("document '" + name + "' is left out: it is too large for this device's memory");
-    }
-    return new QueryResult(rows, documents.cardinality(), next, warnings);
+    return catalogs.answer(space, answers -> answers.query(query));
   }
 
   /** Why the space's documents may lack some edits. */
   public List<String> warnings(Hash space) {
-    return catalogs.answer(space, catalog -> catalogs.reader(space).warnings(catalog.view()));
+    return catalogs.answer(space, Answers::missingEdits);
   }
 
   /** Warnings of held edits, and of those that a deletion hides. */
   public List<String> hiddenEdits(Hash space) {
-    return catalogs.answer(space, catalog -> HiddenEdits.warnings(catalog, catalogs.reader(space)));
+    return catalogs.answer(space, Answers::hiddenEdits);
   }
 
   public List<String> withHeldEdits(Hash space) {
-    return catalogs.answer(
-        space, catalog -> catalogs.reader(space).withHeldEdits(catalog.view(), Integer.MAX_VALUE));
+    return catalogs.answer(space, Answers::withHeldEdits);
   }
 
   public Changes changes(Hash space, @Nullable String token, int limit) {
+    checkPage(token, limit);
+    return catalogs.answer(space, answers -> answers.changes(token, limit));
+  }
+
+  public AllSpaces.Updates updates(@Nullable String token, int limit) {
+    checkPage(token, limit);
+    return catalogs.answer(ALL_SPACES, answers -> answers.updates(token, limit));
+  }
+
+  private static void checkPage(@Nullable String token, int limit) {
     if (limit < 1 || limit > Changes.MAX_LIMIT) {
       throw new BlindrelayException(
           "A page of the feed may have 1 to " + Changes.MAX_LIMIT + " documents.");
     }
     Feed.placeOf(token);
-    return catalogs.answer(space, catalog -> read(catalog, token, limit));
-  }
-
-  private static Changes read(Catalog catalog, @Nullable String token, int limit) {
-    Changes changes = catalog.feed.read(token, limit);
-    if (!changes.documents().isEmpty()) {
-      catalog.makeDurable();
-    }
-    return changes;
   }
 
   public Watch listen(Hash space, Listener<Changes> listener) {
-    return listen(space, catalogs.answer(space, catalog -> catalog.feed.endToken()), listener);
+    return listen(space, catalogs.answer(space, Answers::endToken), listener);
   }
 
   public Watch listen(Hash space, @Nullable String start, Listener<Changes> listener) {
@@ -202,8 +143,8 @@ public final class Queries implements AutoCloseable {
           private @Nullable String token = start;
 
           @Override
-          Changes ask(Catalog catalog) {
-            return read(catalog, token, LISTENER_PAGE);
+          Changes ask(Answers answers) {
+            return answers.changes(token, LISTENER_PAGE);
           }
 
           @Override
@@ -217,14 +158,36 @@ public final class Queries implements AutoCloseable {
         });
   }
 
+  public Watch listenToAll(@Nullable String start, Listener<AllSpaces.Updates> listener) {
+    Feed.placeOf(start);
+    return notifier.add(
+        new Notifier.Interest<AllSpaces.Updates>(ALL_SPACES, listener) {
+          private @Nullable String token = start;
+
+          @Override
+          AllSpaces.Updates ask(Answers answers) {
+            return answers.updates(token, LISTENER_PAGE);
+          }
+
+          @Override
+          boolean tell(AllSpaces.Updates updates) {
+            if (!updates.documents().isEmpty() || updates.restarted()) {
+              listener.changed(updates);
+            }
+            token = updates.token();
+            return updates.more();
+          }
+        });
+  }
+
   public Watch watch(Hash space, Query query, Listener<QueryResult> listener) {
     return notifier.add(
         new Notifier.Interest<QueryResult>(space, listener) {
           private String told = "";
 
           @Override
-          QueryResult ask(Catalog catalog) {
-            return run(space, catalog, query);
+          QueryResult ask(Answers answers) {
+            return answers.query(query);
           }
 
           @Override

@@ -26,8 +26,8 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 
-/** A space's indexes, numbered: first the built-in ones, then the declared ones in order. */
-record Schema(List<Index> declared) {
+/** A catalog's indexes, numbered: first the built-in ones, then the declared ones in order. */
+record Schema(List<Index> declared, boolean isOfAllSpaces) {
   /** Rises when a value gives other terms than it did, so that indexes are made again. */
   private static final int TERMS_VERSION = 1;
 
@@ -40,6 +40,11 @@ record Schema(List<Index> declared) {
 
   /** Lists the deleted documents with edits that their deletion had not seen. */
   static final int CONTESTED_DELETIONS = 126;
+
+  /** In the catalog of all spaces, these list every document by its space's id, and by its name. */
+  static final int SPACE_ID = 125;
+
+  private static final int SPACE = 124;
 
   /** Each takes some 400 bytes of the heap while it is entered. */
   private static final long MAX_TERMS = Footprint.LIMIT / 400;
@@ -59,7 +64,7 @@ record Schema(List<Index> declared) {
       }
       declared.add(new Index(name, kind, pointers));
     }
-    return new Schema(List.copyOf(declared));
+    return new Schema(List.copyOf(declared), space.equals(Queries.ALL_SPACES));
   }
 
   /** The spaces that have declared an index. */
@@ -97,7 +102,7 @@ record Schema(List<Index> declared) {
       throw new BlindrelayException(
           "A space may have " + Index.MAX_PER_SPACE + " indexes. Drop one first.");
     }
-    return new Schema(List.copyOf(next));
+    return new Schema(List.copyOf(next), isOfAllSpaces);
   }
 
   Schema without(String name) {
@@ -105,13 +110,14 @@ record Schema(List<Index> declared) {
     if (!next.removeIf(index -> index.name().equals(name))) {
       throw unknown(name);
     }
-    return new Schema(List.copyOf(next));
+    return new Schema(List.copyOf(next), isOfAllSpaces);
   }
 
   /** The number of an index, which must be of that kind. */
   int number(String name, Index.Kind wanted) {
     int place = placeOf(name);
-    if (place < 0 && !BUILT_IN.contains(name)) {
+    int builtIn = isOfAllSpaces && name.equals(Index.SPACE) ? SPACE : BUILT_IN.indexOf(name);
+    if (place < 0 && builtIn < 0) {
       throw unknown(name);
     }
     if (wanted != (place < 0 ? Index.Kind.FIELD : declared.get(place).kind())) {
@@ -119,7 +125,7 @@ record Schema(List<Index> declared) {
           ("'" + name + "' is no " + wanted.name().toLowerCase(Locale.ROOT) + " index.")
               + " Search in a text index; compare, sort and count by a field index.");
     }
-    return place < 0 ? BUILT_IN.indexOf(name) : BUILT_IN.size() + place;
+    return place < 0 ? builtIn : BUILT_IN.size() + place;
   }
 
   /**
@@ -154,6 +160,12 @@ record Schema(List<Index> declared) {
       }
     }
     return terms;
+  }
+
+  static List<Term> termsOfSpace(Hash id, String name) {
+    return List.of(
+        new Term(SPACE_ID, new Bytes(id.toBytes()), true),
+        new Term(SPACE, new Bytes(Values.encode(name)), true));
   }
 
   /** Visits what the text index with this number takes from a document. */
@@ -202,7 +214,10 @@ record Schema(List<Index> declared) {
 
   private BlindrelayException unknown(String name) {
     return new BlindrelayException(
-        ("This space has no declared index called '" + name + "' on this device")
+        ((isOfAllSpaces ? "The view of all spaces" : "This space")
+                + " has no declared index called '"
+                + name
+                + "' on this device")
             + (declared.isEmpty() ? "" : ", only " + String.join(", ", names()))
             + ". Declare it first.");
   }

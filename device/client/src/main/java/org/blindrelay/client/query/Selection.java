@@ -35,7 +35,7 @@ final class Selection {
   }
 
   static BitSet of(Catalog catalog, Filter filter, Function<Entry, JsonObject> values) {
-    BitSet documents = catalog.postings.find(Schema.STATUS, Values.NONE, Values.END);
+    BitSet documents = catalog.existing();
     new Selection(catalog, values).narrow(documents, filter);
     return documents;
   }

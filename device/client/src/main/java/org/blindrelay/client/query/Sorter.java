@@ -39,6 +39,9 @@ final class Sorter {
     this.catalog = catalog;
     order = new ArrayList<>(query.order());
     order.add(new Query.Order(Index.NAME, false));
+    if (catalog.isOfAllSpaces()) {
+      order.add(new Query.Order(Index.SPACE, false));
+    }
     indexes =
         order.stream()
             .mapToInt(each -> catalog.schema().number(each.index(), Index.Kind.FIELD))

@@ -324,7 +324,7 @@ class JsonLinesTest {
     MemoryEngine disk = new MemoryEngine();
     Core core = Core.createOrganization(disk, new Random(1), 1000, "Tidewater");
     Hash space = core.createSpace("to");
-    core.observeWrites(() -> disk.setFull(core.documents().unsealedChanges(space) > 0));
+    core.observeWrites(batch -> disk.setFull(core.documents().unsealedChanges(space) > 0));
     InputStream in = new ByteArrayInputStream(export(from).getBytes(UTF_8));
     assertThatThrownBy(new Importer(core, space, in, EXPORTED)::run).hasMessageContaining("full");
     assertThat(core.documents().document(core, space, "a").attachments()).containsExactly("photo");

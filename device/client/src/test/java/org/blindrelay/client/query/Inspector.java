@@ -65,7 +65,12 @@ final class Inspector {
       Document document = document(name);
       if (document.exists()) {
         rows.add(
-            new Row(name, document.read(), document.status(), !document.conflicts().isEmpty()));
+            new Row(
+                name,
+                document.read(),
+                document.status(),
+                !document.conflicts().isEmpty(),
+                "aurora"));
       }
     }
     return rows;

@@ -33,6 +33,7 @@ class QueryModelTest {
   private Office office;
   private Inspector inspector;
   private Core mate;
+  private Warehouse warehouse;
   private boolean mateIsMember = true;
   private MemoryEngine backup;
   private int restores;
@@ -55,6 +56,7 @@ class QueryModelTest {
       }
     }
     assertThat(inspector.feedRestarts).isLessThanOrEqualTo(restores);
+    assertThat(warehouse.feedRestarts).isLessThanOrEqualTo(restores);
   }
 
   @Test
@@ -79,11 +81,13 @@ class QueryModelTest {
     office.member("mate", Role.WRITER);
     Core deputy = office.member("deputy", Role.ADMIN);
     inspector = new Inspector(office, "inspector");
+    warehouse = new Warehouse(inspector, 2);
     deputy.remove(office.space, "mate");
     edit(deputy);
     office.carry(deputy, inspector.core);
     assertThat(inspector.queries.query(office.space, Query.all()))
         .matches(result -> result.total() == 0 && result.warnings().toString().contains("key"));
+    assertThat(inspector.queries.query(Queries.ALL_SPACES, Query.all()).warnings()).hasSize(1);
     office.settle(office.admin, deputy, inspector.core);
     assertThat(inspector.queries.names(office.space)).isNotEmpty();
     check(NAMES, 2, 10);
@@ -111,6 +115,7 @@ class QueryModelTest {
     random = new Random(seed);
     office = new Office(seed);
     inspector = new Inspector(office, "inspector");
+    warehouse = new Warehouse(inspector, seed);
   }
 
   private static List<String> names(int count) {
@@ -123,12 +128,15 @@ class QueryModelTest {
     for (int i = 0; i < queries; i++) {
       Query query = Model.query(random);
       checks.add(() -> inspector.checkQuery(truth, query, pageRows));
+      checks.add(() -> warehouse.checkQuery(truth, query, pageRows));
       checks.add(() -> inspector.checkCounts(truth, random.nextBoolean() ? "a" : "tags", query));
     }
     if (random.nextBoolean()) {
       checks.add(() -> inspector.checkFeed(truth, pageRows));
     }
+    warehouse.act();
     checks.forEach(Runnable::run);
+    warehouse.checkFeed(truth, pageRows);
     assertThat(inspector.queries.names(office.space))
         .isEqualTo(truth.stream().map(Row::name).sorted().toList());
   }
@@ -227,6 +235,8 @@ class QueryModelTest {
       inspector.reopen(inspector.disk);
       assertThat(inspector.queries.query(office.space, Query.all()).warnings())
           .anyMatch(warning -> warning.contains("damaged"));
+      assertThat(inspector.queries.query(Queries.ALL_SPACES, Query.all()).warnings())
+          .anyMatch(warning -> warning.matches("in aurora: .*damaged.*"));
       Office.deliver(inspector.core, List.of(item), inspector.core);
     }
   }

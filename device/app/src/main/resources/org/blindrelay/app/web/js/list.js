@@ -5,7 +5,7 @@ import { button, count, h, icon, keyed, redraw, sentence } from './dom.js';
 import { asText, openFindings, titleOf } from './layout.js';
 import { search as find } from './search.js';
 import { badge } from './status.js';
-import { inOwnWords } from './warnings.js';
+import { inOwnWords, withTab } from './warnings.js';
 
 const PAGE = 50;
 const MAX_ROWS = 1000;
@@ -34,6 +34,8 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     'aria-label': 'Search reports',
     oninput: restart,
   });
+  const everywhere = h('input', { type: 'checkbox', onchange: restart });
+  const scope = h('label.scope', { hidden: true }, everywhere, 'Search all spaces');
   const chips = Object.keys(FILTERS).map((name) => {
     const onchange = () => {
       filter = name;
@@ -48,8 +50,8 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     );
   });
   const list = h('div.rows');
-  const show = keyed(list, (name) => ({
-    element: h('button.row', { type: 'button', onclick: () => onOpen(name) }),
+  const show = keyed(list, (key) => ({
+    element: h('button.row', { type: 'button', onclick: () => onOpen(...JSON.parse(key)) }),
   }));
   const footer = h('p.muted', { role: 'status' });
   const more = button('plain', 'Show more', () => {
@@ -63,6 +65,7 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     { 'aria-label': 'Reports' },
     h('header', {}, h('h1', {}, 'Reports'), adder),
     h('label.search', {}, icon('search'), search),
+    scope,
     h('div.segments', { role: 'radiogroup', 'aria-label': 'Show' }, chips),
     h('div.scroll', {}, list, footer, more),
   );
@@ -82,16 +85,17 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   async function load(asked) {
     const wanted = { limit, select: ['title', 'vessel', 'date', 'findings'] };
     const [asks, deletedOnes] = [question(), !search.value && DELETED_TOO[filter]];
+    const isEverywhere = searchesEverywhere();
     const result = await (typeof FILTERS[filter] === 'string'
       ? call('POST', path('spaces', asked, FILTERS[filter]), wanted)
-      : find(asked, search.value, FILTERS[filter], wanted));
+      : find(isEverywhere ? null : asked, search.value, FILTERS[filter], wanted));
     if (deletedOnes) {
       const body = { ...wanted, ...deletedOnes };
       const deleted = await call('POST', path('spaces', asked, 'deleted'), body);
       result.rows.push(...deleted.rows.map((row) => ({ ...row, isDeleted: true })));
       result.total += deleted.total;
     }
-    const warnings = await inOwnWords(asked, result.warnings);
+    const warnings = isEverywhere ? result.warnings.map(withTab) : await inOwnWords(asked, result.warnings);
     if (asked !== space) return;
     [rows, answered] = [result.rows, asks];
     more.hidden = rows.length >= result.total || limit >= MAX_ROWS;
@@ -99,8 +103,12 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     draw();
   }
 
+  function searchesEverywhere() {
+    return everywhere.checked && !search.disabled && search.value !== '';
+  }
+
   function question() {
-    return `${filter} ${search.value}`;
+    return `${filter} ${searchesEverywhere()} ${search.value}`;
   }
 
   /** The rows may stay only if they are what is asked for. */
@@ -123,21 +131,25 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   }
 
   function draw() {
-    const all = new Map(rows.map((row) => [row.name, row]));
+    const all = new Map(rows.map((row) => [keyOf(row), row]));
     for (const { name, value } of listsAllUnsaved() ? unsent() : []) {
-      if (!all.has(name)) all.set(name, { name, value, status: 'storing' });
+      const row = { space, name, value, status: 'storing' };
+      if (!all.has(keyOf(row))) all.set(keyOf(row), row);
     }
     footer.hidden = rows.length === 0 && all.size > 0;
     const listed = [...all.values()];
     show([...all.keys()]).forEach(({ element: item }, index) => {
-      const row = { ...listed[index], status: statusOf(listed[index].name) ?? listed[index].status };
-      item.setAttribute('aria-current', row.name === current);
+      const { name, space: itsSpace, status } = listed[index];
+      const elsewhere = itsSpace !== space && itsSpace;
+      const row = { ...listed[index], elsewhere, status: statusOf(name, itsSpace) ?? status };
+      item.setAttribute('aria-current', !elsewhere && name === current);
       redraw(item, row, () => summary(row));
     });
   }
 
   /** Shows a space, with one report marked as open. */
-  function select(newSpace, name, canWrite) {
+  function select(newSpace, name, canWrite, hasOtherSpaces) {
+    scope.hidden = !hasOtherSpaces;
     const moved = newSpace !== space;
     [space, current] = [newSpace, name];
     adder.hidden = !canWrite;
@@ -153,12 +165,16 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   return { element, select, refresh, showsUnsaved, isLoading: () => loading };
 }
 
-function summary({ name, value, status, has_conflicts: disputed, isDeleted }) {
+function keyOf({ space, name }) {
+  return JSON.stringify([space, name]);
+}
+
+function summary({ name, value, status, has_conflicts: disputed, isDeleted, elsewhere }) {
   const open = openFindings(value).length;
   const facts = [asText(value.vessel), asText(value.date), open > 0 && count(open, 'open finding')];
   return [
     h('strong', {}, titleOf(name, value)),
-    h('span.muted', {}, [isDeleted && 'Deleted', ...facts].filter(Boolean).join(' · ')),
+    h('span.muted', {}, [elsewhere && `In ${elsewhere}`, isDeleted && 'Deleted', ...facts].filter(Boolean).join(' · ')),
     h('span.badges', {}, badge(status), disputed && badge('undecided')),
   ];
 }

@@ -34,7 +34,10 @@ let isSilent = false;
 const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
 const list = reportList({
-  onOpen: open,
+  onOpen: (itsSpace, name) => {
+    spaces.value = space = itsSpace;
+    open(name);
+  },
   onNew: create,
   statusOf,
   unsent: () => unsentReports(editors).filter((each) => each.space === space),
@@ -56,8 +59,8 @@ function canWrite() {
 }
 
 /** A report's badge, if any tab has edits of it that the device may not. */
-function statusOf(name) {
-  return unsentStatus(editors, (each) => each.space === space && each.name === name);
+function statusOf(name, itsSpace = space) {
+  return unsentStatus(editors, (each) => each.space === itsSpace && each.name === name);
 }
 
 function enter(name) {
@@ -109,7 +112,7 @@ function placeholder(text) {
 }
 
 function update() {
-  list.select(space, view?.editor.name, canWrite());
+  list.select(space, view?.editor.name, canWrite(), status?.spaces.length > 1);
   unsent.update();
   view?.update();
   if (inTouch && isSilent) sync.showSilence();

@@ -17,7 +17,7 @@ export function newName(date) {
   return `report-${date}-${crypto.randomUUID().slice(0, 13)}`;
 }
 
-/** Up to `limit` rows that have these words and pass the filter, newest first. */
+/** Up to `limit` rows that have these words and pass the filter, newest first. Null is all spaces. */
 export async function search(space, words, filter, { limit, select }) {
   // Signs that stand alone are no word, so they stay with the next one, or the last.
   const pieces = words.toWellFormed().split(/(?<=[\p{L}\p{N}]\S*)\s+(?=.*?[\p{L}\p{N}])/u);
@@ -29,7 +29,7 @@ export async function search(space, words, filter, { limit, select }) {
   do {
     const rest = { limit: Math.max(limit - found.size, 1), after: page?.next };
     page = await ask(space, { ...query, ...rest });
-    for (const row of page.rows) found.set(row.name, row);
+    for (const row of page.rows) found.set(JSON.stringify([row.space, row.name]), row);
   } while (page.next && found.size < limit);
   return { ...page, rows: [...found.values()] };
 }
@@ -41,13 +41,14 @@ function hasWord(matches) {
 
 /** Indexes go with a space that is erased, and a script may drop them. */
 async function ask(space, query) {
+  const scope = space === null ? ['all'] : ['spaces', space];
   const wasDeclared = declared.has(space);
   for (const [name, index] of wasDeclared ? [] : Object.entries(INDEXES)) {
-    await call('PUT', path('spaces', space, 'indexes', name), index);
+    await call('PUT', path(...scope, 'indexes', name), index);
   }
   declared.add(space);
   try {
-    return await call('POST', path('spaces', space, 'query'), query);
+    return await call('POST', path(...scope, 'query'), query);
   } catch (error) {
     declared.delete(space);
     if (wasDeclared && error.code === 'refused') return ask(space, query);

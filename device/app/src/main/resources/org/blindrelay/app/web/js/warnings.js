@@ -30,6 +30,11 @@ async function reword(space, warning) {
   return sentence(`${rows.reduce(titled, warning.slice(0, -kind.ending.length))}see ${kind.tab}`);
 }
 
+/** A warning about any space, whose titles are not looked up. */
+export function withTab(warning) {
+  return sentence(KINDS.reduce((text, { ending, tab }) => text.replace(ending, `see ${tab} there`), warning));
+}
+
 /** A message about one report, which the page has named already. */
 export function aboutReport(name, message) {
   return sentence(message.replaceAll(`document '${name}'`, 'this report'));

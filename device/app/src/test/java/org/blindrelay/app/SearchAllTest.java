@@ -1,0 +1,28 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.app.Browser.eventually;
+
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Space;
+import org.junit.jupiter.api.Test;
+
+class SearchAllTest extends OpenSurvey {
+  @Test
+  void aSearchFindsAnotherShipsReportOfTheSameNameAndEditsGoThere() {
+    Space borealis = ship.shipmate.createSpace("borealis");
+    borealis.add("tablet-1", Role.WRITER);
+    borealis.document(SURVEY).put("{\"title\": \"Dock survey\", \"notes\": \"Cracked frame\"}");
+    ship.meet();
+    browser.find("[type=search]").sendKeys("cracked");
+    browser.find(".scope input").click();
+    browser.awaitText(".list", "2 reports");
+    browser.screenshot("all-spaces");
+    browser.press("In borealis");
+    eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo("Cracked frame"));
+    browser.field("/notes").sendKeys("!");
+    eventually(
+        () -> assertThat(ship.tablet.space("borealis").document(SURVEY).json()).contains("frame!"));
+    assertThat(stored("/notes")).doesNotContain("!");
+  }
+}

@@ -1,0 +1,158 @@
+package org.blindrelay.client.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.blindrelay.client.documents.SizedCache;
+import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one catalog right, by a {@link SpacePass} over each space that may have changed. */
+final class Indexer {
+  /** A step's rows lie all over the file, so an fsync for each would rewrite most of it. */
+  private static final int DOCUMENTS_PER_SYNC = 8192;
+
+  /** More than one space can have, so that starting on the next one always counts as a gain. */
+  private static final long WORK_OF_A_SPACE = 1L << 41;
+
+  final Catalog catalog;
+  private final Core core;
+  private final Hash scope;
+  private final SpaceWrites writes;
+  private final NavigableSet<Hash> due = new TreeSet<>();
+
+  /** In a catalog of all spaces, the warnings of each that has any. */
+  private final Map<Hash, List<String>> warnings = new HashMap<>();
+
+  private @Nullable SpacePass pass;
+  private long listedAt;
+  private int unsyncedDocuments;
+  private int stepsPerHold = 1;
+
+  /** How many spaces the present catching up has finished. */
+  private int spacesDone;
+
+  Indexer(Core core, Hash scope, SpaceWrites writes, SizedCache<Tree.PageId, Page> pages) {
+    this.core = core;
+    this.scope = scope;
+    this.writes = writes;
+    catalog = new Catalog(engine(), scope, pages, core.random());
+  }
+
+  /**
+   * Works for one hold of the lock, and returns whether the catalog is then right. That is one
+   * step, unless others add more between two holds than a step does. Holds then get longer until
+   * each gains on them.
+   */
+  boolean advance() {
+    long before = isDone() ? Long.MAX_VALUE : workLeft();
+    findDue();
+    for (int taken = 1; !step(); taken++) {
+      if (workLeft() < before) {
+        return false;
+      } else if (taken == stepsPerHold) {
+        stepsPerHold = Math.min(2 * stepsPerHold, Integer.MAX_VALUE / 2);
+        return false;
+      }
+    }
+    stepsPerHold = 1;
+    spacesDone = 0;
+    unsyncedDocuments = 0;
+    return true;
+  }
+
+  private void findDue() {
+    Schema earlier = catalog.schema();
+    catalog.reloadSchema();
+    if (!catalog.isOfAllSpaces()) {
+      due.add(scope);
+    } else if (writes.allChangedSince(listedAt) || !earlier.equals(catalog.schema())) {
+      core.workspace().spaces().list().forEach(space -> due.add(space.id()));
+      core.verifiedStore().store().spaces().forEach(writes::watch); // A key may list any other.
+      listedAt = writes.now();
+    } else {
+      // Examining one space's new records can rename another.
+      for (List<Hash> written = writes.writtenSince(listedAt);
+          !written.isEmpty();
+          written = writes.writtenSince(listedAt)) {
+        listedAt = writes.now();
+        written.stream().filter(core.workspace().spaces()::isListed).forEach(due::add);
+      }
+    }
+    if (pass != null) {
+      due.remove(pass.space);
+    }
+  }
+
+  /** Does a bounded amount of work, and returns whether the catalog is then right. */
+  private boolean step() {
+    if (isDone()) {
+      return true;
+    }
+    SpacePass present =
+        pass != null ? pass : new SpacePass(core, catalog, writes, requireNonNull(due.pollFirst()));
+    SpaceReader reader = new SpaceReader(core.documents(), present.space);
+    int documents = present.step(reader);
+    unsyncedDocuments += documents;
+    pass = present.isDone() ? null : present;
+    if (documents > 0
+        && !isDone()
+        && unsyncedDocuments >= SpacePass.STEP_DOCUMENTS
+        && !engine().hasRoom()) {
+      throw new BlindrelayException(
+          "the disk is too full to index the latest changes; free some space and ask again");
+    }
+    if (catalog.hasUncommitted()) {
+      boolean durably = !isDone() && unsyncedDocuments >= DOCUMENTS_PER_SYNC;
+      catalog.commit(durably);
+      unsyncedDocuments = durably ? 0 : unsyncedDocuments;
+    }
+    if (pass == null) {
+      finish(present.space, reader);
+    }
+    return isDone();
+  }
+
+  private void finish(Hash space, SpaceReader reader) {
+    spacesDone++;
+    if (catalog.isOfAllSpaces()) {
+      List<String> own = reader.warnings(catalog.view());
+      own.addAll(HiddenEdits.held(catalog, reader));
+      own.replaceAll(warning -> "in " + core.describe(space) + ": " + warning);
+      warnings.compute(space, (same, earlier) -> own.isEmpty() ? null : own);
+    }
+  }
+
+  private boolean isDone() {
+    return pass == null && due.isEmpty();
+  }
+
+  private long workLeft() {
+    return WORK_OF_A_SPACE * due.size() + (pass == null ? 0 : pass.workLeft());
+  }
+
+  /** How much of the present catching up is done. */
+  int percentDone() {
+    return pass == null
+        ? 100 * spacesDone / Math.max(spacesDone + due.size(), 1)
+        : (100 * spacesDone + pass.percentDone()) / (spacesDone + 1 + due.size());
+  }
+
+  /** The warnings of each of all the spaces, in order. */
+  List<String> warnings() {
+    return warnings.values().stream().flatMap(List::stream).sorted().collect(toList());
+  }
+
+  private Engine engine() {
+    return core.verifiedStore().store().engine();
+  }
+}

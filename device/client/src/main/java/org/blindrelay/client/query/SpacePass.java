@@ -1,0 +1,198 @@
+package org.blindrelay.client.query;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.client.documents.LogView;
+import org.blindrelay.client.documents.SharedWork;
+import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.client.documents.SpaceReader.Reading;
+import org.blindrelay.client.documents.SpaceReader.Shown;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.query.Catalog.Examined;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.Snapshot;
+import org.blindrelay.merge.TooLargeException;
+import org.jspecify.annotations.Nullable;
+
+/** Brings a catalog's entries of one space up to date, step by step. */
+final class SpacePass {
+  /** Bounds how long a step holds the lock. A bundle costs as much as a document. */
+  static final int STEP_DOCUMENTS = 512;
+
+  /** Bounds a step's memory, of which a byte of JSON usually takes 30, and at worst 400. */
+  private static final long STEP_BYTES = Math.min(1 << 20, Footprint.LIMIT / 256);
+
+  final Hash space;
+  private final Core core;
+  private final Catalog catalog;
+  private final SpaceWrites writes;
+  private final SpaceProgress progress;
+
+  /** What every document of the space is listed under. */
+  private List<Term> spaceTerms = List.of();
+
+  private @Nullable BitSet entries;
+  private long observedAt;
+  private long mostLeft;
+
+  SpacePass(Core core, Catalog catalog, SpaceWrites writes, Hash space) {
+    this.core = core;
+    this.catalog = catalog;
+    this.writes = writes;
+    this.space = space;
+    catalog.turnTo(space);
+    progress = catalog.progress.space;
+  }
+
+  boolean isDone() {
+    return progress.isDone();
+  }
+
+  /** Does a bounded amount of work, and returns how many documents that was worth. */
+  int step(SpaceReader reader) {
+    // A view costs as much as the space's outbox is long, so it is not taken for each step.
+    if (writes.changedSince(space, observedAt) || !progress.indexes.equals(termsDigest())) {
+      observe(reader);
+    }
+    // Without the first key no document can be named. Its arrival brings every item up again.
+    if (progress.view.lackedKeys().contains(space)) {
+      progress.items.clear();
+      progress.documents.clear();
+      progress.outdated = 0;
+    }
+    if (progress.isDone()) {
+      return 0;
+    }
+    mostLeft = Math.max(mostLeft, workLeft());
+    int done = work(reader);
+    if (!reader.damaged().equals(progress.view.damaged())) {
+      observe(reader);
+    }
+    return done;
+  }
+
+  int percentDone() {
+    return (int) (100 * Math.max(mostLeft - workLeft(), 0) / Math.max(mostLeft, 1));
+  }
+
+  /** A bundle is taken to hold a step's worth of documents. */
+  long workLeft() {
+    return (long) STEP_DOCUMENTS * progress.items.cardinality()
+        + progress.documents.size()
+        + progress.outdated;
+  }
+
+  private void observe(SpaceReader reader) {
+    LogView now = reader.view();
+    if (catalog.isOfAllSpaces()) {
+      spaceTerms = Schema.termsOfSpace(space, core.describe(space));
+    }
+    observedAt = writes.watch(space);
+    boolean isNew = progress.indexes.equals(Hash.ZERO);
+    BitSet items = now.changedSince(progress.view);
+    Set<Topic> documents = reader.changedOutsideLog(progress.view, now);
+    if (progress.passedLimit != 0 && progress.passedLimit < Footprint.LIMIT) {
+      BitSet large = catalog.tooLarge();
+      large.and(catalog.ofPresentSpace());
+      large.stream().forEach(document -> documents.add(catalog.entry(document).topic()));
+      progress.passedLimit = 0;
+    }
+    if (progress.mergeVersion != Snapshot.VERSION) {
+      items.set(1, now.end() + 1);
+      documents.addAll(reader.changedOutsideLog(LogView.empty(), now));
+      progress.mergeVersion = Snapshot.VERSION;
+    }
+    if (!isNew && !termsDigest().equals(progress.indexes)) {
+      progress.outdated = catalog.progress.documentCount;
+      entries = null;
+      catalog.progress.round++;
+    }
+    if (!items.isEmpty() || !documents.isEmpty()) {
+      progress.items.or(items);
+      progress.documents.addAll(documents);
+      catalog.progress.round++;
+    }
+    progress.view = now;
+    progress.indexes = termsDigest();
+  }
+
+  private Hash termsDigest() {
+    Hash digest = catalog.schema().digest();
+    for (Term term : spaceTerms) {
+      digest = new Encoder().id(digest).bytes(term.value().array).hash();
+    }
+    return digest;
+  }
+
+  /** Only this thread touches the store. Other cores merge, and find the terms. */
+  private int work(SpaceReader reader) {
+    Set<Topic> seen = new HashSet<>();
+    SharedWork<Examined> examined = new SharedWork<>();
+    int size = 0;
+    int done = 0;
+    for (; done < STEP_DOCUMENTS && size < STEP_BYTES && !progress.isDone(); done++) {
+      if (!progress.documents.isEmpty()) {
+        Topic document = progress.documents.iterator().next();
+        size += seen.add(document) ? examine(reader, document, examined) : 0;
+        progress.documents.remove(document);
+      } else if (!progress.items.isEmpty()) {
+        int position = progress.items.nextSetBit(0);
+        progress.documents.addAll(reader.documentsAt(position));
+        progress.items.clear(position);
+      } else {
+        size += renewTerms(reader, seen, examined);
+      }
+    }
+    examined.results().forEach(catalog::enter);
+    return size < STEP_BYTES ? done : STEP_DOCUMENTS;
+  }
+
+  /** Takes up the last of the outdated entries, and returns about how large it is. */
+  private int renewTerms(SpaceReader reader, Set<Topic> seen, SharedWork<Examined> examined) {
+    if (entries == null) {
+      entries = catalog.ofPresentSpace();
+    }
+    int number = entries.previousSetBit(progress.outdated - 1);
+    progress.outdated = Math.max(number, 0);
+    Entry old = number < 0 ? null : catalog.entry(number);
+    if (old == null || !seen.add(old.topic())) {
+      return 0;
+    } else if (old.json().isEmpty()) {
+      return examine(reader, old.topic(), examined);
+    }
+    examined.add(() -> withTerms(old.topic(), number, old, old.shown(), false));
+    return old.json().length();
+  }
+
+  /** Reads a document unless that was done in this round, and returns about how large it is. */
+  private int examine(SpaceReader reader, Topic topic, SharedWork<Examined> examined) {
+    Catalog.Numbered known = catalog.find(topic);
+    if (known != null && known.round() == catalog.progress.round) {
+      return 0;
+    }
+    int number = known == null ? -1 : known.number();
+    Entry old = known == null ? null : catalog.entry(number);
+    Reading reading = reader.read(topic, progress.view);
+    examined.add(() -> withTerms(topic, number, old, reading.shown().get(), true));
+    return reading.size();
+  }
+
+  private Examined withTerms(
+      Topic topic, int number, @Nullable Entry old, Shown whole, boolean wasRead) {
+    Shown shown = whole;
+    Set<Term> terms;
+    try {
+      terms = catalog.schema().terms(shown);
+    } catch (TooLargeException e) {
+      shown = whole.tooLarge();
+      terms = catalog.schema().terms(shown);
+    }
+    terms.addAll(spaceTerms);
+    return new Examined(topic, number, old, shown, wasRead, terms);
+  }
+}

@@ -1,0 +1,64 @@
+package org.blindrelay.client.query;
+
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.client.documents.LogView;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+
+/**
+ * How far a catalog has got in one space. It holds this invariant: each of the space's entries is
+ * right for {@link #view} and {@link #indexes}, unless its document is among {@link #documents} or
+ * is changed by one of {@link #items}. Those numbered below {@link #outdated} may have other
+ * indexes' terms.
+ */
+final class SpaceProgress {
+  LogView view = LogView.empty();
+
+  /** A digest of all but the documents that decides their terms. */
+  Hash indexes = Hash.ZERO;
+
+  /** Positions in the space's log. */
+  BitSet items = new BitSet();
+
+  final Set<Topic> documents = new LinkedHashSet<>();
+  int outdated;
+
+  /** The least limit on memory that a document which is listed as too large has passed, or 0. */
+  long passedLimit;
+
+  /** The version of the merge that told the entries' conflicts. */
+  int mergeVersion;
+
+  boolean isDone() {
+    return items.isEmpty() && documents.isEmpty() && outdated == 0;
+  }
+
+  /** A catalog of one space has its own counters in the middle of the same row. */
+  byte[] encode(Consumer<Encoder> middle) {
+    Encoder out = view.encode(new Encoder()).id(indexes);
+    LogView.writeRuns(out, items);
+    middle.accept(out.ids(documents));
+    return out.varint(outdated).varint(passedLimit).varint(mergeVersion).toBytes();
+  }
+
+  static SpaceProgress decode(byte[] encoded, Consumer<Decoder> middle) {
+    Decoder in = new Decoder(encoded);
+    SpaceProgress progress = new SpaceProgress();
+    progress.view = LogView.decode(in);
+    progress.indexes = in.hash();
+    progress.items = LogView.readRuns(in);
+    for (int left = in.count(); left > 0; left--) {
+      progress.documents.add(in.topic());
+    }
+    middle.accept(in);
+    progress.outdated = in.remaining() == 0 ? 0 : in.varint(Integer.MAX_VALUE);
+    progress.passedLimit = in.remaining() == 0 ? 0 : in.varint();
+    progress.mergeVersion = in.remaining() == 0 ? 0 : in.varint(Integer.MAX_VALUE);
+    return progress;
+  }
+}
