@@ -13,8 +13,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.ConflictedVersionException;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.secrets.ChangeCipher;
 
 /**
@@ -143,12 +145,12 @@ public interface Document {
   DocumentStatus status();
 
   /**
-   * Takes back this device's latest edit of the document that is not yet undone, with a new change.
-   * It works for every kind of edit, across restarts, and after the edit has been synced. What
-   * others have done meanwhile stays: if they overwrote all of the edit, nothing shows.
+   * Takes back this device's latest edit of the document that is not yet undone. It is an ordinary
+   * edit, which puts back what that edit's fields, rows, sentences and attachments held. It works
+   * across restarts, and after the edit has been synced.
    *
-   * <p>This and the next two methods may read the whole history. {@link #canUndo} and {@link
-   * #canRedo} need not just after an edit.
+   * @throws UndoRefusedException if one of those places has been changed since, or has or had a
+   *     conflict. The document stays as it is, and the next call goes on to the edit before.
    */
   Hash undo();
 
@@ -161,6 +163,7 @@ public interface Document {
   /** Takes back the latest undo. Any other edit by this device ends the chance to. */
   Hash redo();
 
+  /** Whether an edit is left to undo. Its undo may still be refused. */
   boolean canUndo();
 
   boolean canRedo();
@@ -207,8 +210,14 @@ public interface Document {
   /**
    * An edit, for {@link #edit} or {@link #editAt}, that makes the value and the attachments what
    * they were with these changes. Like {@link #put}, it writes only what differs.
+   *
+   * <p>If it would write text that was in conflict then, and so may be a mix that nobody wrote, it
+   * is refused with {@link ConflictedVersionException}.
    */
   Consumer<Transaction> backTo(List<Hash> changes);
+
+  /** The same once the user has confirmed it. Such text is written as it read, with no conflict. */
+  Consumer<Transaction> backToDespiteConflicts(List<Hash> changes);
 
   /**
    * Writes the whole history with its signatures, for {@link VerifiedHistory#read}. Whoever has the

@@ -2,6 +2,8 @@ package org.blindrelay.merge;
 
 import static org.blindrelay.format.FormatException.check;
 
+import java.util.Comparator;
+
 /**
  * Ids of characters and list positions: a node and an offset in one long, laid out so that runs
  * have consecutive ids. They are local to one document object, as node numbers are.
@@ -84,6 +86,12 @@ final class Ids {
     check(code >= 0 && code <= 2L * SEED_LENGTH, "an offset is out of range");
     int offset = (int) (code - 1) / 2;
     return code == 0 ? node : block(node, code % 2 == 1 ? offset : SEED_OFFSET + offset);
+  }
+
+  /** An order of ids that is the same on every device. */
+  static Comparator<Long> order(History history) {
+    return Comparator.<Long, Integer>comparing(Ids::node, history::compare)
+        .thenComparingInt(Ids::code);
   }
 
   private static long block(int node, int offset) {

@@ -11,6 +11,7 @@ import org.blindrelay.format.Change;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.store.Batch;
@@ -34,6 +35,10 @@ final class UnsignedChanges {
     this.outbox = outbox;
     this.signer = signer;
     this.bundleLimit = bundleLimit;
+  }
+
+  PublicKey author() {
+    return signer.publicKey();
   }
 
   List<Change> changes(Address document) {
