@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
-import org.blindrelay.client.Revision;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Json;
@@ -159,13 +158,23 @@ final class DocCommand {
     home.run(device -> target.in(device).restore());
   }
 
-  @Command(description = "Show who changed what, oldest first.")
-  void history(@Mixin Target target, @Mixin Report report) {
+  @Command(description = {"Show who changed what and when, oldest first.", HistoryText.WHOSE_WORD})
+  void history(
+      @Mixin Target target,
+      @Option(names = "--values", description = "Also show the values before and after.")
+          boolean values,
+      @Mixin Report report) {
     Listing listing = new Listing(report, null);
     read(
         target,
         document -> {
-          document.history(revision -> listing.add(revision, () -> describe(revision)));
+          if (values) {
+            document.historyWithValues(
+                (revision, found) -> HistoryText.add(listing, revision, found));
+          } else {
+            document.history(
+                revision -> listing.add(revision, () -> HistoryText.describe(revision)));
+          }
           return listing;
         });
     listing.end(new JsonObject());
@@ -211,11 +220,6 @@ final class DocCommand {
   void attachments(@Mixin Target target, @Mixin Report report) {
     List<String> names = read(target, Document::attachments);
     report.print(names, names);
-  }
-
-  static String describe(Revision revision) {
-    String held = revision.held() ? "  (held)" : "";
-    return revision.id().brief() + "  " + revision.author() + "  " + revision.summary() + held;
   }
 
   <T> T read(Target target, Function<Document, T> reader) {

@@ -113,7 +113,7 @@ final class DocPastCommands {
             "the history belongs to another organization than " + organizationFile + " describes");
       }
       List<String> lines = new ArrayList<>();
-      history.revisions().forEach(revision -> lines.add(DocCommand.describe(revision)));
+      history.revisions().forEach(revision -> lines.add(HistoryText.describe(revision)));
       lines.add(Json.print(history.value()));
       lines.add(
           ("Verified " + Output.count(history.revisions().size(), "change") + " to ")

@@ -154,6 +154,8 @@ class DocCommandTest {
                 BLINDRELAY_HOME= blindrelay doc verify past.history --org org.json
                 """);
     assertThat(out).startsWith("{\"v\":1}\n").contains("{\"v\":2}\nVerified 2 changes to past");
+    assertThat(shell.ok(HOME + "blindrelay doc history s past --values"))
+        .containsPattern("written 20.*Z \\(author's clock\\)\n    /v: 1 -> 2");
     shell.fails(Exit.FAILED, "head -c -1 past.history | blindrelay doc verify", "does not verify");
   }
 

@@ -2,8 +2,10 @@ package org.blindrelay.reconcile;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.FormatException;
@@ -40,6 +42,23 @@ public record KnownDecisions(List<Hash> records, List<ByteString> revoked, long 
       return List.of();
     }
     return all;
+  }
+
+  /** The latest of the signers' clocks, unless one of them gave no time that can be. */
+  public static Optional<Instant> timeOf(ReceiptQuorum quorum) {
+    long latest = 0;
+    try {
+      for (ReceiptQuorum.Signed signed : quorum.getSignedList()) {
+        long seconds = ReceiptContext.parseFrom(signed.getReceipt().getContext()).getUnixSeconds();
+        if (seconds <= 0 || seconds > Instant.MAX.getEpochSecond()) {
+          return Optional.empty();
+        }
+        latest = Math.max(latest, seconds);
+      }
+    } catch (InvalidProtocolBufferException e) {
+      return Optional.empty();
+    }
+    return latest == 0 ? Optional.empty() : Optional.of(Instant.ofEpochSecond(latest));
   }
 
   /** The context of a replica that has just these records and this list, or nothing. */

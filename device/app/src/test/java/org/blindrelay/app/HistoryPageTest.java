@@ -92,7 +92,11 @@ class HistoryPageTest extends OpenSurvey {
     browser.press("List its 2 edits");
     browser.awaitText(".history", "Notes: removed “Keel bent.”");
     browser.press("Show earlier changes");
-    browser.awaitText(".history", "/hours: 0 → 1\nadmin\n/hours: 0\nadmin\nCreated the report");
+    String by = "\nadmin · .*\\d:\\d\\d.* by its clock\n";
+    eventually(
+        () ->
+            assertThat(browser.find(".history").getText())
+                .containsPattern("/hours: 0 → 1" + by + "/hours: 0" + by + "Created the report"));
   }
 
   @Test

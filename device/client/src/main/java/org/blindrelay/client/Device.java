@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -54,6 +55,7 @@ public final class Device implements AutoCloseable {
     this.core = core;
     this.options = options;
     core.setPlatform(options.platform);
+    core.setClock(Instant::now);
     this.snapshotWorker = new SnapshotWorker(core, this::syncer);
     this.queries = new Queries(core);
     this.presence = new Presence(core, snapshotWorker, this::syncer);

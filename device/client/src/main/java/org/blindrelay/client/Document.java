@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.ConflictedVersionException;
@@ -197,6 +198,9 @@ public interface Document {
 
   /** The same one at a time, and not under the device's lock, for a history of any length. */
   void history(Consumer<Revision> reader);
+
+  /** The same, with what each change does to the result of all that are listed before it. */
+  void historyWithValues(BiConsumer<Revision, List<Difference>> reader);
 
   /** The value as it was with these changes and all before them, even if it was deleted. */
   JsonObject readAt(List<Hash> changes);

@@ -1,8 +1,10 @@
 package org.blindrelay.client;
 
+import java.time.Instant;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One change in a document's history.
@@ -10,6 +12,9 @@ import org.blindrelay.format.PublicKey;
  * @param author the name of the device that made it
  * @param summary what it did, such as {@code set /hull/frame12}
  * @param held whether it has no effect because its author was removed from the space
+ * @param writtenAt the author's clock, to the minute. Null for a change from before 0.4.0.
+ * @param storedBy a time by which a quorum of replicas had it, by the latest of their clocks in the
+ *     first receipts that this device got for it. Null until it has some.
  */
 public record Revision(
     Hash id,
@@ -17,4 +22,6 @@ public record Revision(
     PublicKey device,
     List<Hash> dependencies,
     String summary,
-    boolean held) {}
+    boolean held,
+    @Nullable Instant writtenAt,
+    @Nullable Instant storedBy) {}

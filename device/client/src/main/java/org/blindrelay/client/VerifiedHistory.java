@@ -12,8 +12,9 @@ import org.blindrelay.format.PublicKey;
  * An exported history that has been checked, with no device and no key but those in the file.
  *
  * <p>Each revision was signed by a device that the organization let write to the space, and the
- * value is what they merge to. That the history is the latest, which changes are held, and the
- * devices' names rest on the word of the exporter, a member who signed the file.
+ * value is what they merge to. That the history is the latest, which changes are held, the
+ * replicas' times and the devices' names rest on the word of the exporter, a member who signed the
+ * file.
  *
  * @param organization the root of trust that the file names; compare it with your own
  */

@@ -48,6 +48,17 @@ public final class ChangeSummary {
     return new String(characters);
   }
 
+  /** Pointers to the top-level fields that a change writes in. */
+  public static Set<String> places(byte[] plaintext) {
+    Set<String> all = new LinkedHashSet<>();
+    for (Operation operation : operations(plaintext)) {
+      if (operation.kind().isInValue()) {
+        all.add(Pointer.child("", String.valueOf(operation.path().prefix(1).key)));
+      }
+    }
+    return all;
+  }
+
   /** Whether a change does nothing, as one that only joins heads. */
   public static boolean isEmpty(byte[] plaintext) {
     return operations(plaintext).stream().allMatch(WriteMark::is);

@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -52,6 +53,24 @@ public final class Draft {
     editsValue = operations.stream().anyMatch(operation -> operation.kind().isInValue());
     plaintext = OperationWriter.write(operations, history, depth);
     Editor.checkSize(plaintext.length);
+  }
+
+  private Draft(Draft other, byte[] plaintext) {
+    heads.addAll(other.heads);
+    empty = other.empty;
+    editsValue = other.editsValue;
+    this.plaintext = plaintext;
+    Editor.checkSize(plaintext.length);
+  }
+
+  /** The same edit with a {@link Timestamp}. */
+  public Draft at(Instant time) {
+    return new Draft(this, Timestamp.add(plaintext, time));
+  }
+
+  /** The changes that it follows. */
+  public List<Hash> heads() {
+    return Collections.unmodifiableList(heads);
   }
 
   /** Whether the transaction wrote nothing. */

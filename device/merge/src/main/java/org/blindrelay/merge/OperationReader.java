@@ -49,7 +49,7 @@ final class OperationReader {
     try {
       check(plaintext.length <= Change.MAX_PLAINTEXT_BYTES, "a change is too large");
       OperationReader reader = new OperationReader(plaintext, node, resolver);
-      reader.in.skip(hasHint(plaintext) ? 1 : 0);
+      reader.in.skip((hasHint(plaintext) ? 1 : 0) + Timestamp.length(plaintext));
       List<Operation> operations = new ArrayList<>(2);
       while (reader.in.remaining() > 0) {
         operations.add(reader.operation());
@@ -67,7 +67,7 @@ final class OperationReader {
   }
 
   static boolean hasHint(byte[] plaintext) {
-    return plaintext.length > 0 && (plaintext[0] & HINT) == HINT;
+    return plaintext.length > 0 && (plaintext[0] & HINT) == HINT && plaintext[0] != Timestamp.TAG;
   }
 
   private Operation operation() {

@@ -4,12 +4,15 @@ import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,11 +34,13 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.CutoffProof;
 import org.blindrelay.reconcile.KnownDecisions;
 import org.blindrelay.reconcile.ReceiptProof;
+import org.blindrelay.reconcile.ReceiptWalk;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Receipt;
 import org.blindrelay.wire.ReceiptQuorum;
 import org.blindrelay.wire.ReceiptQuorum.Signed;
@@ -180,6 +185,36 @@ public final class ReceiptStore {
         quorums, MAX_QUORUMS_PER_FRAME, Wire.MAX_BATCH_BYTES, ReceiptQuorum::getSerializedSize);
   }
 
+  /**
+   * For the items at these ascending positions, the latest clock in the first receipts that prove
+   * each. Those without receipts are left out.
+   */
+  public Map<Hash, Instant> times(Hash space, List<Long> positions) {
+    Map<Hash, Instant> times = new HashMap<>();
+    if (positions.isEmpty()) {
+      return times;
+    }
+    SpaceStore log = verifiedStore.store().space(space);
+    long first = positions.get(0);
+    BitSet wanted = new BitSet();
+    positions.forEach(position -> wanted.set(Math.toIntExact(position)));
+    BitSet covered = new BitSet();
+    ReceiptWalk walk = new ReceiptWalk(log, at -> at >= first && !covered.get((int) at));
+    for (Iterator<byte[]> keys = keysFrom(space, first).iterator();
+        keys.hasNext() && times.size() < positions.size(); ) {
+      ReceiptQuorum quorum = read(keys.next());
+      BitSet added = walk.proved(quorum, Integer.MAX_VALUE);
+      covered.or(added);
+      KnownDecisions.timeOf(quorum)
+          .ifPresent(
+              time ->
+                  added.stream()
+                      .filter(wanted::get)
+                      .forEach(at -> times.put(log.entry(at).id(), time)));
+    }
+    return times;
+  }
+
   public void erase(Hash space, Batch batch) {
     keys(space, UNPLACED, Long.MAX_VALUE).forEach(key -> batch.delete(PRIVATE, key));
   }
@@ -203,11 +238,12 @@ public final class ReceiptStore {
 
   /** Oldest first, the rows that may prove a wanted item. */
   private List<byte[]> keysFor(Hash space, ReceiptChoice choice) {
-    if (choice.isComplete()) {
-      return List.of();
-    }
+    return choice.isComplete() ? List.of() : keysFrom(space, choice.firstPosition());
+  }
+
+  private List<byte[]> keysFrom(Hash space, long position) {
     List<byte[]> keys = keys(space, UNPLACED, UNPLACED + 1);
-    long first = hasStartedOver(space) ? UNPLACED + 1 : choice.firstPosition();
+    long first = hasStartedOver(space) ? UNPLACED + 1 : position;
     keys.addAll(keys(space, first, Long.MAX_VALUE));
     return keys;
   }

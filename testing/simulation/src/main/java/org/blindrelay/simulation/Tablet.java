@@ -3,6 +3,7 @@ package org.blindrelay.simulation;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -126,6 +127,8 @@ final class Tablet {
       Engine disk = image.disk.open(program);
       Engine engine = gathersWrites ? new BufferedEngine(disk) : disk;
       core = Core.open(engine, world.newRandom(), bundleLimit);
+      // It races, and jumps at each restart, since nothing may depend on it.
+      core.setClock(() -> Instant.ofEpochSecond(program.clockMillis()));
       user = new TaskLoop(program, turn -> survivingDiskFailure(turn, () -> {}));
       survivingDiskFailure(
           core::verifiedStore, () -> {}); // The first use may write to mend the store.

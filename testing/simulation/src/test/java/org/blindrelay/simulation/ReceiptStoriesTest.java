@@ -7,12 +7,15 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Revision;
 import org.blindrelay.client.internal.SpaceEviction;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -58,18 +61,27 @@ class ReceiptStoriesTest {
   }
 
   @Test
-  void eachReceiptHasItsSignersClock() throws Exception {
-    write(1);
+  void aHistorySaysWhenTheReplicasFirstHadEachChange() {
+    Document report = core(author).documents().document(core(author), space, "timed");
+    report.put("{\"n\": 1}");
+    assertThat(report.history().get(0).storedBy()).isNull();
+    List.of(author, reader).forEach(quay::upToDate);
+    Instant first = calendar();
+    quay.world.scheduler.sleep(5_000_000);
+    report.put("{\"n\": 2}");
     List.of(author, reader).forEach(quay::upToDate);
 
-    long now = TaskLoop.START_UNIX_SECONDS + quay.world.scheduler.now() / 1_000_000;
     for (Tablet tablet : List.of(author, reader)) {
-      ReceiptQuorum quorum = ReceiptQuorum.parseFrom(proofs(tablet, null).get(0).receipts());
-      for (ReceiptQuorum.Signed signed : quorum.getSignedList()) {
-        assertThat(ReceiptContext.parseFrom(signed.getReceipt().getContext()).getUnixSeconds())
-            .isBetween(TaskLoop.START_UNIX_SECONDS, now);
-      }
+      List<Revision> all =
+          core(tablet).documents().document(core(tablet), space, "timed").history();
+      assertThat(all.get(0).storedBy()).isBetween(first.minusSeconds(4), first);
+      assertThat(all.get(1).storedBy()).isBetween(first.plusSeconds(5), calendar());
     }
+  }
+
+  private Instant calendar() {
+    return Instant.ofEpochSecond(
+        TaskLoop.START_UNIX_SECONDS + quay.world.scheduler.now() / 1_000_000);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.Replies;
 import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.Difference;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.Version;
 import org.blindrelay.format.Hash;
@@ -37,8 +39,14 @@ final class HistoryRoutes {
    *
    * @param heads the version that showed just before it was read
    * @param tips the changes that no other in that very history follows, held ones too
+   * @param values what each of the revisions changed, by its id, if that was asked for
    */
-  private record Past(List<Revision> revisions, int total, List<Hash> heads, Set<Hash> tips) {}
+  private record Past(
+      List<Revision> revisions,
+      int total,
+      List<Hash> heads,
+      Set<Hash> tips,
+      Map<Hash, List<Difference>> values) {}
 
   private final Targets targets;
 
@@ -53,7 +61,7 @@ final class HistoryRoutes {
   }
 
   private Past history(Call call) {
-    Fields wanted = call.parameters("skip", "limit");
+    Fields wanted = call.parameters("skip", "limit", "values");
     int skip = wanted.number("skip", 0, 999_999_999, 0);
     int limit = wanted.number("limit", 1, MAX_REVISIONS, 100);
     Deque<Revision> latest = new ArrayDeque<>();
@@ -73,7 +81,13 @@ final class HistoryRoutes {
                 throw new TooLargeException("that much of the history", "skip fewer changes");
               }
             });
-    return new Past(latest.stream().skip(skip).toList(), total.get(), heads, tips);
+    List<Revision> page = latest.stream().skip(skip).toList();
+    Map<Hash, List<Difference>> values = new LinkedHashMap<>();
+    if (wanted.number("values", 0, 1, 0) == 1) {
+      page.forEach(revision -> values.put(revision.id(), List.of()));
+      targets.document(call).historyWithValues((each, found) -> values.replace(each.id(), found));
+    }
+    return new Past(page, total.get(), heads, tips, values);
   }
 
   private Object version(Call call) {

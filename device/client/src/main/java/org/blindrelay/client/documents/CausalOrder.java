@@ -26,12 +26,14 @@ final class CausalOrder implements AutoCloseable {
 
   /** What is left of one run of a batch. */
   private static final class Run {
+    final @Nullable Hash bundle;
     final Supplier<List<Change>> batch;
     int next;
     Hash nextId;
     int lacking;
 
-    Run(Supplier<List<Change>> batch, int next, Hash nextId, int lacking) {
+    Run(@Nullable Hash bundle, Supplier<List<Change>> batch, int next, Hash nextId, int lacking) {
+      this.bundle = bundle;
       this.batch = batch;
       this.next = next;
       this.nextId = nextId;
@@ -45,6 +47,7 @@ final class CausalOrder implements AutoCloseable {
   private final long roomBytes;
   private @Nullable WaitingRuns overflow;
   private long bytes;
+  private @Nullable Hash lastBundle;
 
   /** For changes that are in memory anyway. It need not be closed. */
   CausalOrder() {
@@ -61,7 +64,7 @@ final class CausalOrder implements AutoCloseable {
   void add(List<Change> changes) {
     for (int i = 0; i < changes.size(); i++) {
       if (!continuesRun(changes, i)) {
-        addRun(() -> changes, i, changes.get(i));
+        addRun(null, () -> changes, i, changes.get(i));
       }
     }
   }
@@ -74,7 +77,7 @@ final class CausalOrder implements AutoCloseable {
         continue;
       }
       if (bytes < roomBytes || first.dependencies().isEmpty()) {
-        addRun(again, i, first);
+        addRun(bundle, again, i, first);
       } else {
         overflow = overflow == null ? new WaitingRuns() : overflow;
         overflow.add(new WaitingRuns.Start(bundle, held, i, first.id()), first.dependencies());
@@ -82,8 +85,9 @@ final class CausalOrder implements AutoCloseable {
     }
   }
 
-  private void addRun(Supplier<List<Change>> batch, int index, Change first) {
-    Run run = new Run(batch, index, first.id(), first.dependencies().size());
+  private void addRun(
+      @Nullable Hash bundle, Supplier<List<Change>> batch, int index, Change first) {
+    Run run = new Run(bundle, batch, index, first.id(), first.dependencies().size());
     for (Hash dependency : first.dependencies()) {
       followers.computeIfAbsent(dependency, unused -> new ArrayList<>(1)).add(run);
     }
@@ -102,7 +106,10 @@ final class CausalOrder implements AutoCloseable {
     while (!ready.isEmpty() && (change == null || ready.element().nextId.equals(change.id()))) {
       Run run = ready.remove();
       List<Change> changes = run.batch.get();
-      change = change == null || change.held() ? changes.get(run.next) : change;
+      if (change == null || change.held()) {
+        change = changes.get(run.next);
+        lastBundle = run.bundle;
+      }
       if (continuesRun(changes, ++run.next)) {
         run.nextId = changes.get(run.next).id();
         continuing.add(run);
@@ -120,11 +127,16 @@ final class CausalOrder implements AutoCloseable {
     if (change != null && overflow != null) {
       for (WaitingRuns.Start start : overflow.release(change.id())) {
         Supplier<List<Change>> again = () -> bundles.apply(start.bundle(), start.held());
-        ready.add(new Run(again, start.index(), start.id(), 0));
+        ready.add(new Run(start.bundle(), again, start.index(), start.id(), 0));
       }
       History.checkSize((long) RUN_BYTES * ready.size());
     }
     return change;
+  }
+
+  /** The bundle of the change that came last, if it was added with one. */
+  @Nullable Hash lastBundle() {
+    return lastBundle;
   }
 
   @Override

@@ -42,10 +42,12 @@ final class Committer {
   private final DocumentSource.Shared shared;
   private final DocumentCache cache;
   private final PublicKey self;
+  private final AuthorClock clock;
   private boolean roomChecked;
   private long written;
 
-  Committer(DocumentSource.Shared shared, DocumentCache cache, PublicKey self) {
+  Committer(DocumentSource.Shared shared, DocumentCache cache, PublicKey self, AuthorClock clock) {
+    this.clock = clock;
     this.shared = shared;
     this.cache = cache;
     this.self = self;
@@ -181,7 +183,9 @@ final class Committer {
 
   private Edit encrypt(Draft draft, ChangeContext context, LoadedDocument document) {
     DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
-    return Edit.of(draft, shared.cipher(), key, context, document.source.address.topic());
+    Address address = document.source.address;
+    return clock.stamp(
+        address, draft, timed -> Edit.of(timed, shared.cipher(), key, context, address.topic()));
   }
 
   private Hash store(

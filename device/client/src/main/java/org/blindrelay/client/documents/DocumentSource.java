@@ -1,7 +1,9 @@
 package org.blindrelay.client.documents;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import org.blindrelay.access.Role;
@@ -101,6 +103,12 @@ final class DocumentSource {
       opened.replaceAll(keys.marksOfEarlier(unsealed.get(0).context()));
     }
     return opened;
+  }
+
+  /** For those of its bundles that have receipts, when the replicas say that they had them. */
+  Map<Hash, Instant> storedBy() {
+    List<Long> positions = store().positions(address.topic(), 0, Integer.MAX_VALUE);
+    return shared.outbox().receipts().times(address.space(), positions);
   }
 
   /** Whether this device made it. */

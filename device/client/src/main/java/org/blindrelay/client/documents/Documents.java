@@ -2,6 +2,7 @@ package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ public final class Documents {
   final DocumentSource.Shared shared;
   final DocumentCache cache;
   final Committer committer;
+  final AuthorClock clock;
   final Upkeep upkeep;
   final Previews previews;
   final Uploads uploads;
@@ -60,6 +62,7 @@ public final class Documents {
       Keyring keyring,
       Signer signer,
       Random random,
+      Supplier<@Nullable Instant> time,
       int bundleLimit) {
     Engine engine = verifiedStore.store().engine();
     UnsignedChanges backlog = new UnsignedChanges(engine, outbox, signer, bundleLimit);
@@ -67,7 +70,8 @@ public final class Documents {
         new DocumentSource.Shared(
             verifiedStore, outbox, keyring, new ChangeCipher(random), new BundleReader(), backlog);
     cache = new DocumentCache(shared);
-    committer = new Committer(shared, cache, signer.publicKey());
+    clock = new AuthorClock(time);
+    committer = new Committer(shared, cache, signer.publicKey(), clock);
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
     uploads = new Uploads(verifiedStore, signer.publicKey());

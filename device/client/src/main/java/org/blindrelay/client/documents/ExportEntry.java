@@ -22,6 +22,8 @@ enum ExportEntry {
   NAME(4),
   /** Whether it is held, and a change with its signature and Merkle path. */
   CHANGE(5),
+  /** A bundle, and the second by which the exporter's receipts say that replicas had it. */
+  STORED(8),
   /** The exporter's signature of all that came before. */
   END(6);
 

@@ -8,6 +8,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +20,7 @@ import java.util.Set;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.Revision;
 import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
@@ -44,6 +47,8 @@ public final class ExportReader {
   private final Set<Hash> records = new HashSet<>();
   private final Map<Hash, DocumentKey> keys = new HashMap<>();
   private final Map<PublicKey, String> names = new HashMap<>();
+  private final Map<Hash, Instant> bundleTimes = new HashMap<>();
+  private final Map<Hash, Instant> changeTimes = new HashMap<>();
   private final History history = new History();
   private final DocumentKeys decryptor =
       new DocumentKeys(new ChangeCipher(new SecureRandom()), keys::get);
@@ -95,10 +100,17 @@ public final class ExportReader {
         access.space(),
         name,
         exporter,
-        history.revisions(device -> names.getOrDefault(device, device.brief())),
+        revisions(),
         document.heads(),
         document.value(),
         document.isDeleted());
+  }
+
+  private List<Revision> revisions() {
+    Revisions revisions = new Revisions(device -> names.getOrDefault(device, device.brief()));
+    List<Revision> all = new ArrayList<>();
+    history.inOrder().forEach(each -> all.add(revisions.next(each, changeTimes.get(each.id()))));
+    return all;
   }
 
   /** Returns false for the last entry. */
@@ -110,6 +122,11 @@ public final class ExportReader {
       keys.put(entry.hash(), DocumentKey.fromSecretBytes(entry.bytes()));
     } else if (tag == ExportEntry.NAME.tag) {
       names.put(entry.publicKey(), entry.string());
+    } else if (tag == ExportEntry.STORED.tag) {
+      Hash bundle = entry.hash();
+      long seconds = entry.varint();
+      check(seconds >= 0 && seconds <= Instant.MAX.getEpochSecond(), "a time is impossible");
+      bundleTimes.put(bundle, Instant.ofEpochSecond(seconds));
     } else if (tag == ExportEntry.CHANGE.tag) {
       boolean held = entry.varint(1) == 1;
       lastChange = SignedChange.verify(entry.raw(entry.remaining()), verifier, lastChange);
@@ -117,6 +134,10 @@ public final class ExportReader {
       check(change.document().equals(topic), "a change is of another document");
       checkRights(change.context(), access);
       history.add(decryptor, List.of(change), held);
+      Instant stored = bundleTimes.get(lastChange.bundleId());
+      if (stored != null) {
+        changeTimes.putIfAbsent(change.id(), stored);
+      }
     } else {
       check(tag == ExportEntry.END.tag, "an entry is of an unknown kind");
     }

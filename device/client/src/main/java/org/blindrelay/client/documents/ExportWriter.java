@@ -4,9 +4,11 @@ import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -28,6 +30,7 @@ final class ExportWriter {
   private final DataOutputStream out;
   private final Set<Hash> epochs = new HashSet<>();
   private final Set<PublicKey> authors = new HashSet<>();
+  private Map<Hash, Instant> storedBy = Map.of();
   private Hash chain = Hash.ZERO;
 
   ExportWriter(SyncHost host, DocumentSource source, OutputStream out) {
@@ -39,6 +42,7 @@ final class ExportWriter {
 
   void write(String name) throws IOException {
     List<Long> positions = host.transact(this::sealAndList);
+    storedBy = host.transact(source::storedBy);
     out.write(ExportEntry.magic());
     Encoder start = host.verifiedStore().organization().encode(ExportEntry.START.begin());
     put(start.id(address.space()).id(address.topic()).string(name).id(host.signer().publicKey()));
@@ -90,6 +94,10 @@ final class ExportWriter {
     if (authors.add(context.author())) {
       String name = source.nameOf(context.author());
       entries.add(ExportEntry.NAME.begin().id(context.author()).string(name));
+    }
+    Instant stored = storedBy.get(bundle.id());
+    if (stored != null) {
+      entries.add(ExportEntry.STORED.begin().id(bundle.id()).varint(stored.getEpochSecond()));
     }
     boolean held = source.shared.keyring().isHeld(bundle.id(), bundle.header());
     for (SignedChange signed : bundle.signedChanges()) {

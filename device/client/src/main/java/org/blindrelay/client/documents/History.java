@@ -4,20 +4,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import org.blindrelay.client.Revision;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
@@ -78,26 +73,6 @@ final class History {
   /** The changes in the order in which they were added. */
   List<Change> all() {
     return new ArrayList<>(changes.values());
-  }
-
-  List<Revision> revisions(Function<PublicKey, String> deviceNames) {
-    return revisions(inOrder(), deviceNames);
-  }
-
-  static List<Revision> revisions(List<Change> changes, Function<PublicKey, String> deviceNames) {
-    Map<PublicKey, String> names = new HashMap<>();
-    List<Revision> revisions = new ArrayList<>();
-    for (Change change : changes) {
-      revisions.add(
-          new Revision(
-              change.id(),
-              names.computeIfAbsent(change.author(), deviceNames),
-              change.author(),
-              change.dependencies(),
-              ChangeSummary.describe(change.plaintext()),
-              change.held()));
-    }
-    return revisions;
   }
 
   /** The changes whose past is complete, in their {@link CausalOrder}. */

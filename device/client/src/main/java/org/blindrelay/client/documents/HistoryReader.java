@@ -1,7 +1,11 @@
 package org.blindrelay.client.documents;
 
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.blindrelay.client.Revision;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
@@ -18,8 +22,14 @@ final class HistoryReader implements AutoCloseable {
   private final CausalOrder order = new CausalOrder(this::changesOf, Footprint.LIMIT / 2);
   private final SizedCache<Hash, List<Change>> decrypted = new SizedCache<>(Footprint.LIMIT / 2);
 
+  private final Map<Hash, Instant> storedBy = new HashMap<>();
+  private final Revisions revisions;
+
+  record Entry(Change change, Revision revision) {}
+
   HistoryReader(DocumentSource source) {
     this.source = source;
+    this.revisions = new Revisions(source::nameOf);
     try {
       addAll();
     } catch (RuntimeException e) {
@@ -39,6 +49,7 @@ final class HistoryReader implements AutoCloseable {
           return true;
         });
     order.add(source.keys.decryptKnown(source.unsealed(), false));
+    storedBy.putAll(source.storedBy());
   }
 
   @Override
@@ -47,15 +58,15 @@ final class HistoryReader implements AutoCloseable {
   }
 
   /** The next changes, or none at the end. */
-  List<Change> next() {
-    List<Change> changes = new ArrayList<>();
+  List<Entry> next() {
+    List<Entry> changes = new ArrayList<>();
     long bytes = 0;
     while (changes.size() < CHANGES_AT_ONCE && bytes < Footprint.LIMIT / 8) {
       Change change = order.next();
       if (change == null) {
         break;
       }
-      changes.add(change);
+      changes.add(new Entry(change, revisions.next(change, storedBy.get(order.lastBundle()))));
       bytes += change.footprint();
     }
     return changes;

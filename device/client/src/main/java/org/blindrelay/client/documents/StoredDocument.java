@@ -16,11 +16,13 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.client.Conflict;
+import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.HeldEdits;
@@ -366,9 +368,18 @@ final class StoredDocument implements Document {
 
   @Override
   public void history(Consumer<Revision> reader) {
+    readHistory(entry -> reader.accept(entry.revision()));
+  }
+
+  @Override
+  public void historyWithValues(BiConsumer<Revision, List<Difference>> reader) {
+    ValueHistory values = new ValueHistory();
+    readHistory(entry -> reader.accept(entry.revision(), values.apply(entry.change())));
+  }
+
+  private void readHistory(Consumer<HistoryReader.Entry> reader) {
     try (HistoryReader changes = locked(() -> new HistoryReader(withHistory()))) {
-      Supplier<List<Revision>> next = () -> History.revisions(changes.next(), this::nameOf);
-      for (List<Revision> some = locked(next); !some.isEmpty(); some = locked(next)) {
+      for (var some = locked(changes::next); !some.isEmpty(); some = locked(changes::next)) {
         some.forEach(reader);
       }
     }

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -50,6 +51,7 @@ public final class Core implements LoopHost {
   private final int bundleLimit;
   private @Nullable Workspace workspace;
   private volatile @Nullable Platform platform;
+  private volatile @Nullable Supplier<Instant> clock;
 
   private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
     this.engine = engine;
@@ -150,7 +152,8 @@ public final class Core implements LoopHost {
             "directory", identity, credential, recovery, List.of(), device -> false, random);
     Organization organization = new Organization(name, recovery, founding.record().id());
     workspace =
-        new Workspace(engine, identity, organization, random, bundleLimit, cluster::forDates);
+        new Workspace(
+            engine, identity, organization, random, this::now, bundleLimit, cluster::forDates);
     Batch batch = identity.putSelf(new Batch());
     keeper.keep(new RecoveryKit(root.seed(), organization, ""), batch);
     Identity.putMembership(batch, organization, credential);
@@ -307,6 +310,16 @@ public final class Core implements LoopHost {
     cluster.adopt(other);
   }
 
+  /** Gives changes their time from now on. Nothing else reads it. */
+  public void setClock(Supplier<Instant> source) {
+    clock = source;
+  }
+
+  private @Nullable Instant now() {
+    Supplier<Instant> source = clock;
+    return source == null ? null : source.get();
+  }
+
   public void setPlatform(@Nullable Platform now) {
     platform = now;
   }
@@ -443,7 +456,8 @@ public final class Core implements LoopHost {
                 + " 'device join INVITE_FILE'.");
       }
       workspace =
-          new Workspace(engine, identity, organization, random, bundleLimit, cluster::forDates);
+          new Workspace(
+              engine, identity, organization, random, this::now, bundleLimit, cluster::forDates);
     }
     return workspace;
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ public final class Workspace {
       Identity identity,
       Organization organization,
       Random random,
+      Supplier<@Nullable Instant> clock,
       int bundleLimit,
       Supplier<@Nullable ClusterMap> cluster) {
     this.engine = engine;
@@ -70,7 +72,8 @@ public final class Workspace {
     keyring =
         new DeviceKeyring(verifiedStore, holds, identity.id(), keys, recorder, coverage, trust);
     documents =
-        new Documents(verifiedStore, outbox, keyring, identity.signer(), random, bundleLimit);
+        new Documents(
+            verifiedStore, outbox, keyring, identity.signer(), random, clock, bundleLimit);
     directory = new Directory(this);
     administration = new Administration(this);
   }

@@ -59,7 +59,7 @@ public final class Program {
     return networkLoop;
   }
 
-  long clockMillis() {
+  public long clockMillis() {
     return clockOffsetMillis + (long) (scheduler.now() * clockRate / MILLI);
   }
 

@@ -106,6 +106,13 @@ export function count(number, noun) {
   return `${number.toLocaleString()} ${noun}${number === 1 ? '' : 's'}`;
 }
 
+/** An instant, in the reader's language and time zone. */
+export function moment(instant) {
+  const day = { year: 'numeric', month: 'short', day: 'numeric' };
+  const time = { hour: '2-digit', minute: '2-digit', timeZoneName: 'short' };
+  return new Date(instant).toLocaleString(undefined, { ...day, ...time });
+}
+
 export function sentence(text) {
   return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith('.') ? '' : '.');
 }

@@ -2,7 +2,7 @@
 
 import { call, lines } from './api.js';
 import { differences } from './differences.js';
-import { button, count, fill, h, sentence, sheet } from './dom.js';
+import { button, count, fill, h, moment, sentence, sheet } from './dom.js';
 import { Editor } from './editor.js';
 import { reportForm } from './form.js';
 import { captionOf, labelOf } from './layout.js';
@@ -60,10 +60,12 @@ export function showHistory(editor, canWrite) {
   }
 
   function item(row, index) {
-    const [{ author, held }] = row.revisions;
+    const [{ author, held, written_at: written, stored_by: stored }] = row.revisions;
     const detail = [
       author,
       row.revisions.length > 1 && count(row.revisions.length, 'edit'),
+      written && `${moment(written)} by its clock`,
+      stored && `on the servers by ${moment(stored)}, they say`,
       held && 'held, without effect',
       index === 0 && 'the present report',
     ];
