@@ -104,6 +104,16 @@
         <version>2.0.18</version>
       </dependency>
       <dependency>
+        <groupId>dev.harrel</groupId>
+        <artifactId>json-schema</artifactId>
+        <version>1.8.2</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-csv</artifactId>
+        <version>1.14.1</version>
+      </dependency>
+      <dependency>
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>

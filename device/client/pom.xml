@@ -39,6 +39,14 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.harrel</groupId>
+      <artifactId>json-schema</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-csv</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.blindrelay</groupId>
       <artifactId>blindrelay-format</artifactId>
       <version>${project.version}</version>

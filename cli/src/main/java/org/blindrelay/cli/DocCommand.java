@@ -32,6 +32,10 @@ import picocli.CommandLine.Parameters;
   DocEditCommands.Status.class,
   DocEditCommands.Undo.class,
   DocEditCommands.Redo.class,
+  SignOffCommands.Review.class,
+  SignOffCommands.Sign.class,
+  SignOffCommands.Read.class,
+  SignOffCommands.Issue.class,
   DocPastCommands.Export.class,
   DocPastCommands.Verify.class,
   DocPastCommands.Snapshots.class

@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.blindrelay.access.Organization;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.IssuedReport;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.VerifiedHistory;
@@ -72,7 +74,9 @@ final class DocPastCommands {
     }
   }
 
-  @Command(name = "verify", description = "Check an exported history. Needs no device.")
+  @Command(
+      name = "verify",
+      description = "Check an issued report or an exported history. Needs no device.")
   static final class Verify implements Callable<Integer> {
     @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
     @Nullable Path file;
@@ -80,7 +84,7 @@ final class DocPastCommands {
     @Option(
         names = "--org",
         paramLabel = "FILE",
-        description = "The organization's public file, which the history must belong to.")
+        description = "The organization's public file, which it must belong to.")
     @Nullable Path organizationFile;
 
     @Mixin Report report;
@@ -101,17 +105,13 @@ final class DocPastCommands {
     public Integer call() throws IOException {
       VerifiedHistory history;
       try (Input input = Input.open(file)) {
+        if (input.await() == '<') {
+          return show(IssuedReport.verify(input.stream()));
+        }
         history = VerifiedHistory.read(input.stream());
       }
       Organization named = history.organization();
-      if (organizationFile == null) {
-        Output.warn("anyone can found an organization of that name; pass --org to check it");
-      } else if (!Input.parse(organizationFile, Organization::fromJson)
-          .toJson()
-          .equals(named.toJson())) {
-        throw new BlindrelayException(
-            "the history belongs to another organization than " + organizationFile + " describes");
-      }
+      checkOrganization(named);
       List<String> lines = new ArrayList<>();
       history.revisions().forEach(revision -> lines.add(HistoryText.describe(revision)));
       lines.add(Json.print(history.value()));
@@ -136,6 +136,37 @@ final class DocPastCommands {
               history.revisions()),
           lines);
       return Exit.OK;
+    }
+
+    private int show(IssuedReport issued) throws IOException {
+      checkOrganization(issued.organization());
+      JsonObject outcome = Report.toTree(issued);
+      outcome.addProperty("organization", issued.organization().name());
+      outcome.addProperty("organization_checked", organizationFile != null);
+      String verdict =
+          ("Verified " + issued.document() + " of " + issued.organization().name() + ", with ")
+              + (Output.count(issued.attachments().size(), "attachment")
+                  + ". An approver's device, ")
+              + (issued.device().brief() + ", signed it off as " + issued.signer() + " at ")
+              + (issued.signedAt() + " by its own clock.");
+      report.print(
+          outcome,
+          List.of(
+              HistoryText.printable(verdict),
+              "Seal " + issued.seal(),
+              "The file cannot show whether it was amended later, or whether its signer had lost the role."));
+      return Exit.OK;
+    }
+
+    private void checkOrganization(Organization named) throws IOException {
+      if (organizationFile == null) {
+        Output.warn("anyone can found an organization of that name; pass --org to check it");
+      } else if (!Input.parse(organizationFile, Organization::fromJson)
+          .toJson()
+          .equals(named.toJson())) {
+        throw new BlindrelayException(
+            "the file belongs to another organization than " + organizationFile + " describes");
+      }
     }
   }
 

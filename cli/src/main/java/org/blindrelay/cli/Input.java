@@ -99,11 +99,15 @@ final class Input implements AutoCloseable {
     return stream;
   }
 
-  /** Waits for the first byte or the end, by when an earlier command in a pipe has let go. */
-  void await() throws IOException {
+  /**
+   * Waits for the first byte or the end, by when an earlier command in a pipe has let go. It
+   * returns that byte, and leaves it unread.
+   */
+  int await() throws IOException {
     stream.mark(1);
-    stream.read();
+    int first = stream.read();
     stream.reset();
+    return first;
   }
 
   /** Reads the next line, or returns null at the end. */

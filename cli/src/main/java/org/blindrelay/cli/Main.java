@@ -117,6 +117,8 @@ public final class Main {
         new RosterCommand(home),
         new RecoveryCommand(home),
         new DocCommand(home),
+        new FormCommand(home),
+        new CsvCommand(home),
         new IndexCommand(home),
         new QueryCommands.Find(home),
         new QueryCommands.Search(home),

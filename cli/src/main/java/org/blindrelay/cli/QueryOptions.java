@@ -14,6 +14,7 @@ import org.blindrelay.client.Filter;
 import org.blindrelay.client.Group;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
+import org.blindrelay.client.SignOff;
 import org.blindrelay.client.Space;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
@@ -64,6 +65,12 @@ final class QueryOptions {
   @Option(names = "--conflicts", description = "Only those with conflicts.")
   boolean conflicts;
 
+  @Option(names = "--sign-off", paramLabel = "STATE", description = "unsigned, signed or amended.")
+  SignOff.@Nullable State signOff;
+
+  @Option(names = "--csv", description = "Print all that are found as CSV.")
+  boolean csv;
+
   @Option(
       names = "--sort",
       paramLabel = "INDEX[:desc]",
@@ -104,6 +111,20 @@ final class QueryOptions {
   void run(Home home, Function<Space, Filter> also) {
     Query query = query();
     String group = countBy;
+    if (csv) {
+      if (group != null || report.json || limit != Query.DEFAULT_LIMIT) {
+        throw new Exit.UsageException("--csv does not go with --count-by, --json or --limit.");
+      }
+      home.run(
+          device -> {
+            Space space = device.space(spaceName);
+            space
+                .spreadsheets()
+                .exportQuery(query.where(also.apply(space)), Output.RESULTS)
+                .forEach(Output::warn);
+          });
+      return;
+    }
     if (group == null) {
       Listing listing = new Listing(report, "rows");
       end(
@@ -180,6 +201,9 @@ final class QueryOptions {
     present.forEach(index -> filters.add(Filter.has(index)));
     if (status != null) {
       filters.add(Filter.status(status));
+    }
+    if (signOff != null) {
+      filters.add(Filter.signOff(signOff));
     }
     if (conflicts) {
       filters.add(Filter.hasConflicts());

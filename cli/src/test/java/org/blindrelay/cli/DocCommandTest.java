@@ -160,6 +160,39 @@ class DocCommandTest {
   }
 
   @Test
+  void aReportOnTheFirmsFormIsSignedAmendedIssuedAndVerified() {
+    String out =
+        shell.ok(
+            HOME
+                + ("form=" + Checkout.ROOT.resolve("example/forms/thickness.json") + "\n")
+                + """
+                id=$(blindrelay form publish "$form" s)
+                echo '{"$form": "'$id'", "vessel": "A", "date": "2027-01-05", "gauge": {"serial": "7"}}' |
+                  blindrelay doc put s hull
+                load() { printf 'Point;Measured\\nf12;%s' $1 | blindrelay csv import s --table hull /readings --key point; }
+                load 11,5
+                blindrelay doc review s hull | awk '/^Version/ { print $2 }' > version
+                blindrelay doc sign s hull "$(cat version)"
+                load 7,9
+                blindrelay doc review s hull
+                blindrelay query s --sign-off amended --csv
+                blindrelay doc issue s hull > hull.html
+                BLINDRELAY_HOME= blindrelay doc verify hull.html --org org.json
+                """);
+    assertThat(out)
+        .contains(
+            "amended /readings/0/measured: 11.5 -> 7.9",
+            "\n\"hull\",",
+            "Verified hull of Tidewater");
+    shell.fails(
+        Exit.FAILED,
+        HOME + "blindrelay doc sign s hull $(cat version) --reason x",
+        "not the present version");
+    shell.fails(
+        Exit.FAILED, "sed 's/>11.5</>12.5</' hull.html | blindrelay doc verify", "was changed");
+  }
+
+  @Test
   void anEditStopsAtItsFirstBadLineAndAppliesNoPartOfIt() {
     shell.fails(
         Exit.FAILED,

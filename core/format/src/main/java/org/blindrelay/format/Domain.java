@@ -36,7 +36,10 @@ public enum Domain {
   CONTROL(50),
   CALLSIGN(60),
   CONSIGNMENT(61),
-  COURIER(62);
+  COURIER(62),
+  SEAL(70),
+  SEALED_CONTENT(71),
+  FORM(72);
 
   final int tag;
 

@@ -229,6 +229,15 @@ public interface Document {
    */
   void exportHistory(OutputStream out);
 
+  /** Signing it off, reading what was signed, and issuing that. */
+  SignOffs signOffs();
+
+  /** The form that its value names under {@link Form#KEY}. Throws if that is not on this device. */
+  Optional<Form> form();
+
+  /** Where it breaks that form. No edit or merge is refused for this, but a sign-off is. */
+  List<Form.Problem> problems();
+
   /** The latest published snapshots, newest first, with what this device's audits found. */
   List<SnapshotInfo> snapshots();
 

@@ -126,6 +126,11 @@ public sealed interface Filter {
     return equal(Index.CONFLICTS, true);
   }
 
+  /** Documents with this {@link SignOffs#state}. */
+  static Filter signOff(SignOff.State state) {
+    return equal(Index.SIGN_OFF, Fields.valueOf(state));
+  }
+
   /** Documents that pass all of these. */
   static Filter and(Filter... filters) {
     return new And(List.of(filters));

@@ -23,6 +23,9 @@ public record Index(String name, Kind kind, List<String> pointers) {
   /** The built-in field index of whether a document has conflicts. */
   public static final String CONFLICTS = "$conflicts";
 
+  /** The built-in field index of each {@link SignOff.State}, in lower case. */
+  public static final String SIGN_OFF = "$sign_off";
+
   public static final int MAX_PER_SPACE = 64;
   public static final int MAX_POINTERS = 32;
 

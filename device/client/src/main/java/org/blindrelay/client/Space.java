@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Membership;
 import org.blindrelay.client.internal.SpaceEviction;
@@ -65,6 +66,16 @@ public final class Space {
   /** The document with that name, which need not exist yet. */
   public Document document(String documentName) {
     return core.documents().document(core, id, documentName);
+  }
+
+  /** The forms that its admins have published. */
+  public Forms forms() {
+    return new StoredForms(core.documents(), core, id);
+  }
+
+  /** Imports and exports CSV. */
+  public Spreadsheets spreadsheets() {
+    return new Spreadsheets(core, this);
   }
 
   /** The names of the documents, in order of code point. Throws if they do not fit the heap. */

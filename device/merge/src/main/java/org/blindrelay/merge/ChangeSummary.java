@@ -22,6 +22,9 @@ public final class ChangeSummary {
       distinct.add("undo");
     }
     for (Operation operation : operations(plaintext)) {
+      if (TextMark.isAny(operation)) {
+        distinct.add(TextMark.FORM.is(operation) ? "publish a form" : "sign off");
+      }
       if (operation.isMark()) {
         continue;
       }
@@ -61,7 +64,8 @@ public final class ChangeSummary {
 
   /** Whether a change does nothing, as one that only joins heads. */
   public static boolean isEmpty(byte[] plaintext) {
-    return operations(plaintext).stream().allMatch(WriteMark::is);
+    return operations(plaintext).stream()
+        .allMatch(each -> WriteMark.is(each) || TextMark.isAny(each));
   }
 
   /** Whether a change attaches any file. */

@@ -87,6 +87,7 @@ record Operation(Kind kind, Path path, Place place, long subject, Value value, l
         || GuessMark.is(this)
         || Lineage.markedBy(this) != null
         || WriteMark.is(this)
+        || TextMark.isAny(this)
         || PieceMark.is(this);
   }
 

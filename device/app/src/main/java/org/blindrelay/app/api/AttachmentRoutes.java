@@ -17,8 +17,6 @@ import org.blindrelay.merge.Attachments;
 /** Attachments, streamed both ways. Whatever one holds, it is served as bytes and never a page. */
 final class AttachmentRoutes {
   private static final String PATH = Targets.DOCUMENT + "/attachments/{attachment}";
-  private static final Map<String, String> DOWNLOAD =
-      Map.of("Content-Type", "application/octet-stream", "Content-Disposition", "attachment");
 
   private final Targets targets;
 
@@ -49,7 +47,7 @@ final class AttachmentRoutes {
   }
 
   private void download(Call call) throws IOException {
-    OutputStream out = call.stream(DOWNLOAD);
+    OutputStream out = call.download();
     holder(call).attachment(call.name("attachment"), out);
     out.flush();
   }

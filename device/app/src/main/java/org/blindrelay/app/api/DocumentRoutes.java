@@ -21,6 +21,7 @@ import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SignOff;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.ConflictedVersionException;
@@ -44,6 +45,8 @@ final class DocumentRoutes {
       Map<String, Hash> attachmentIds,
       List<Held> held,
       List<String> warnings,
+      SignOff.State signOff,
+      List<SignOff> signOffs,
       @Nullable List<Integer> selection,
       @Nullable Integer index) {}
 
@@ -94,6 +97,7 @@ final class DocumentRoutes {
   }
 
   private static View viewOf(Document document, List<Hash> heads, Fields asked) {
+    SignOff.State state = document.signOffs().state();
     return new View(
         document.name(),
         document.read(),
@@ -104,8 +108,14 @@ final class DocumentRoutes {
         document.attachmentIds(),
         held(document),
         document.warnings(),
+        state,
+        signOffs(document, state),
         selection(document, asked),
         index(document, asked));
+  }
+
+  private static List<SignOff> signOffs(Document document, SignOff.State state) {
+    return state == SignOff.State.UNKNOWN ? List.of() : document.signOffs().list();
   }
 
   /** Where a list's item of an earlier version is now, if that is asked and it is still there. */

@@ -8,11 +8,12 @@ import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Filter;
+import org.blindrelay.client.SignOff;
 
 /** Reads a filter from JSON: an object whose conditions must all hold. */
 final class Filters {
   private static final String[] KEYS =
-      "index equal less at_most greater at_least starts_with matches has status has_conflicts and or not"
+      "index equal less at_most greater at_least starts_with matches has status has_conflicts sign_off and or not"
           .split(" ", -1);
 
   private Filters() {}
@@ -39,6 +40,7 @@ final class Filters {
       case "or" -> Filter.or(children(fields, key));
       case "not" -> Filter.not(parse(value));
       case "status" -> Filter.status(fields.constant(key, DocumentStatus.class));
+      case "sign_off" -> Filter.signOff(fields.constant(key, SignOff.State.class));
       case "has_conflicts" -> asFlagged(fields, key, Filter.hasConflicts());
       default -> onIndex(fields, key, fields.requiredText("index"), value);
     };

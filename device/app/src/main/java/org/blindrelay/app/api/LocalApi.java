@@ -47,6 +47,7 @@ public final class LocalApi implements AutoCloseable {
     new HistoryRoutes(targets).addTo(routes.with(Load.HISTORY));
     new AttachmentRoutes(targets).addTo(routes);
     new QueryRoutes(targets).addTo(routes);
+    new ReportRoutes(targets).addTo(routes);
     byte[] draftKey = device.core().identity().secrets().draftKey();
     routes.add("GET", "/v1/draft-key", call -> Map.of("key", draftKey));
     routes.addStream("GET", "/v1/events", call -> events.stream(call, syncRoutes::status));

@@ -41,6 +41,7 @@ final class QueryRoutes {
     routes.add("DELETE", SPACE + "/indexes/{index}", this::drop);
     Routes queries = routes.with(Load.QUERY);
     queries.add("POST", SPACE + "/query", this::query);
+    queries.addStream("POST", SPACE + "/query/csv", this::export);
     queries.add("POST", SPACE + "/deleted", this::deleted);
     queries.add("POST", SPACE + "/held", this::held);
     queries.add("POST", SPACE + "/count", this::count);
@@ -74,14 +75,22 @@ final class QueryRoutes {
 
   private QueryResult query(Call call) throws IOException {
     Fields body = call.fields("where", "order_by", "descending", "limit", "after", "select");
-    Query query =
-        Query.all().where(where(body)).limit(body.number("limit", 1, MAX_ROWS, USUAL_ROWS));
-    String order = body.text("order_by").orElse(Index.NAME);
-    query = body.flag("descending") ? query.orderByDescending(order) : query.orderBy(order);
+    Query query = ordered(body).limit(body.number("limit", 1, MAX_ROWS, USUAL_ROWS));
     query = body.text("after").map(query::after).orElse(query);
     QueryResult result = targets.space(call).query(query);
     result.rows().forEach(row -> select(body, row));
     return result;
+  }
+
+  private static Query ordered(Fields body) {
+    Query query = Query.all().where(where(body));
+    String order = body.text("order_by").orElse(Index.NAME);
+    return body.flag("descending") ? query.orderByDescending(order) : query.orderBy(order);
+  }
+
+  private void export(Call call) throws IOException {
+    Query query = ordered(call.fields("where", "order_by", "descending"));
+    targets.space(call).spreadsheets().exportQuery(query, call.download());
   }
 
   private QueryResult deleted(Call call) throws IOException {

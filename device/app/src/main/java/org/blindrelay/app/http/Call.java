@@ -146,6 +146,12 @@ public final class Call {
     };
   }
 
+  /** A {@link #stream} that a browser saves, and never runs as a page. */
+  public OutputStream download() {
+    return stream(
+        Map.of("Content-Type", "application/octet-stream", "Content-Disposition", "attachment"));
+  }
+
   private String text() throws IOException {
     return utf8(received != null ? received : body(MAX_JSON_BYTES).readAllBytes());
   }

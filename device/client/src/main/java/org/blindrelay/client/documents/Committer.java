@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.blindrelay.access.Role;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
@@ -139,6 +140,15 @@ final class Committer {
       }
     }
     return edit.id();
+  }
+
+  /** Commits a change that has effect only if it is made under a grant of that role. */
+  Hash commitAs(Role role, Address address, Consumer<Transaction> edit) {
+    checkWritable(address.space());
+    ChangeContext context = shared.keyring().writeContext(address.space(), role);
+    narrowFrontier(address);
+    List<Request> request = List.of(new Request(address, edit, List.of(), true, null));
+    return cache.with(address, document -> prepare(request, context, document)).get(0).get();
   }
 
   /** Makes an edit that is too large for one change, split on a copy. Returns its last change. */

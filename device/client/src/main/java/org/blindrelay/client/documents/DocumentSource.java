@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.internal.Keyring;
 import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.ChangeSummary;
@@ -109,6 +111,13 @@ final class DocumentSource {
   Map<Hash, Instant> storedBy() {
     List<Long> positions = store().positions(address.topic(), 0, Integer.MAX_VALUE);
     return shared.outbox().receipts().times(address.space(), positions);
+  }
+
+  /** Whether the grant under which a change was made gives its author at least this role. */
+  boolean gives(ChangeContext context, Role role) {
+    SpaceAccess access = shared.verifiedStore().access(address.space());
+    return access.has(context.grant())
+        && access.record(context.grant()).gives(context.author(), role);
   }
 
   /** Whether this device made it. */

@@ -2,12 +2,18 @@ package org.blindrelay.client.documents;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.blindrelay.access.Role;
 import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Document;
@@ -34,10 +40,13 @@ final class ShortDocument {
   private final ChangeCipher cipher;
   private final Function<String, Topic> topics;
   private final Map<Hash, ContentKey> epochKeys = new HashMap<>();
+  private final Hash space;
+  private final Set<ChangeContext> approvers = new HashSet<>();
   private final List<Change> changes = new ArrayList<>();
 
   private ShortDocument(DocumentSource source) {
     topic = source.address.topic();
+    space = source.address.space();
     cipher = source.shared.cipher();
     topics = source.shared.keyring().topics(source.address.space());
   }
@@ -66,6 +75,9 @@ final class ShortDocument {
       }
       document.epochKeys.put(slice.epoch(), key);
       document.changes.addAll(slice.changes());
+      if (source.gives(slice.header().context(), Role.APPROVER)) {
+        document.approvers.add(slice.header().context());
+      }
       if (document.bytes() > MAX_BYTES) {
         return null;
       }
@@ -77,18 +89,29 @@ final class ShortDocument {
     return changes.stream().mapToInt(change -> change.ciphertext().length).sum();
   }
 
+  interface Reader<T> {
+    T read(Document merged, Past past, Supplier<Seals> seals);
+  }
+
   /** Merges it, and hands the result and its history to the reader. */
-  <T> T merge(BiFunction<Document, Past, T> reader) {
+  <T> T merge(Reader<T> reader) {
     Map<Hash, DocumentKey> own = new HashMap<>();
     epochKeys.forEach((epoch, key) -> own.put(epoch, DocumentKey.of(key, topic)));
     DocumentKeys keys = new DocumentKeys(cipher.fork(), own::get);
-    Document merged = new Document(name -> DocumentNames.isOf(topic, name, topics));
+    Predicate<String> isName = name -> DocumentNames.isOf(topic, name, topics);
+    Document merged = new Document(isName);
     List<org.blindrelay.merge.Change> opened = new ArrayList<>();
     for (Change change : changes) {
       DocumentKey key = Objects.requireNonNull(own.get(change.context().epoch()));
       opened.add(keys.decrypt(key, change, false));
     }
     PieceMark.finished(opened).forEach(merged::apply);
-    return reader.apply(merged, opened::forEach);
+    Past byApprovers =
+        action ->
+            IntStream.range(0, changes.size())
+                .filter(i -> approvers.contains(changes.get(i).context()))
+                .mapToObj(opened::get)
+                .forEach(action);
+    return reader.read(merged, opened::forEach, () -> new Seals(byApprovers, space, isName));
   }
 }

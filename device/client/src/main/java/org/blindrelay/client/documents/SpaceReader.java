@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SignOff;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
@@ -50,6 +51,7 @@ public final class SpaceReader {
       DocumentStatus status,
       boolean hasConflicts,
       boolean isTooLarge,
+      SignOff.State signOff,
       Hash digest) {
     public boolean exists() {
       return value != null || isTooLarge;
@@ -58,12 +60,12 @@ public final class SpaceReader {
     /** The same document with so many held bundles, which show in nothing else but are news. */
     Shown holding(long bundles) {
       Hash withHeld = new Encoder().id(digest).varint(bundles).hash();
-      return new Shown(name, value, json, status, hasConflicts, isTooLarge, withHeld);
+      return new Shown(name, value, json, status, hasConflicts, isTooLarge, signOff, withHeld);
     }
 
     /** The same document without its value, as when that is too large to index. */
     public Shown tooLarge() {
-      return new Shown(name, null, "", status, false, true, digest);
+      return new Shown(name, null, "", status, false, true, signOff, digest);
     }
   }
 
@@ -207,7 +209,8 @@ public final class SpaceReader {
             : ShortDocument.read(new DocumentSource(shared, address));
     if (brief != null) {
       return new Reading(
-          brief.bytes(), () -> brief.merge((merged, past) -> show(merged, past, status, false)));
+          brief.bytes(),
+          () -> brief.merge((merged, past, seals) -> show(merged, past, seals, status, false)));
     }
     Shown shown = show(address, status, isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
@@ -215,16 +218,25 @@ public final class SpaceReader {
 
   private Shown show(Address address, DocumentStatus status, boolean isPreview, LogView view) {
     try {
-      Past past = new StoredPast(new DocumentSource(shared, address), isPreview);
-      return documents.show(address, false, merged -> show(merged, past, status, isPreview));
+      StoredPast past = new StoredPast(new DocumentSource(shared, address), isPreview);
+      return documents.show(
+          address, false, merged -> show(merged, past, past::seals, status, isPreview));
     } catch (TooLargeException e) {
       String name = new DocumentSource(shared, address).firstName().orElse(null);
       return new Shown(
-          name, null, "", status, false, true, new Encoder().varint(view.end()).hash());
+          name,
+          null,
+          "",
+          status,
+          false,
+          true,
+          SignOff.State.UNKNOWN,
+          new Encoder().varint(view.end()).hash());
     }
   }
 
-  private static Shown show(Document merged, Past past, DocumentStatus status, boolean isPreview) {
+  private static Shown show(
+      Document merged, Past past, Supplier<Seals> seals, DocumentStatus status, boolean isPreview) {
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
@@ -234,8 +246,13 @@ public final class SpaceReader {
     Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
     seen.string(status.name()).string(conflicts.toString());
     merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
+    SignOff.State signOff = Seals.stateOf(merged, json, !conflicts.isEmpty(), seals);
+    if (signOff != SignOff.State.UNSIGNED) {
+      seen.string(signOff.name());
+    }
     boolean isTooLarge = exists && value == null;
-    return new Shown(name, value, json, status, !conflicts.isEmpty(), isTooLarge, seen.hash());
+    return new Shown(
+        name, value, json, status, !conflicts.isEmpty(), isTooLarge, signOff, seen.hash());
   }
 
   static List<Conflict> conflicts(Document merged, StoredPast past) {

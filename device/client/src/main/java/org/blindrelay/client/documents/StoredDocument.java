@@ -25,9 +25,11 @@ import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Form;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Revision;
+import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.Version;
 import org.blindrelay.client.lines.Pieces;
@@ -109,6 +111,26 @@ final class StoredDocument implements Document {
   @Override
   public List<HeldEdits> held() {
     return locked(() -> HeldWork.of(source()));
+  }
+
+  @Override
+  public SignOffs signOffs() {
+    return new StoredSignOffs(this, documents, host, space);
+  }
+
+  @Override
+  public Optional<Form> form() {
+    JsonObject naming = new JsonObject();
+    get("/" + Form.KEY).ifPresent(id -> naming.add(Form.KEY, id));
+    return new StoredForms(documents, host, space).of(naming);
+  }
+
+  @Override
+  public List<Form.Problem> problems() {
+    return viewExisting(
+            merged ->
+                new FixedVersion(merged.value(), merged.attachments(), documents, host, space))
+        .problems();
   }
 
   @Override
@@ -594,7 +616,7 @@ final class StoredDocument implements Document {
     return documents.locked(host, action);
   }
 
-  private DocumentSource withHistory() {
+  DocumentSource withHistory() {
     requireHistory();
     return source();
   }

@@ -107,6 +107,12 @@ public final class DeviceKeyring implements Keyring {
     return choice.context;
   }
 
+  @Override
+  public ChangeContext writeContext(Hash space, Role role) {
+    Hash grant = recorder.authority(verifiedStore.access(space), role);
+    return ChangeContext.of(space, self, grant, writeContext(space).epoch());
+  }
+
   /** The context in which another writer, knowing what this device knows, would write. */
   public ChangeContext contextOf(Hash space, PublicKey author) {
     Hash grant = Recorder.grantOf(verifiedStore.access(space), author, Role.WRITER);

@@ -2,6 +2,7 @@ package org.blindrelay.client.internal;
 
 import java.util.List;
 import java.util.function.Function;
+import org.blindrelay.access.Role;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
@@ -17,6 +18,9 @@ public interface Keyring {
    * removal, and throws a message for the user if the device may not write.
    */
   ChangeContext writeContext(Hash space);
+
+  /** The same under a grant of at least this role, so that the change is held if that ends. */
+  ChangeContext writeContext(Hash space, Role role);
 
   /** An epoch's key. Null means that it has not arrived yet. */
   @Nullable ContentKey key(Hash space, Hash epoch);

@@ -58,7 +58,7 @@ public final class Pieces implements Undo.Listener {
   }
 
   /** Edits that make the document equal to the value. All have been tried on a copy of it. */
-  static List<Consumer<Transaction>> of(
+  public static List<Consumer<Transaction>> of(
       JsonObject value, int printedBytes, WholeDocument document) {
     Consumer<Transaction> whole = edit -> edit.put(value);
     if (printedBytes <= SURELY_SMALL_BYTES && document.footprint() <= SURELY_SMALL_FOOTPRINT) {

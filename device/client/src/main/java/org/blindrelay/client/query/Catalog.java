@@ -306,7 +306,15 @@ final class Catalog {
     String json = keep ? shown.json() : "";
     Entry entry =
         new Entry(
-            topic, name, shown.status(), shown.hasConflicts(), shown.digest(), place, json, terms);
+            topic,
+            name,
+            shown.status(),
+            shown.hasConflicts(),
+            shown.signOff(),
+            shown.digest(),
+            place,
+            json,
+            terms);
     rows.put(rows.key(Kind.ENTRY, number), entry.encode());
     if (examined.wasRead) {
       rows.put(numberKey(topic), new Encoder().varint(number).varint(progress.round).toBytes());

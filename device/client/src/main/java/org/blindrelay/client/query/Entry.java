@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SignOff;
 import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -25,14 +26,18 @@ record Entry(
     String name,
     DocumentStatus status,
     boolean hasConflicts,
+    SignOff.State signOff,
     Hash digest,
     long feedPlace,
     String json,
     Collection<Term> terms) {
 
+  private static final List<SignOff.State> STATES = List.of(SignOff.State.values());
+
   /** What the document showed. Its value must have been kept. */
   Shown shown() {
-    return new Shown(name, Json.parsePrinted(json), json, status, hasConflicts, false, digest);
+    return new Shown(
+        name, Json.parsePrinted(json), json, status, hasConflicts, false, signOff, digest);
   }
 
   /** Without the terms that sorting does not need, which may be most of it. */
@@ -40,7 +45,7 @@ record Entry(
     List<Term> keys = new ArrayList<>(terms);
     keys.removeIf(term -> !term.sorts());
     return new Entry(
-        topic, name, status, hasConflicts, digest, feedPlace, json, new ArrayList<>(keys));
+        topic, name, status, hasConflicts, signOff, digest, feedPlace, json, new ArrayList<>(keys));
   }
 
   /** About its bytes in memory. */
@@ -62,18 +67,26 @@ record Entry(
 
   byte[] encode() {
     Encoder out = new Encoder().id(topic).string(name).string(status.name());
-    out.u8(hasConflicts ? 1 : 0).id(digest).varint(feedPlace).string(json);
+    out.u8(STATES.indexOf(signOff) << 1 | (hasConflicts ? 1 : 0))
+        .id(digest)
+        .varint(feedPlace)
+        .string(json);
     terms.forEach(t -> out.u8(t.index() << 1 | (t.sorts() ? 1 : 0)).bytes(t.value().array));
     return out.toBytes();
   }
 
   static Entry decode(byte[] encoded) {
     Decoder in = new Decoder(encoded);
+    Topic topic = in.topic();
+    String name = in.string();
+    DocumentStatus status = DocumentStatus.valueOf(in.string());
+    int flags = in.u8();
     return new Entry(
-        in.topic(),
-        in.string(),
-        DocumentStatus.valueOf(in.string()),
-        in.u8() == 1,
+        topic,
+        name,
+        status,
+        (flags & 1) == 1,
+        STATES.get(flags >> 1),
         in.hash(),
         in.varint(),
         in.string(),

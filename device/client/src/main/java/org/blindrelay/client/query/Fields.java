@@ -7,7 +7,6 @@ import com.google.gson.JsonObject;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
-import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Index;
 import org.blindrelay.merge.Pointer;
 
@@ -35,7 +34,7 @@ public final class Fields {
   }
 
   /** A status as the built-in index has it. */
-  public static String valueOf(DocumentStatus status) {
+  public static String valueOf(Enum<?> status) {
     return status.name().toLowerCase(Locale.ROOT);
   }
 

@@ -29,11 +29,12 @@ import org.blindrelay.store.Keys;
 /** A space's indexes, numbered: first the built-in ones, then the declared ones in order. */
 record Schema(List<Index> declared) {
   /** Rises when a value gives other terms than it did, so that indexes are made again. */
-  private static final int TERMS_VERSION = 1;
+  private static final int TERMS_VERSION = 2;
 
   static final int NAME = 0;
   static final int STATUS = 1;
   private static final int CONFLICTS = 2;
+  private static final int SIGN_OFF = 3;
 
   /** Lists the documents that no query can judge. They have a name, but no status. */
   static final int TOO_LARGE = 127;
@@ -44,7 +45,8 @@ record Schema(List<Index> declared) {
   /** Each takes some 400 bytes of the heap while it is entered. */
   private static final long MAX_TERMS = Footprint.LIMIT / 400;
 
-  private static final List<String> BUILT_IN = List.of(Index.NAME, Index.STATUS, Index.CONFLICTS);
+  private static final List<String> BUILT_IN =
+      List.of(Index.NAME, Index.STATUS, Index.CONFLICTS, Index.SIGN_OFF);
 
   /** A damaged row counts as no declaration, so that declaring again mends it. */
   static Schema load(Engine engine, Hash space) {
@@ -144,6 +146,7 @@ record Schema(List<Index> declared) {
     terms.add(new Term(STATUS, new Bytes(Values.encode(Fields.valueOf(shown.status()))), true));
     byte[] conflicts = Values.encode(new JsonPrimitive(shown.hasConflicts()));
     terms.add(new Term(CONFLICTS, new Bytes(conflicts), true));
+    terms.add(new Term(SIGN_OFF, new Bytes(Values.encode(Fields.valueOf(shown.signOff()))), true));
     for (int i = 0; i < declared.size(); i++) {
       Index index = declared.get(i);
       if (index.kind() == Index.Kind.FIELD) {

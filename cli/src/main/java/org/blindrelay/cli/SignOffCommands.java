@@ -1,0 +1,195 @@
+package org.blindrelay.cli;
+
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.client.Difference;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.SignOff;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParentCommand;
+
+/** The {@code doc} subcommands that review a report, sign it off and issue it. */
+final class SignOffCommands {
+  private static final int VERSION_DIGITS = 32;
+
+  private SignOffCommands() {}
+
+  /** A version's heads in one word that can be typed. */
+  private static String nameOf(List<Hash> heads) {
+    return new Encoder().ids(heads).hash().toString().substring(0, VERSION_DIGITS);
+  }
+
+  /** Which sign-off a command is about. */
+  static final class Choice {
+    @Option(names = "--sign-off", paramLabel = "ID", description = "Default: the one that stands.")
+    @Nullable String id;
+
+    Hash in(Document document) {
+      if (document.signOffs().state() == SignOff.State.AMENDED) {
+        Output.warn("it has amendments that are not signed, and are left out; see 'doc review'");
+      }
+      return id == null
+          ? document.signOffs().current().id()
+          : DocPastCommands.resolve(document, List.of(id)).get(0);
+    }
+  }
+
+  @Command(
+      name = "review",
+      description =
+          "Show a report with its problems, sign-offs and amendments, and name its version.")
+  static final class Review implements Runnable {
+    @ParentCommand DocCommand parent;
+    @Mixin DocCommand.Target target;
+    @Mixin Report report;
+
+    record Signed(SignOff signOff, List<Difference> amendments, @Nullable String warning) {}
+
+    record Outcome(
+        String version,
+        JsonObject value,
+        SignOff.State state,
+        int conflicts,
+        List<Form.Problem> problems,
+        List<Signed> signOffs) {}
+
+    @Override
+    public void run() {
+      Outcome found = parent.read(target, Review::read);
+      List<String> lines = new ArrayList<>();
+      found.problems.forEach(
+          each -> lines.add("Problem: " + each.pointer() + " " + each.message()));
+      for (Signed signed : found.signOffs) {
+        lines.add(describe(signed.signOff));
+        signed.amendments.forEach(each -> lines.add("    amended " + HistoryText.describe(each)));
+        if (signed.warning != null) {
+          lines.add("    " + signed.warning);
+        }
+      }
+      lines.add(
+          "Version "
+              + found.version
+              + " is "
+              + Output.word(found.state)
+              + ", with "
+              + Output.count(found.conflicts, "conflict")
+              + ".");
+      lines.replaceAll(HistoryText::printable);
+      lines.add(0, Json.pretty(found.value));
+      report.print(found, lines);
+    }
+
+    private static Outcome read(Document document) {
+      return new Outcome(
+          nameOf(document.heads()),
+          document.read(),
+          document.signOffs().state(),
+          document.conflicts().size(),
+          document.problems(),
+          document.signOffs().list().stream().map(each -> compare(document, each)).toList());
+    }
+
+    /** A sign-off that cannot be read must not keep an approver from replacing it. */
+    private static Signed compare(Document document, SignOff signOff) {
+      try {
+        return new Signed(
+            signOff,
+            signOff.replaced() ? List.of() : document.signOffs().amendments(signOff.id()),
+            null);
+      } catch (BlindrelayException e) {
+        return new Signed(signOff, List.of(), e.getMessage());
+      }
+    }
+  }
+
+  private static String describe(SignOff signOff) {
+    return (signOff.id().brief() + "  signed off by " + signOff.signer())
+        + (" at " + signOff.signedAt() + " (signer's clock)")
+        + (signOff.reason().isEmpty() ? "" : ": " + signOff.reason())
+        + (signOff.replaced() ? "  (replaced)" : "");
+  }
+
+  @Command(
+      name = "sign",
+      description = "Sign off the version that 'doc review' showed. Needs an approver or admin.")
+  static final class Sign implements Runnable {
+    @ParentCommand DocCommand parent;
+    @Mixin DocCommand.Target target;
+
+    @Parameters(index = "2", paramLabel = "VERSION", description = "From 'doc review'.")
+    String version;
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Needed to take amendments in.")
+    String reason = "";
+
+    @Mixin Report report;
+
+    @Override
+    public void run() {
+      SignOff signed = parent.read(target, this::sign);
+      report.print(signed, describe(signed));
+    }
+
+    private SignOff sign(Document document) {
+      List<Hash> heads = document.heads();
+      if (!nameOf(heads).equals(version)) {
+        throw new BlindrelayException(
+            "that is not the present version, so nothing was signed; run 'doc review' again");
+      }
+      return document.signOffs().sign(heads, reason);
+    }
+  }
+
+  @Command(
+      name = "signed",
+      description = "Print the value that was signed off, or one of its attachments.")
+  static final class Read implements Runnable {
+    @ParentCommand DocCommand parent;
+    @Mixin DocCommand.Target target;
+    @Mixin Choice choice;
+
+    @Option(names = "--attachment", paramLabel = "NAME", description = "Print its bytes instead.")
+    @Nullable String attachment;
+
+    @Override
+    public void run() {
+      String name = attachment;
+      if (name == null) {
+        Output.print(
+            Json.print(parent.read(target, each -> each.signOffs().read(choice.in(each)).value())));
+      } else {
+        parent.read(
+            target, each -> each.signOffs().attachment(choice.in(each), name, Output.RESULTS));
+      }
+    }
+  }
+
+  @Command(
+      name = "issue",
+      description = "Print the signed version as one HTML file, which 'doc verify' can check.")
+  static final class Issue implements Runnable {
+    @ParentCommand DocCommand parent;
+    @Mixin DocCommand.Target target;
+    @Mixin Choice choice;
+
+    @Override
+    public void run() {
+      parent.read(
+          target,
+          document -> {
+            document.signOffs().issue(choice.in(document), Output.RESULTS);
+            return true;
+          });
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package org.blindrelay.app.api;
+
+import static org.blindrelay.app.api.Targets.DOCUMENT;
+import static org.blindrelay.app.api.Targets.SPACE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.Fields;
+import org.blindrelay.app.http.Load;
+import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.CsvOptions;
+import org.blindrelay.client.CsvResult;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.SignOff;
+import org.blindrelay.client.SignOffs;
+import org.blindrelay.client.Space;
+import org.blindrelay.client.Spreadsheets;
+import org.blindrelay.format.Hash;
+
+/** Forms, sign-offs, issued files and spreadsheets. Files are served as bytes, never as pages. */
+final class ReportRoutes {
+  private static final String SIGN_OFF = DOCUMENT + "/sign-offs/{id}";
+
+  private final Targets targets;
+
+  ReportRoutes(Targets targets) {
+    this.targets = targets;
+  }
+
+  void addTo(Routes all) {
+    all.add("GET", "/v1/built-in-form", call -> Form.builtIn());
+    all.add("GET", SPACE + "/forms", call -> Map.of("forms", targets.space(call).forms().list()));
+    all.add("POST", SPACE + "/forms", this::publish);
+    // Each may read a whole history or table, and so must not take an edit's turn.
+    Routes routes = all.with(Load.HISTORY);
+    routes.add(
+        "GET",
+        DOCUMENT + "/problems",
+        call -> Map.of("problems", targets.existing(call).problems()));
+    routes.add("GET", DOCUMENT + "/sign-offs", call -> Map.of("sign_offs", signOffs(call).list()));
+    routes.add("POST", DOCUMENT + "/sign-offs", this::sign);
+    routes.add("GET", SIGN_OFF, call -> signOffs(call).read(id(call)));
+    routes.add(
+        "GET",
+        SIGN_OFF + "/amendments",
+        call -> Map.of("amendments", signOffs(call).amendments(id(call))));
+    routes.addStream(
+        "GET", SIGN_OFF + "/issue", call -> signOffs(call).issue(id(call), call.download()));
+    routes.addStream("GET", SIGN_OFF + "/attachments/{attachment}", this::attachment);
+    routes.add("POST", SPACE + "/csv", this::importDocuments);
+    routes.add("POST", DOCUMENT + "/csv", this::importTable);
+    routes.addStream("GET", DOCUMENT + "/csv", this::exportTable);
+  }
+
+  private Form publish(Call call) throws IOException {
+    Form form = Form.parse(call.json().toString());
+    targets.space(call).forms().publish(form);
+    return form;
+  }
+
+  private SignOff sign(Call call) throws IOException {
+    Fields body = call.fields("seen", "reason");
+    body.required("seen");
+    List<Hash> seen = Targets.changes(body.texts("seen").orElseThrow());
+    return targets.existing(call).signOffs().sign(seen, body.text("reason").orElse(""));
+  }
+
+  private void attachment(Call call) throws IOException {
+    OutputStream out = call.download();
+    signOffs(call).attachment(id(call), call.name("attachment"), out);
+    out.flush();
+  }
+
+  private CsvResult importDocuments(Call call) {
+    Fields asked = call.parameters("key", "check", "form");
+    Space space = targets.space(call);
+    Form form = asked.text("form").map(space.forms()::get).orElse(null);
+    return space.spreadsheets().importDocuments(form, file(call), options(asked));
+  }
+
+  private CsvResult importTable(Call call) {
+    Fields asked = call.parameters("key", "check", "table");
+    return targets
+        .space(call)
+        .spreadsheets()
+        .importTable(
+            targets.existing(call).name(), asked.requiredText("table"), file(call), options(asked));
+  }
+
+  private void exportTable(Call call) {
+    String table = call.parameters("table").requiredText("table");
+    targets
+        .space(call)
+        .spreadsheets()
+        .exportTable(targets.existing(call).name(), table, call.download());
+  }
+
+  private static InputStream file(Call call) {
+    return call.body(Spreadsheets.MAX_BYTES);
+  }
+
+  private static CsvOptions options(Fields asked) {
+    return new CsvOptions(asked.requiredText("key"), asked.number("check", 0, 1, 0) == 1);
+  }
+
+  private SignOffs signOffs(Call call) {
+    return targets.document(call).signOffs();
+  }
+
+  private static Hash id(Call call) {
+    return Targets.changes(List.of(call.name("id"))).get(0);
+  }
+}

@@ -1,0 +1,19 @@
+package org.blindrelay.client;
+
+import java.util.List;
+
+/**
+ * What became of a file's rows, or in a check would. Each was taken whole, or not at all.
+ *
+ * @param problems why the first {@link ImportResult#MAX_PROBLEMS} were refused
+ * @param preview the first {@link #MAX_PREVIEW} differences. Each pointer starts with a row's key.
+ */
+public record CsvResult(
+    long added,
+    long changed,
+    long unchanged,
+    long refused,
+    List<ImportResult.Problem> problems,
+    List<Difference> preview) {
+  public static final int MAX_PREVIEW = 100;
+}

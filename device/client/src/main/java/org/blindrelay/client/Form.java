@@ -1,0 +1,87 @@
+package org.blindrelay.client;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.List;
+import org.blindrelay.client.forms.FormCheck;
+import org.blindrelay.client.forms.FormParser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of a form: a JSON Schema, and the layout that follows from it.
+ *
+ * @param id its name, "@" and a digest of its schema, so that no two versions share one
+ * @param schema as it was published
+ */
+public record Form(String id, String name, String title, List<Field> fields, String schema) {
+  /** The key under which a report gives its form's {@link #id}. */
+  public static final String KEY = "$form";
+
+  public static final int MAX_BYTES = 128 << 10;
+  public static final int MAX_PROBLEMS = 1000;
+
+  /** What a field holds, and so how it is filled in. */
+  public enum Kind {
+    LINE,
+    /** Several lines, which people can type together. */
+    TEXT,
+    NUMBER,
+    DATE,
+    CHECK,
+    CHOICE,
+    /** A list of attachments' names. */
+    PHOTOS,
+    SECTION,
+    /** A list of rows with ids, each shown as a card. */
+    CARDS,
+    /** The same, shown as a grid. */
+    TABLE
+  }
+
+  public record Choice(String value, String label) {}
+
+  /**
+   * A place in a report. Texts that the schema leaves out are empty.
+   *
+   * @param initial what a new report or row starts with
+   * @param conditional whether it shows only while it is required or filled in
+   * @param rowTitle what one row of a list is called
+   * @param fields those of a section, or of each row
+   */
+  public record Field(
+      String key,
+      Kind kind,
+      String title,
+      String hint,
+      String unit,
+      @Nullable BigDecimal minimum,
+      @Nullable BigDecimal maximum,
+      List<Choice> choices,
+      @Nullable JsonElement initial,
+      boolean required,
+      boolean conditional,
+      String rowTitle,
+      List<Field> fields) {}
+
+  /** Where a report breaks its form, and how, such as "must be at least 5". */
+  public record Problem(String pointer, String message) {}
+
+  /** Reads a schema, and throws unless it is a sound form. */
+  public static Form parse(String schema) {
+    Form form = FormParser.parse(schema);
+    FormCheck.checkSchema(form);
+    return form;
+  }
+
+  /** The hull and safety report. It lays out any document that names no form, and checks none. */
+  public static Form builtIn() {
+    return FormParser.builtIn();
+  }
+
+  /** The first {@link #MAX_PROBLEMS} in a report. An empty text or a null counts as left out. */
+  public List<Problem> check(JsonObject report, Collection<String> attachments) {
+    return new FormCheck(this, attachments).run(report);
+  }
+}

@@ -1,0 +1,36 @@
+package org.blindrelay.client;
+
+import java.time.Instant;
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/**
+ * An approver's signature on one version of a document.
+ *
+ * @param id that of the change that carries it
+ * @param signer the name of the device that made it
+ * @param signedAt by that device's clock, to the minute
+ * @param reason empty unless one was given
+ * @param heads the latest changes of the signed version
+ * @param replaced whether a later sign-off has taken amendments in
+ */
+public record SignOff(
+    Hash id,
+    String signer,
+    PublicKey device,
+    Instant signedAt,
+    String reason,
+    List<Hash> heads,
+    boolean replaced) {
+  /** How a document's present version stands to its sign-offs. */
+  public enum State {
+    UNSIGNED,
+    /** What shows now is exactly what was signed. */
+    SIGNED,
+    /** What shows now differs from every sign-off that stands, or has a conflict. */
+    AMENDED,
+    /** It may have a sign-off, but its history is not all on this device. A sync brings it. */
+    UNKNOWN
+  }
+}

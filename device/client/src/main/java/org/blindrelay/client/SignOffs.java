@@ -1,0 +1,55 @@
+package org.blindrelay.client;
+
+import java.io.OutputStream;
+import java.util.List;
+import org.blindrelay.format.Hash;
+
+/**
+ * A document's sign-offs. Every call works offline.
+ *
+ * <p>A sign-off stops no edit, since a colleague may be at sea. It fixes one version, which no edit
+ * can change, and whatever differs from that version is an amendment.
+ *
+ * <pre>{@code
+ * List<Hash> seen = survey.heads();
+ * show(survey.read());
+ * SignOff signed = survey.signOffs().sign(seen, "");
+ * survey.signOffs().issue(signed.id(), htmlFile);
+ * }</pre>
+ */
+public interface SignOffs {
+  int MAX_REASON_CHARACTERS = 2000;
+
+  SignOff.State state();
+
+  /** Those that have effect, each after any that it replaces. A held one has none. */
+  List<SignOff> list();
+
+  /** The one that stands. Throws if there is none, or if different versions were signed apart. */
+  SignOff current();
+
+  /**
+   * Signs the version with these {@link Document#heads}. This needs the role of approver or admin,
+   * and all its attachments on this device. Signing the same again returns the same sign-off.
+   *
+   * <p>It is refused if the document has changed since, has a conflict, or breaks its form.
+   *
+   * @param reason needed if another version was signed before, and otherwise it may be empty
+   */
+  SignOff sign(List<Hash> seen, String reason);
+
+  /** Exactly what was signed, whatever has been edited, held or admitted since. */
+  Version read(Hash signOff);
+
+  /** Writes out an attachment of that version, and returns its size in bytes. */
+  long attachment(Hash signOff, String name, OutputStream out);
+
+  /** How the present version differs from the signed one. Its conflicts are not listed here. */
+  List<Difference> amendments(Hash signOff);
+
+  /**
+   * Writes the signed version as one HTML file, with its attachments and its signature, for {@link
+   * IssuedReport#verify}. It does not close the stream.
+   */
+  void issue(Hash signOff, OutputStream out);
+}

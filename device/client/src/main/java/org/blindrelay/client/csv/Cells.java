@@ -1,0 +1,117 @@
+package org.blindrelay.client.csv;
+
+import static java.util.stream.Collectors.toList;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonPrimitive;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.blindrelay.client.Form;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
+
+/** Turns values into cells' text, and back. */
+final class Cells {
+  /** Text that a spreadsheet may run, and such text behind the apostrophes that stop that. */
+  private static final Pattern FORMULA =
+      Pattern.compile("'*+(?:[\\t\\r\\n]|[\\s\\p{Z}\\p{Cc}\\p{Cf}]*+[-=+@＝＋－＠])");
+
+  private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?");
+  private static final Pattern LOOSE_NUMBER =
+      Pattern.compile("[-+]?[0-9]{0,100}\\.?[0-9]{1,100}([eE][-+]?[0-9]{1,2})?");
+  private static final Pattern MAYBE_THOUSANDS =
+      Pattern.compile("[-+]?[1-9][0-9]{0,2}[.,][0-9]{3}");
+
+  private Cells() {}
+
+  /** Text that could run as a formula gets an apostrophe before it. Numbers stay numbers. */
+  static String write(@Nullable JsonElement value) {
+    if (value instanceof JsonPrimitive text && text.isString()) {
+      return guard(text.getAsString());
+    }
+    return value == null || value.isJsonNull() ? "" : Json.print(value);
+  }
+
+  static String guard(String text) {
+    return FORMULA.matcher(text).lookingAt() ? "'" + text : text;
+  }
+
+  static String unguard(String cell) {
+    return cell.startsWith("'") && FORMULA.matcher(cell).lookingAt() ? cell.substring(1) : cell;
+  }
+
+  /** Without a form, plain digits are a number, unless the place holds text now. */
+  static JsonElement readUntyped(String cell, @Nullable JsonElement present, char separator) {
+    if (present instanceof JsonPrimitive old && !old.isString()) {
+      return old.isBoolean() ? truth(cell) : number(cell, separator);
+    }
+    boolean isNumber = NUMBER.matcher(separator == ',' ? cell : cell.replace(',', '.')).matches();
+    return isNumber && !(present instanceof JsonPrimitive)
+        ? number(cell, separator)
+        : new JsonPrimitive(unguard(cell));
+  }
+
+  static JsonElement read(String cell, Form.Field field, char separator) {
+    return switch (field.kind()) {
+      case LINE, TEXT -> new JsonPrimitive(unguard(cell));
+      case NUMBER -> number(cell, separator);
+      case CHECK -> truth(cell);
+      case DATE -> date(cell);
+      case CHOICE -> choice(unguard(cell), field);
+      default -> throw new FormatException("cannot be filled in from a cell");
+    };
+  }
+
+  /** Files with semicolons come from places where the decimal mark is a comma. */
+  private static JsonElement number(String cell, char separator) {
+    boolean isSure = separator == ',' || (separator == ';' && cell.contains(","));
+    FormatException.check(
+        isSure || !MAYBE_THOUSANDS.matcher(cell).matches(),
+        "may have a thousands separator; save the file with commas between its columns");
+    String digits = separator == ',' ? cell : cell.replace(',', '.');
+    FormatException.check(
+        LOOSE_NUMBER.matcher(digits).matches(),
+        "is not a number; write it as 1234.5, with no unit or thousands separator");
+    return Json.parse(new BigDecimal(digits).toPlainString());
+  }
+
+  private static JsonElement truth(String cell) {
+    return switch (cell.toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "1" -> new JsonPrimitive(true);
+      case "false", "no", "0" -> new JsonPrimitive(false);
+      default -> throw new FormatException("must be true, false, yes or no");
+    };
+  }
+
+  private static JsonElement date(String cell) {
+    try {
+      return new JsonPrimitive(LocalDate.parse(cell).toString());
+    } catch (DateTimeParseException e) {
+      throw new FormatException("is not a date such as 2027-01-31; format the column so", e);
+    }
+  }
+
+  private static JsonElement choice(String cell, Form.Field field) {
+    return field.choices().stream()
+        .filter(each -> each.value().equals(cell))
+        .findFirst()
+        .or(
+            () ->
+                field.choices().stream()
+                    .filter(
+                        each ->
+                            each.value().equalsIgnoreCase(cell)
+                                || each.label().equalsIgnoreCase(cell))
+                    .findFirst())
+        .map(each -> new JsonPrimitive(each.value()))
+        .orElseThrow(
+            () ->
+                new FormatException(
+                    "must be one of "
+                        + field.choices().stream().map(Form.Choice::label).collect(toList())));
+  }
+}

@@ -1,0 +1,109 @@
+package org.blindrelay.client.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toList;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.text.Normalizer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.io.IOUtils;
+import org.blindrelay.client.Spreadsheets;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
+
+/**
+ * CSV as spreadsheets save it. The header is the first line that the caller recognizes, and it
+ * decides the separator. Lines above it, empty rows and repeats of the header are passed over.
+ *
+ * @param firstLine the number of the body's first line in the file
+ */
+public record Sheet(List<String> header, char separator, String body, long firstLine) {
+  private static final int MAX_LINES_BEFORE_HEADER = 50;
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+
+  static String decode(InputStream in) {
+    try {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      FormatException.check(
+          IOUtils.copyLarge(in, bytes, 0, Spreadsheets.MAX_BYTES + 1L) <= Spreadsheets.MAX_BYTES,
+          "the file is over " + (Spreadsheets.MAX_BYTES >> 20) + " MiB; split it");
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.toByteArray())).toString();
+    } catch (CharacterCodingException e) {
+      throw new FormatException("the file is not UTF-8 text; save it as \"CSV UTF-8\"", e);
+    } catch (IOException e) {
+      throw new BlindrelayException("could not read the file: " + e, e);
+    }
+  }
+
+  public static Optional<Sheet> find(String text, Predicate<List<String>> isHeader) {
+    List<String> lines = Arrays.asList(text.replaceFirst("^\uFEFF", "").split("\r\n?|\n", -1));
+    for (int line = 0; line < Math.min(lines.size(), MAX_LINES_BEFORE_HEADER); line++) {
+      for (char separator : SEPARATORS) {
+        List<String> cells = cellsOf(lines.get(line), separator);
+        if (isHeader.test(cells)) {
+          String body = String.join("\n", lines.subList(line + 1, lines.size()));
+          return Optional.of(new Sheet(cells, separator, body, line + 2L));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static List<String> cellsOf(String line, char separator) {
+    try (CSVParser parser = CSVParser.parse(line, format(separator))) {
+      return parser.stream().findFirst().map(Sheet::cells).orElse(List.of());
+    } catch (IOException | UncheckedIOException e) {
+      return List.of(); // Not a row with this separator.
+    }
+  }
+
+  /** Gives the reader each row's cells, and the line on which it starts. */
+  public void forEachRow(ObjLongConsumer<List<String>> reader) {
+    long line = firstLine;
+    try (CSVParser parser = CSVParser.parse(body, format(separator))) {
+      for (CSVRecord record : parser) {
+        List<String> cells = cells(record);
+        if (!cells.equals(header) && !cells.stream().allMatch(String::isEmpty)) {
+          reader.accept(cells, line);
+        }
+        line = firstLine + parser.getCurrentLineNumber();
+      }
+    } catch (IOException | UncheckedIOException e) {
+      throw new FormatException(
+          "line " + line + ": a quotation mark is unmatched or misplaced.", e);
+    }
+  }
+
+  private static List<String> cells(CSVRecord record) {
+    return record.stream().map(Sheet::tidy).collect(toList());
+  }
+
+  /** Trimmed of spaces, the non-breaking kind too, and in the form in which names are stored. */
+  static String tidy(String cell) {
+    String spaced = cell.replace('\u00a0', ' ');
+    int start = spaced.length() - spaced.stripLeading().length();
+    String trimmed = cell.substring(start, start + spaced.strip().length());
+    return Normalizer.normalize(
+        trimmed.replace("\r\n", "\n").replace('\r', '\n'), Normalizer.Form.NFC);
+  }
+
+  private static CSVFormat format(char separator) {
+    return CSVFormat.RFC4180
+        .builder()
+        .setDelimiter(separator)
+        .setIgnoreSurroundingSpaces(true)
+        .get();
+  }
+}

@@ -1,0 +1,5 @@
+/** CSV, into and out of tables and documents. */
+@NullMarked
+package org.blindrelay.client.csv;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,82 @@
+package org.blindrelay.client.documents;
+
+import com.google.gson.JsonObject;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.NoSuchAttachmentException;
+import org.blindrelay.client.issue.Content;
+import org.blindrelay.client.issue.Evidence;
+import org.blindrelay.client.issue.IssuedPage;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Attachments;
+import org.blindrelay.merge.Json;
+import org.blindrelay.sync.SyncHost;
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.io.DigestOutputStream;
+
+/**
+ * A version that is signed, or about to be. It needs no lock.
+ *
+ * @param files its attachments' references, in order of name
+ */
+record FixedVersion(
+    JsonObject value, Map<String, byte[]> files, Documents documents, SyncHost host, Hash space) {
+
+  Hash digest() {
+    return Seals.versionOf(Json.print(value), files);
+  }
+
+  List<Form.Problem> problems() {
+    return forms().of(value).map(form -> form.check(value, files.keySet())).orElse(List.of());
+  }
+
+  /** Reads every attachment. */
+  Content content() {
+    List<Content.Attached> attached = new ArrayList<>();
+    for (String name : files.keySet()) {
+      DigestOutputStream digest = new DigestOutputStream(new SHA256Digest());
+      long size = attachment(name, digest);
+      attached.add(new Content.Attached(name, size, Hash.fromBytes(digest.getDigest())));
+    }
+    String schema = forms().of(value).map(Form::schema).orElse("");
+    return new Content(host.verifiedStore().organization(), Json.print(value), schema, attached);
+  }
+
+  long attachment(String name, OutputStream out) {
+    byte[] reference = files.get(Attachments.listed(name));
+    if (reference == null) {
+      throw new NoSuchAttachmentException(
+          "the signed version has no attachment '" + name + "'; it has " + files.keySet());
+    }
+    return new AttachmentStore(documents, host, space)
+        .read(name, Attachment.decode(reference), out);
+  }
+
+  void issue(byte[] signedSeal, List<byte[]> grants, OutputStream target) throws IOException {
+    Evidence evidence = new Evidence(grants, signedSeal, content());
+    OutputStream out =
+        new BufferedOutputStream(target) {
+          /** Only closing the Base64 stream writes its last bytes. */
+          @Override
+          public void close() {}
+        };
+    IssuedPage.Embedder embedder =
+        file -> {
+          try (OutputStream base64 = Base64.getEncoder().wrap(out)) {
+            attachment(file.name(), base64);
+          }
+        };
+    new IssuedPage(out, embedder).draw(evidence);
+    out.flush();
+  }
+
+  private StoredForms forms() {
+    return new StoredForms(documents, host, space);
+  }
+}

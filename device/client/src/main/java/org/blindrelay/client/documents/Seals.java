@@ -1,0 +1,112 @@
+package org.blindrelay.client.documents;
+
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.blindrelay.client.SignOff;
+import org.blindrelay.client.issue.Seal;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Past;
+import org.blindrelay.merge.TextMark;
+
+/**
+ * The seals of one document that have effect: those in a change that is not held, and that was made
+ * under a grant which lets its author approve.
+ */
+final class Seals {
+  /** {@code depth} is one more than that of any that it replaces. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Entry(Hash change, Seal seal, byte[] signed, int depth) {}
+
+  private final Map<Hash, Entry> entries = new HashMap<>();
+  private final Set<Hash> replaced = new HashSet<>();
+  private final Hash space;
+  private final Predicate<String> isName;
+
+  /** Reads the changes that approvers made. */
+  Seals(Past byApprovers, Hash space, Predicate<String> isName) {
+    this.space = space;
+    this.isName = isName;
+    byApprovers.forEach(
+        change -> TextMark.SIGN_OFF.read(change).ifPresent(text -> add(change, text)));
+  }
+
+  private void add(Change change, String text) {
+    byte[] signed;
+    Seal seal;
+    try {
+      signed = Base64.getDecoder().decode(text);
+      seal = Seal.verify(signed);
+    } catch (FormatException | IllegalArgumentException e) {
+      return; // Like any malformed change, it has no effect.
+    }
+    if (seal.space().equals(space)
+        && isName.test(seal.document())
+        && seal.device().equals(change.author())) {
+      int depth = 0;
+      for (Hash earlier : seal.replaces()) {
+        Entry known = entries.get(earlier);
+        depth = Math.max(depth, known == null ? 0 : known.depth + 1);
+      }
+      entries.put(change.id(), new Entry(change.id(), seal, signed, depth));
+      replaced.addAll(seal.replaces());
+    }
+  }
+
+  /** What {@link Seal#version} is for a document whose value prints as this. */
+  static Hash versionOf(String json, Map<String, byte[]> files) {
+    Encoder out = new Encoder().string(json);
+    files.forEach((name, reference) -> out.string(name).bytes(reference));
+    return out.hash();
+  }
+
+  /** It reads the history only of a document that has a sign-off. */
+  static SignOff.State stateOf(
+      Document merged, String json, boolean hasConflicts, Supplier<Seals> read) {
+    if (!merged.mayBeSigned()) {
+      return SignOff.State.UNSIGNED;
+    }
+    List<Entry> standing;
+    try {
+      standing = read.get().standing();
+    } catch (StoredPast.Unavailable e) {
+      return SignOff.State.UNKNOWN;
+    }
+    if (standing.isEmpty()) {
+      return SignOff.State.UNSIGNED;
+    }
+    Hash present = versionOf(json, merged.attachments());
+    boolean isSigned = standing.stream().anyMatch(each -> each.seal.version().equals(present));
+    return isSigned && !hasConflicts && !merged.isDeleted()
+        ? SignOff.State.SIGNED
+        : SignOff.State.AMENDED;
+  }
+
+  /** In an order on which all devices agree. */
+  List<Entry> all() {
+    List<Entry> all = new ArrayList<>(entries.values());
+    all.sort(Comparator.comparingInt(Entry::depth).thenComparing(Entry::change));
+    return all;
+  }
+
+  List<Entry> standing() {
+    return all().stream().filter(each -> !isReplaced(each)).collect(toList());
+  }
+
+  boolean isReplaced(Entry entry) {
+    return replaced.contains(entry.change);
+  }
+}

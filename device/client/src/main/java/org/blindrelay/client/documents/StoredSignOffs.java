@@ -1,0 +1,297 @@
+package org.blindrelay.client.documents;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.Difference;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.SignOff;
+import org.blindrelay.client.SignOffs;
+import org.blindrelay.client.Version;
+import org.blindrelay.client.issue.Seal;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Document;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.TextMark;
+import org.blindrelay.sync.SyncHost;
+
+/** The public handle. It does not hold the device's lock while it reads attachments. */
+final class StoredSignOffs implements SignOffs {
+  private static final int MAX_NAMED_PROBLEMS = 5;
+
+  private final StoredDocument document;
+  private final Documents documents;
+  private final SyncHost host;
+  private final Hash space;
+
+  StoredSignOffs(StoredDocument document, Documents documents, SyncHost host, Hash space) {
+    this.document = document;
+    this.documents = documents;
+    this.host = host;
+    this.space = space;
+  }
+
+  @Override
+  public SignOff.State state() {
+    return document.viewWhole(
+        merged ->
+            merged.mayBeSigned()
+                ? Seals.stateOf(
+                    merged,
+                    Json.print(merged.value()),
+                    !SpaceReader.conflicts(merged, document.past()).isEmpty(),
+                    document.past()::seals)
+                : SignOff.State.UNSIGNED);
+  }
+
+  @Override
+  public List<SignOff> list() {
+    return locked(
+        () -> {
+          if (!document.viewWhole(merged -> merged.mayBeSigned())) {
+            return List.of();
+          }
+          Seals seals = seals();
+          return seals.all().stream().map(each -> describe(each, seals)).collect(toList());
+        });
+  }
+
+  private SignOff describe(Seals.Entry entry, Seals all) {
+    Seal seal = entry.seal();
+    return new SignOff(
+        entry.change(),
+        nameOf(seal.device()),
+        seal.device(),
+        seal.signedAt(),
+        seal.reason(),
+        seal.heads(),
+        all.isReplaced(entry));
+  }
+
+  @Override
+  public SignOff current() {
+    Seals seals = seals();
+    List<Seals.Entry> standing = seals.standing();
+    if (standing.isEmpty()) {
+      throw refusal("is not signed off; have an approver sign it first");
+    }
+    if (standing.stream().map(each -> each.seal().version()).distinct().count() > 1) {
+      throw refusal("has sign-offs of different versions; name one, or sign it off again");
+    }
+    return describe(standing.get(standing.size() - 1), seals);
+  }
+
+  @Override
+  public SignOff sign(List<Hash> seen, String reason) {
+    if (reason.length() > MAX_REASON_CHARACTERS) {
+      throw new BlindrelayException("a reason may have " + MAX_REASON_CHARACTERS + " characters");
+    }
+    FixedVersion version = locked(() -> toSign(seen));
+    List<Form.Problem> problems = version.problems();
+    if (!problems.isEmpty()) {
+      throw refusal(
+          problems.stream()
+              .limit(MAX_NAMED_PROBLEMS)
+              .map(each -> each.pointer() + " " + each.message())
+              .collect(
+                  joining(
+                      "; ",
+                      "breaks its form: ",
+                      problems.size() > MAX_NAMED_PROBLEMS ? "; and more" : "")));
+    }
+    Hash content = version.content().digest();
+    Hash made = locked(() -> commit(toSign(seen).digest(), content, reason.trim()));
+    return describe(find(made), seals());
+  }
+
+  private FixedVersion toSign(List<Hash> seen) {
+    documents.shared.keyring().writeContext(space, Role.APPROVER);
+    JsonObject value = document.read();
+    VersionNames names = new VersionNames(document.withHistory());
+    VersionNames.Version shown = names.read(seen);
+    VersionNames.Version present = names.read(document.heads());
+    FixedVersion version = fixed(value, document.viewWhole(merged -> merged.attachments()));
+    boolean isRepeat =
+        seals().standing().stream()
+            .anyMatch(
+                each ->
+                    isOwn(each, version.digest())
+                        && shown.heads().equals(Set.copyOf(each.seal().heads())));
+    if (!isRepeat
+        && !(shown.heads().equals(present.heads()) && shown.held().equals(present.held()))) {
+      throw refusal("has changed since it was read, so it was not signed; read it again");
+    }
+    if (!document.conflicts().isEmpty()) {
+      throw refusal("has a conflict; settle it before signing");
+    }
+    return version;
+  }
+
+  private boolean isOwn(Seals.Entry entry, Hash version) {
+    return entry.seal().device().equals(host.signer().publicKey())
+        && entry.seal().version().equals(version);
+  }
+
+  private Hash commit(Hash version, Hash content, String reason) {
+    List<Seals.Entry> standing = seals().standing();
+    List<Hash> replaces =
+        standing.stream()
+            .filter(each -> !each.seal().version().equals(version))
+            .map(Seals.Entry::change)
+            .collect(toList());
+    for (Seals.Entry each : standing) {
+      if (replaces.isEmpty() && isOwn(each, version)) {
+        return each.change();
+      }
+    }
+    if (!replaces.isEmpty() && reason.isEmpty()) {
+      throw refusal("was signed before in another version; give a reason for the amendments");
+    }
+    Address address = document.withHistory().address;
+    PublicKey self = host.signer().publicKey();
+    Seal seal =
+        new Seal(
+            space,
+            document.spelling(),
+            self,
+            nameOf(self),
+            Objects.requireNonNullElse(documents.clock.now(), Instant.EPOCH),
+            reason,
+            document.viewWhole(merged -> merged.heads()),
+            documents.cache.with(
+                address,
+                loaded ->
+                    loaded.held().stream().map(StoredSignOffs::startOf).sorted().collect(toList())),
+            version,
+            content,
+            replaces);
+    String text = Base64.getEncoder().encodeToString(seal.sign(host.signer()));
+    return documents.committer.commitAs(
+        Role.APPROVER, address, edit -> TextMark.SIGN_OFF.add(edit, text));
+  }
+
+  @Override
+  public Version read(Hash signOff) {
+    FixedVersion signed = rebuild(find(signOff).seal());
+    return new Version(signed.value(), List.copyOf(signed.files().keySet()), false);
+  }
+
+  @Override
+  public long attachment(Hash signOff, String name, OutputStream out) {
+    return rebuild(find(signOff).seal()).attachment(name, out);
+  }
+
+  @Override
+  public List<Difference> amendments(Hash signOff) {
+    FixedVersion signed = rebuild(find(signOff).seal());
+    FixedVersion present =
+        document.viewWhole(merged -> fixed(merged.value(), merged.attachments()));
+    return new Differences()
+        .values("", signed.value(), document.isDeleted() ? null : present.value())
+        .attachments(signed.files(), present.files())
+        .list();
+  }
+
+  @Override
+  public void issue(Hash signOff, OutputStream out) {
+    Seals.Entry entry = find(signOff);
+    Seal seal = entry.seal();
+    // A namesake's suffix comes and goes.
+    if (!seal.signer().split("~", -1)[0].equals(nameOf(seal.device()).split("~", -1)[0])) {
+      throw refusal(
+          "was signed by " + nameOf(seal.device()) + " under another name; sign it again");
+    }
+    try {
+      rebuild(seal).issue(entry.signed(), locked(() -> grantsOf(seal.device())), out);
+    } catch (IOException e) {
+      throw new BlindrelayException("could not write out the report: " + e, e);
+    }
+  }
+
+  private List<byte[]> grantsOf(PublicKey approver) {
+    SpaceAccess access = host.verifiedStore().access(space);
+    AccessRecord grant =
+        access.rights().allGrants(approver).stream()
+            .filter(each -> each.gives(approver, Role.APPROVER))
+            .min(Comparator.comparing(AccessRecord::id))
+            .orElseThrow(IllegalStateException::new);
+    List<byte[]> line = new ArrayList<>();
+    for (AccessRecord record : access.lineOf(grant.id())) {
+      byte[] body = host.verifiedStore().store().space(space).body(record.id());
+      if (body == null) {
+        throw refusal("needs an access record that is damaged here; sync to repair it");
+      }
+      line.add(0, body);
+    }
+    return line;
+  }
+
+  /** Merges the changes that the signer had, each held or not as it was then. */
+  private FixedVersion rebuild(Seal seal) {
+    Set<Long> held = new HashSet<>(seal.held());
+    Document merged = new Document();
+    for (Change change : locked(() -> History.of(document.withHistory())).upTo(seal.heads())) {
+      boolean wasHeld = held.contains(startOf(change.id()));
+      merged.apply(
+          new Change(
+              change.id(), change.author(), change.dependencies(), change.plaintext(), wasHeld));
+    }
+    FixedVersion version = fixed(merged.value(), merged.attachments());
+    if (!version.digest().equals(seal.version())) {
+      throw refusal("has a sign-off that its history does not bear out; have it signed again");
+    }
+    return version;
+  }
+
+  private FixedVersion fixed(JsonObject value, Map<String, byte[]> files) {
+    return new FixedVersion(value, files, documents, host, space);
+  }
+
+  private static long startOf(Hash change) {
+    return ByteBuffer.wrap(change.toBytes()).getLong();
+  }
+
+  private Seals.Entry find(Hash signOff) {
+    return seals().all().stream()
+        .filter(each -> each.change().equals(signOff))
+        .findFirst()
+        .orElseThrow(
+            () -> refusal("has no sign-off " + signOff.brief() + " here; list them, or sync"));
+  }
+
+  private Seals seals() {
+    return locked(() -> document.past().seals());
+  }
+
+  private String nameOf(PublicKey device) {
+    return locked(() -> documents.shared.keyring().deviceName(space, device));
+  }
+
+  private BlindrelayException refusal(String why) {
+    return new BlindrelayException("document '" + document.name() + "' " + why);
+  }
+
+  private <T> T locked(Supplier<T> action) {
+    return documents.locked(host, action);
+  }
+}

@@ -1,0 +1,177 @@
+package org.blindrelay.client.forms;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import com.google.gson.JsonPrimitive;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.Form.Field;
+import org.blindrelay.client.Form.Kind;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a form's layout. Issued files are drawn from it, so a schema must keep its layout. */
+public final class FormParser {
+  private static final int ID_DIGITS = 16;
+  private static final String WORD = "\\p{L}[\\p{L}\\p{N}_-]{0,63}";
+  private static final String WORD_RULE =
+      "1 to 64 letters, digits, dashes and underscores, starting with a letter";
+  private static final List<String> HINTS =
+      List.of("x-widget", "x-unit", "x-labels", "x-conditional");
+
+  private FormParser() {}
+
+  public static Form builtIn() {
+    try (Reader in =
+        new InputStreamReader(
+            requireNonNull(
+                Form.class.getResourceAsStream(
+                    "/org/blindrelay/client/forms/hull-and-safety.json")),
+            UTF_8)) {
+      return parse(JsonParser.parseReader(in).toString());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static Form parse(String text) {
+    JsonObject schema = Json.parseObject(text);
+    String compact = schema.toString();
+    check(compact.getBytes(UTF_8).length <= Form.MAX_BYTES, "", "is over 128 KiB; split it");
+    String name = text(schema, "$id", "");
+    check(name.matches(WORD), "", "needs a name as its \"$id\": " + WORD_RULE);
+    String digest = Domain.FORM.begin().string(compact).hash().toString();
+    return new Form(
+        name + "@" + digest.substring(0, ID_DIGITS),
+        name,
+        text(schema, "title", name),
+        fields(schema, "", false),
+        compact);
+  }
+
+  private static List<Field> fields(JsonObject schema, String pointer, boolean inRow) {
+    JsonObject properties = object(schema, "properties");
+    check(!properties.isEmpty(), pointer, "needs \"properties\"");
+    JsonArray required = schema.get("required") instanceof JsonArray list ? list : new JsonArray();
+    List<Field> fields = new ArrayList<>();
+    for (Map.Entry<String, JsonElement> entry : properties.entrySet()) {
+      String key = entry.getKey();
+      String place = pointer + "/" + key;
+      check(key.matches(WORD), place, "needs a key of " + WORD_RULE);
+      check(!(inRow && key.equals("id")), place, "is each row's own id; use another key");
+      boolean isRequired = required.contains(new JsonPrimitive(key));
+      Field field = field(key, object(properties, key), place, isRequired);
+      check(!inRow || field.fields().isEmpty(), place, "is in a row, so it cannot have fields");
+      fields.add(field);
+    }
+    return fields;
+  }
+
+  private static Field field(String key, JsonObject schema, String pointer, boolean required) {
+    for (String keyword : schema.keySet()) {
+      check(
+          !keyword.startsWith("x-") || HINTS.contains(keyword),
+          pointer,
+          "has the unknown hint \"" + keyword + "\"; use one of " + HINTS);
+    }
+    Kind kind = kind(schema, pointer);
+    JsonObject row = object(schema, "items");
+    List<Field> fields =
+        switch (kind) {
+          case SECTION -> fields(schema, pointer, false);
+          case CARDS, TABLE -> fields(row, pointer + "/*", true);
+          default -> List.of();
+        };
+    boolean conditional = new JsonPrimitive(true).equals(schema.get("x-conditional"));
+    check(!conditional || fields.isEmpty(), pointer, "has fields; make those conditional instead");
+    return new Field(
+        key,
+        kind,
+        text(schema, "title", key),
+        text(schema, "description", ""),
+        text(schema, "x-unit", ""),
+        number(schema, "minimum"),
+        number(schema, "maximum"),
+        choices(schema, pointer),
+        schema.get("default"),
+        required,
+        conditional,
+        text(row, "title", "Row"),
+        fields);
+  }
+
+  private static Kind kind(JsonObject schema, String pointer) {
+    if (schema.has("enum")) {
+      return Kind.CHOICE;
+    }
+    return switch ((text(schema, "type", "") + " " + text(schema, "x-widget", "")).trim()) {
+      case "string" -> text(schema, "format", "").equals("date") ? Kind.DATE : Kind.LINE;
+      case "string text" -> Kind.TEXT;
+      case "number", "integer" -> Kind.NUMBER;
+      case "boolean" -> Kind.CHECK;
+      case "object" -> Kind.SECTION;
+      case "array" -> Kind.TABLE;
+      case "array cards" -> Kind.CARDS;
+      case "array photos" -> Kind.PHOTOS;
+      default ->
+          throw refusal(
+              pointer,
+              "needs an \"enum\" or one \"type\". Its \"x-widget\" may be \"text\" for a string,"
+                  + " and \"cards\" or \"photos\" for an array");
+    };
+  }
+
+  private static List<Form.Choice> choices(JsonObject schema, String pointer) {
+    List<Form.Choice> choices = new ArrayList<>();
+    if (schema.get("enum") instanceof JsonArray values) {
+      for (JsonElement each : values) {
+        check(
+            each instanceof JsonPrimitive word && word.isString(),
+            pointer,
+            "needs texts as choices");
+        String value = each.getAsString();
+        choices.add(new Form.Choice(value, text(object(schema, "x-labels"), value, value)));
+      }
+    }
+    return choices;
+  }
+
+  private static JsonObject object(JsonObject schema, String key) {
+    return schema.get(key) instanceof JsonObject object ? object : new JsonObject();
+  }
+
+  private static String text(JsonObject schema, String key, String otherwise) {
+    return schema.get(key) instanceof JsonPrimitive text ? text.getAsString() : otherwise;
+  }
+
+  private static @Nullable BigDecimal number(JsonObject schema, String key) {
+    return schema.get(key) instanceof JsonPrimitive number && number.isNumber()
+        ? number.getAsBigDecimal()
+        : null;
+  }
+
+  private static void check(boolean condition, String pointer, String problem) {
+    if (!condition) {
+      throw refusal(pointer, problem);
+    }
+  }
+
+  private static FormatException refusal(String pointer, String problem) {
+    return new FormatException(
+        (pointer.isEmpty() ? "the form " : "the form's field " + pointer + " ") + problem);
+  }
+}

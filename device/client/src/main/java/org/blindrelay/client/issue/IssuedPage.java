@@ -1,0 +1,256 @@
+package org.blindrelay.client.issue;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.Form.Field;
+import org.blindrelay.client.Form.Kind;
+import org.blindrelay.client.forms.FormParser;
+import org.blindrelay.merge.Attachments;
+import org.blindrelay.merge.Json;
+import org.jspecify.annotations.Nullable;
+
+/** Draws an issued file. It shows every value, also one that the form has no place for. */
+public final class IssuedPage {
+  static final String START =
+      "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\">"
+          + "<meta name=\"blindrelay-report-1\" content=\"";
+
+  private static final String HEAD =
+      """
+      >
+      <meta http-equiv="Content-Security-Policy" content="default-src 'none'; img-src data:; style-src 'unsafe-inline'">
+      <meta name="viewport" content="width=device-width, initial-scale=1">
+      <style>
+      @page { margin: 18mm 16mm; @bottom-right { content: counter(page) " / " counter(pages); font: 9pt sans-serif } }
+      body { font: 11pt/1.45 system-ui, sans-serif; color: #14202b; max-width: 52rem; margin: 0 auto; padding: 1rem; overflow-wrap: break-word }
+      h1 { font-size: 1.7rem; margin: .2rem 0 .8rem }
+      h2 { font-size: 1.15rem; margin: 1.4rem 0 .3rem; border-bottom: 2px solid #0d2b45; break-after: avoid }
+      .seal { border: 2px solid #0d2b45; border-radius: .4rem; padding: .1rem .9rem; margin-bottom: 1rem }
+      .seal p { margin: .5rem 0 }
+      section { margin-bottom: 1.4rem }
+      dl { display: grid; grid-template-columns: minmax(0, 1fr) minmax(0, 2fr); gap: 1rem; margin: 0; padding: .3rem 0; border-bottom: 1px solid #ccd4db }
+      dd { margin: 0 }
+      dt, header, footer, figcaption { color: #4a5a68 }
+      bdi { white-space: pre-wrap }
+      table { border-collapse: collapse; width: 100%; font-size: .92em }
+      th, td { text-align: left; vertical-align: top; padding: .3rem .6rem .3rem 0; border-bottom: 1px solid #ccd4db }
+      tr, figure, footer { break-inside: avoid }
+      figure { display: inline-block; vertical-align: top; margin: .3rem .6rem .3rem 0; max-width: min(100%, 20rem) }
+      td figure { max-width: 10rem }
+      img { max-width: 100%; max-height: 22rem }
+      figcaption, footer { font-size: .82em; overflow-wrap: anywhere }
+      footer { margin-top: 2rem }
+      @media screen { .rows { overflow-x: auto } }
+      @media print { body { padding: 0 } td { overflow-wrap: anywhere } }
+      </style>
+      """;
+
+  private static final String BLANK = "—";
+  private static final Map<String, String> PICTURES =
+      Map.of(
+          "jpg", "jpeg", "jpeg", "jpeg", "png", "png", "webp", "webp", "gif", "gif", "avif", "avif",
+          "bmp", "bmp");
+
+  /** Puts an attachment's bytes into the file, in Base64. Each is asked for once. */
+  public interface Embedder {
+    void embed(Content.Attached file) throws IOException;
+  }
+
+  private final OutputStream out;
+  private final Embedder embedder;
+  private final Map<String, Content.Attached> unshown = new LinkedHashMap<>();
+  private boolean showsBlanks;
+
+  public IssuedPage(OutputStream out, Embedder embedder) {
+    this.out = out;
+    this.embedder = embedder;
+  }
+
+  /** Verifies the evidence, and then draws it. */
+  public void draw(Evidence evidence) throws IOException {
+    Seal seal = evidence.verify();
+    put(START + Base64.getEncoder().encodeToString(evidence.encode()) + '"');
+    drawAfterEvidence(seal, evidence.content());
+  }
+
+  void drawAfterEvidence(Seal seal, Content content) throws IOException {
+    content.attachments().forEach(file -> unshown.put(file.name(), file));
+    showsBlanks = !content.schema().isEmpty();
+    Form form = showsBlanks ? FormParser.parse(content.schema()) : Form.builtIn();
+    JsonObject report = Json.parsePrinted(content.json());
+    if (showsBlanks) {
+      report.remove(Form.KEY);
+    }
+    String title =
+        report.get("title") instanceof JsonPrimitive given && !given.getAsString().isEmpty()
+            ? given.getAsString()
+            : showsBlanks ? form.title() : seal.document();
+    put(HEAD);
+    put("<title>" + escape(title) + "</title>\n<header>" + text(content.organization().name()));
+    put(
+        (showsBlanks ? " · " + text(form.title()) : "")
+            + "</header>\n<h1>"
+            + text(title)
+            + "</h1>\n");
+    signature(seal);
+    fields(form.fields(), report);
+    if (!unshown.isEmpty()) {
+      put("<h2>Photos and files</h2>\n");
+      for (String name : new ArrayList<>(unshown.keySet())) {
+        attachment(name);
+      }
+    }
+    put("<footer><p>Document " + text(seal.document()));
+    put((showsBlanks ? "<br>Form " + text(form.id()) : "") + "<br>Seal " + seal.id());
+    put("<br>Signer’s key " + seal.device() + "</p>\n<p>Anyone can make a page that looks like");
+    put(" this one. To check the file, get the organization’s public file from the organization,");
+    put(" and run <code>blindrelay doc verify FILE --org org.json</code></p></footer></html>\n");
+  }
+
+  private void signature(Seal seal) throws IOException {
+    String time = seal.signedAt().toString().replace('T', ' ').replace(":00Z", " UTC");
+    put("<div class=\"seal\"><p>Signed off by <strong>" + text(seal.signer()) + "</strong> on ");
+    put(time + ", by the signer’s clock.</p>");
+    put(
+        seal.replaces().isEmpty()
+            ? ""
+            : "<p>This version replaces one that was signed before.</p>");
+    put((seal.reason().isEmpty() ? "" : "<p>Reason: " + text(seal.reason()) + "</p>") + "</div>\n");
+  }
+
+  private void fields(List<Field> known, JsonObject values) throws IOException {
+    for (Field field : withOthers(known, List.of(values))) {
+      JsonElement value = values.get(field.key());
+      if (value instanceof JsonObject || (value == null && field.kind() == Kind.SECTION)) {
+        put("<section><h2>" + text(field.title()) + "</h2>\n");
+        fields(field.fields(), value == null ? new JsonObject() : value.getAsJsonObject());
+        put("</section>\n");
+      } else if (value instanceof JsonArray rows
+          && !rows.isEmpty()
+          && rows.asList().stream().allMatch(JsonElement::isJsonObject)) {
+        table(field, rows.asList());
+      } else {
+        put("<dl><dt>" + text(field.title()) + "</dt><dd>");
+        value(field, value);
+        boolean hasUnit =
+            !field.unit().isEmpty() && value instanceof JsonPrimitive n && n.isNumber();
+        put((hasUnit ? " " + text(field.unit()) : "") + "</dd></dl>\n");
+      }
+    }
+  }
+
+  private void table(Field list, List<JsonElement> rows) throws IOException {
+    List<Field> columns = withOthers(list.fields(), rows);
+    put("<section class=\"rows\"><h2>" + text(list.title()) + "</h2><table><thead><tr>");
+    for (Field column : columns) {
+      String unit = column.unit().isEmpty() ? "" : " (" + column.unit() + ")";
+      put("<th>" + text(column.title() + unit) + "</th>");
+    }
+    put("</tr></thead>\n");
+    for (JsonElement row : rows) {
+      put("<tr>");
+      for (Field column : columns) {
+        put("<td>");
+        value(column, row.getAsJsonObject().get(column.key()));
+        put("</td>");
+      }
+      put("</tr>\n");
+    }
+    put("</table></section>\n");
+  }
+
+  /** The form's fields, and then one for each other key in these objects. */
+  private List<Field> withOthers(List<Field> known, List<JsonElement> objects) {
+    Map<String, Field> all = new LinkedHashMap<>();
+    for (Field field : known) {
+      if (showsBlanks
+          || objects.stream().anyMatch(each -> each.getAsJsonObject().has(field.key()))) {
+        all.put(field.key(), field);
+      }
+    }
+    for (JsonElement object : objects) {
+      object.getAsJsonObject().keySet().forEach(key -> all.computeIfAbsent(key, IssuedPage::plain));
+    }
+    return new ArrayList<>(all.values());
+  }
+
+  private static Field plain(String key) {
+    return new Field(
+        key, Kind.LINE, key, "", "", null, null, List.of(), null, false, false, "", List.of());
+  }
+
+  private void value(Field field, @Nullable JsonElement value) throws IOException {
+    if (value == null
+        || value.isJsonNull()
+        || value.equals(new JsonArray())
+        || value.equals(new JsonPrimitive(""))) {
+      put(BLANK);
+    } else if (field.kind() == Kind.PHOTOS && value instanceof JsonArray names) {
+      for (JsonElement name : names) {
+        attachment(
+            name.isJsonPrimitive() ? Attachments.listed(name.getAsString()) : Json.print(name));
+      }
+    } else if (!(value instanceof JsonPrimitive scalar)) {
+      put(text(Json.print(value)));
+    } else if (scalar.isBoolean()) {
+      put(scalar.getAsBoolean() ? "Yes" : "No");
+    } else {
+      String given = scalar.getAsString();
+      put(
+          text(
+              field.choices().stream()
+                  .filter(choice -> choice.value().equals(given))
+                  .map(Form.Choice::label)
+                  .findFirst()
+                  .orElse(given)));
+    }
+  }
+
+  private void attachment(String name) throws IOException {
+    Content.Attached file = unshown.remove(name);
+    // The app puts a time and a random number before a photo's name.
+    String caption = name.replaceFirst("^[0-9]{13}-[0-9a-f]{4} ", "");
+    String type = PICTURES.get(name.substring(name.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT));
+    put("<figure>");
+    if (file != null) {
+      put(
+          type == null
+              ? "<a download=\""
+                  + escape(caption)
+                  + "\" href=\"data:application/octet-stream;base64,"
+              : "<img alt=\"\" src=\"data:image/" + type + ";base64,");
+      embedder.embed(file);
+      put(type == null ? "\">Save the file</a>" : "\">");
+    }
+    put("<figcaption>" + text(caption) + "</figcaption></figure>");
+  }
+
+  /** Isolated, so that no direction mark in it can reorder the text around it. */
+  private static String text(String text) {
+    return "<bdi>" + escape(text) + "</bdi>";
+  }
+
+  private static String escape(String text) {
+    return text.replace("&", "&amp;")
+        .replace("<", "&lt;")
+        .replace(">", "&gt;")
+        .replace("\"", "&quot;");
+  }
+
+  private void put(String html) throws IOException {
+    out.write(html.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,120 @@
+package org.blindrelay.client.issue;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toList;
+import static org.blindrelay.format.FormatException.check;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.Base64;
+import org.blindrelay.client.IssuedReport;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.Json;
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.io.DigestOutputStream;
+
+/** Verifies one issued file. Its memory follows the report's value, and not its attachments. */
+public final class IssuedReader {
+  private static final int CHUNK_BYTES = 3 << 14;
+  private static final String ALTERED = "it was changed after it was issued";
+
+  private final DataInputStream in;
+
+  public IssuedReader(InputStream in) {
+    this.in = new DataInputStream(new BufferedInputStream(in));
+  }
+
+  public IssuedReport read() {
+    try {
+      return verify();
+    } catch (EOFException e) {
+      throw unsound("the file ends early", e);
+    } catch (FormatException e) {
+      throw unsound(String.valueOf(e.getMessage()), e);
+    } catch (IllegalArgumentException e) {
+      throw unsound(ALTERED, e); // It is not Base64.
+    } catch (IOException e) {
+      throw new BlindrelayException("could not read the report: " + e, e);
+    }
+  }
+
+  private IssuedReport verify() throws IOException {
+    ByteArrayOutputStream start = new ByteArrayOutputStream();
+    byte[] expected = IssuedPage.START.getBytes(UTF_8);
+    check(
+        Arrays.equals(next(expected.length), expected), "it does not start as an issued one does");
+    for (int next = in.readUnsignedByte(); next != '"'; next = in.readUnsignedByte()) {
+      check(start.size() < Footprint.LIMIT, "its value is too large for this heap");
+      start.write(next);
+    }
+    Evidence evidence = Evidence.decode(decode(start.toByteArray()));
+    Seal seal = evidence.verify();
+    new IssuedPage(new Comparison(), this::checkAttachment)
+        .drawAfterEvidence(seal, evidence.content());
+    check(in.read() < 0, ALTERED);
+    Content content = evidence.content();
+    return new IssuedReport(
+        content.organization(),
+        seal.space(),
+        seal.document(),
+        seal.id(),
+        seal.signer(),
+        seal.device(),
+        seal.signedAt(),
+        seal.reason(),
+        Json.parsePrinted(content.json()),
+        content.attachments().stream().map(Content.Attached::name).collect(toList()));
+  }
+
+  private void checkAttachment(Content.Attached file) throws IOException {
+    DigestOutputStream digest = new DigestOutputStream(new SHA256Digest());
+    for (long left = file.size(); left > 0; left -= CHUNK_BYTES) {
+      digest.write(decode(next(((int) Math.min(left, CHUNK_BYTES) + 2) / 3 * 4)));
+    }
+    check(
+        Hash.fromBytes(digest.getDigest()).equals(file.digest()),
+        "a photo or file in it was changed");
+  }
+
+  private static byte[] decode(byte[] base64) {
+    byte[] bytes = Base64.getDecoder().decode(base64);
+    check(Arrays.equals(Base64.getEncoder().encode(bytes), base64), ALTERED);
+    return bytes;
+  }
+
+  private byte[] next(int length) throws IOException {
+    byte[] bytes = new byte[length];
+    in.readFully(bytes);
+    return bytes;
+  }
+
+  /** Takes only the bytes that come next in the file. */
+  private final class Comparison extends OutputStream {
+    @Override
+    public void write(int next) throws IOException {
+      check(in.readByte() == (byte) next, ALTERED);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      check(
+          Arrays.equals(next(length), Arrays.copyOfRange(bytes, offset, offset + length)), ALTERED);
+    }
+  }
+
+  private static BlindrelayException unsound(String problem, Exception cause) {
+    return new BlindrelayException(
+        ("the report does not verify: " + problem)
+            + ". Ask for the original file: saving it from a browser or an editor changes it too.",
+        cause);
+  }
+}

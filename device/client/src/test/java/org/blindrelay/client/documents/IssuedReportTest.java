@@ -1,0 +1,93 @@
+package org.blindrelay.client.documents;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.IssuedReport;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class IssuedReportTest {
+  private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
+  private static byte[] file;
+
+  @BeforeAll
+  static void issue() throws IOException {
+    Office office = new Office(1);
+    Form form = FormsTest.example("safety-checklist");
+    new StoredForms(office.admin.documents(), office.admin, office.space).publish(form);
+    Core rita = office.member("rita", Role.APPROVER);
+    rita.setClock(() -> NOON);
+    Document report = office.report(rita);
+    report.put("{\"title\": \"A rude draft\"}");
+    report.attach("davit.png", new byte[100]);
+    report.attach("log.html", "<script>".getBytes(UTF_8));
+    report.put(
+        """
+        {"$form": "%s", "title": "<script>alert(1)</script>", "vessel": "Ærø", "date": "2027-01-05",
+         "briefed": true, "persons": 12, "fire": {"result": "good"}, "doors": {"result": "na"},
+         "lifeboats": {"result": "defect", "defect": "Seized", "due": "2027-02-01",
+                       "photos": ["davit.png"]},
+         "extra": [{"id": "a", "mm": 11.50}]}"""
+            .formatted(form.id()));
+    Hash signOff = report.signOffs().sign(report.heads(), "Seen on board").id();
+    report.edit(edit -> edit.set("/vessel", "A later edit"));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    report.signOffs().issue(signOff, out);
+    file = out.toByteArray();
+  }
+
+  @Test
+  void itShowsAllOfTheSignedVersionAsTextAndNothingElse() {
+    String html = new String(file, UTF_8);
+    String evidence = new String(Base64.getDecoder().decode(html.split("\"", 9)[7]), UTF_8);
+
+    assertThat(html)
+        .contains(
+            "&lt;script&gt;", "Ærø", "Not fitted", "11.50", "2027-01-05 12:00 UTC", "image/png")
+        .doesNotContain("<script", "text/html");
+    assertThat(html + evidence).doesNotContain("rude draft", "later edit");
+    IssuedReport verified = verify(file);
+    assertThat(verified.signer()).isEqualTo("rita");
+    assertThat(verified.signedAt()).isEqualTo(NOON);
+    assertThat(verified.attachments()).containsExactly("davit.png", "log.html");
+  }
+
+  @Test
+  void noByteCanBeChangedAddedOrCut() {
+    for (int at = 0; at < file.length; at += 7) {
+      byte[] changed = file.clone();
+      changed[at] ^= (byte) (1 << at % 3);
+      assertThatThrownBy(() -> verify(changed), "byte %d", at).hasMessageContaining("not verify");
+    }
+    for (int length : new int[] {0, 100, file.length - 1, file.length + 1}) {
+      assertThatThrownBy(() -> verify(Arrays.copyOf(file, length)))
+          .hasMessageContaining("not verify");
+    }
+  }
+
+  @Test
+  void aFileThatWasIssuedByAnEarlierBuildStillVerifies() throws IOException {
+    try (InputStream in = getClass().getResourceAsStream("/issued-by-0.4.0.html")) {
+      assertThat(IssuedReport.verify(in).reason()).isEqualTo("Seen on board");
+    }
+  }
+
+  private static IssuedReport verify(byte[] bytes) {
+    return IssuedReport.verify(new ByteArrayInputStream(bytes));
+  }
+}

@@ -1,0 +1,192 @@
+package org.blindrelay.client.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.client.SignOff.State.AMENDED;
+import static org.blindrelay.client.SignOff.State.SIGNED;
+import static org.blindrelay.client.SignOff.State.UNSIGNED;
+
+import com.google.gson.JsonPrimitive;
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Difference;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.SignOff;
+import org.blindrelay.client.SignOffs;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.issue.Seal;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.TextMark;
+import org.junit.jupiter.api.Test;
+
+class SignOffTest {
+  private static final String APPROVED = "{\"mm\":11.5}";
+
+  private final Office office = new Office(1);
+  private final Tablet tablet = Tablet.join(office, "rita");
+  private final Core rita = tablet.core;
+  private final Core ben = office.member("ben", Role.WRITER);
+
+  SignOffTest() {
+    office.admin.grant(office.space, Map.of("rita", Role.APPROVER));
+    office.report(ben).put(APPROVED);
+    settle();
+  }
+
+  @Test
+  void anEditFromSeaIsAnAmendmentUntilASignOffWithAReasonTakesItIn() {
+    office.report(ben).put("{\"mm\":7.9}");
+    SignOff first = sign(rita, "");
+    assertThat(of(rita).state()).isEqualTo(SIGNED);
+    settle();
+
+    for (Core device : List.of(rita, ben, office.admin)) {
+      assertThat(of(device).state()).isEqualTo(AMENDED);
+      assertThat(of(device).current()).isEqualTo(first);
+      assertThat(of(device).read(first.id()).value()).hasToString(APPROVED);
+      assertThat(of(device).amendments(first.id()))
+          .containsExactly(new Difference("/mm", new JsonPrimitive(11.5), new JsonPrimitive(7.9)));
+    }
+    assertThatThrownBy(() -> sign(rita, " ")).hasMessageContaining("give a reason");
+    SignOff second = sign(rita, "Measured again");
+    settle();
+    assertThat(of(ben).state()).isEqualTo(SIGNED);
+    assertThat(of(ben).current()).isEqualTo(second);
+    assertThat(of(ben).list()).extracting(SignOff::replaced).containsExactly(true, false);
+    assertThat(of(ben).read(first.id()).value()).hasToString(APPROVED);
+  }
+
+  @Test
+  void itIsRefusedToAWriterForAnUnseenEditAndBesideAConflict() {
+    assertThatThrownBy(() -> sign(ben, "")).hasMessageContaining("approver");
+    office.report(rita).put("{\"mm\":9}");
+    List<Hash> seen = office.report(rita).heads();
+    office.report(ben).put("{\"mm\":8}");
+    settle();
+
+    assertThatThrownBy(() -> of(rita).sign(seen, "")).hasMessageContaining("has changed since");
+    assertThatThrownBy(() -> sign(rita, "")).hasMessageContaining("has a conflict");
+    assertThat(of(rita).list()).isEmpty();
+  }
+
+  @Test
+  void twoSignOffsMadeApartBothShowAndTheLosingValueIsNotCalledSigned() {
+    office.report(rita).put("{\"mm\":9}");
+    office.report(office.admin).put("{\"mm\":8}");
+    List<SignOff> both = List.of(sign(rita, ""), sign(office.admin, ""));
+    settle();
+
+    assertThat(of(ben).list()).containsExactlyInAnyOrderElementsOf(both).isEqualTo(of(rita).list());
+    assertThat(of(ben).state()).isEqualTo(AMENDED);
+    assertThatThrownBy(of(ben)::current).hasMessageContaining("different versions");
+  }
+
+  @Test
+  void signingAgainMakesNoSecondOneAndNoEditTakesOneAway() {
+    office.report(rita).attach("bow.jpg", new byte[] {1, 2});
+    List<Hash> seen = office.report(rita).heads();
+    SignOff signed = of(rita).sign(seen, "");
+    assertThat(List.of(of(rita).sign(seen, ""), sign(rita, ""))).containsOnly(signed);
+    office.report(rita).undo();
+    assertThat(of(rita).amendments(signed.id()))
+        .extracting(Difference::pointer)
+        .containsExactly("attachment:bow.jpg");
+    office.report(rita).delete();
+
+    ByteArrayOutputStream photo = new ByteArrayOutputStream();
+    of(rita).attachment(signed.id(), "bow.jpg", photo);
+    assertThat(photo.toByteArray()).containsExactly(1, 2);
+    assertThat(of(rita).state()).isEqualTo(AMENDED);
+  }
+
+  @Test
+  void theSignedVersionStaysAsItWasWhenEditsAreHeldOrAdmitted() {
+    office.report(ben).put("{\"mm\":7.9}");
+    office.carry(ben, rita);
+    SignOff with = sign(rita, "");
+    office.admin.remove(office.space, "ben");
+    office.settle(office.admin, rita);
+    assertThat(of(rita).state()).isEqualTo(AMENDED);
+    SignOff without = sign(rita, "Its author has left");
+    office.admitAll(office.admin);
+    office.settle(office.admin, rita);
+
+    assertThat(of(office.admin).read(with.id()).value()).hasToString("{\"mm\":7.9}");
+    assertThat(of(office.admin).read(without.id()).value()).hasToString(APPROVED);
+    assertThat(of(office.admin).state()).isEqualTo(AMENDED);
+  }
+
+  @Test
+  void aSignOffMadeAfterTheRoleWasTakenAwayIsHeld() {
+    office.admin.grant(office.space, Map.of("rita", Role.WRITER));
+    office.admin.caughtUp(office.space);
+    sign(rita, "");
+    settle();
+
+    assertThat(of(ben).state()).isEqualTo(UNSIGNED);
+    assertThat(office.report(rita).held()).hasSize(1);
+    assertThatThrownBy(() -> sign(rita, "")).hasMessageContaining("approver");
+  }
+
+  @Test
+  void aSealThatAWriterMakesOrThatIsOfAnotherDocumentHasNoEffect() {
+    forge(ben, "report");
+    forge(office.admin, "another");
+    settle();
+    assertThat(of(rita).state()).isEqualTo(UNSIGNED);
+
+    forge(office.admin, "report");
+    assertThat(of(office.admin).state()).isEqualTo(SIGNED);
+  }
+
+  @Test
+  void aSnapshotKeepsThatItWasSigned() {
+    sign(rita, "");
+    for (int i = 0; i < 3000; i++) {
+      office.report(rita).edit(edit -> edit.increment("/mm", 1));
+    }
+    rita.seal();
+    tablet.keepUp();
+    tablet.restart();
+    tablet.report().read();
+
+    assertThat(tablet.decrypted()).isLessThan(3000);
+    assertThat(of(tablet.core).state()).isEqualTo(AMENDED);
+  }
+
+  private void forge(Core device, String name) {
+    Document report = office.report(device);
+    Seal seal =
+        new Seal(
+            office.space,
+            name,
+            device.identity().id(),
+            "rita",
+            Instant.EPOCH,
+            "",
+            report.heads(),
+            List.of(),
+            Seals.versionOf(APPROVED, Map.of()),
+            Hash.ZERO,
+            List.of());
+    String text = Base64.getEncoder().encodeToString(seal.sign(device.signer()));
+    report.edit(edit -> TextMark.SIGN_OFF.add(edit, text));
+  }
+
+  private SignOff sign(Core device, String reason) {
+    return of(device).sign(office.report(device).heads(), reason);
+  }
+
+  private SignOffs of(Core device) {
+    return office.report(device).signOffs();
+  }
+
+  private void settle() {
+    office.settle(office.admin, rita, ben);
+  }
+}
