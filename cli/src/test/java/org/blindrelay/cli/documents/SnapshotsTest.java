@@ -7,6 +7,7 @@ import static org.blindrelay.cli.port.Port.SYNC;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -17,6 +18,7 @@ import java.util.function.UnaryOperator;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
 import org.blindrelay.cli.port.WithPort;
+import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;
@@ -138,6 +140,36 @@ class SnapshotsTest extends WithPort {
   }
 
   @Test
+  void aShipmatesEditFromBeforeTheSnapshotShowsAndTheFetchedVersionIsOffered() {
+    String space = "forked";
+    Device office = port.writer(space);
+    document(office, space).put("{\"leak\": \"none\"}");
+    Port.sync(office);
+    Device shipmate = port.writer(space);
+    Device publisher = publisher(space);
+    Device newcomer = port.newcomer(space, Role.READER);
+    assertThat(newcomer.fetch(space, NAME, SYNC).snapshotAuthor()).isNotNull();
+    shipmate.sync(SYNC.withAccessOnly(true));
+    document(shipmate, space).edit(edit -> edit.set("/leak", "flooding"));
+
+    try (PeerServer server =
+        shipmate.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      newcomer.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
+    }
+
+    Document shown = document(newcomer, space);
+    assertThat(shown.json()).contains("flooding");
+    assertThat(shown.warnings()).singleElement().asString().contains(shipmate.name());
+    assertThat(shown.conflicts())
+        .flatMap(Conflict::values)
+        .map(Conflict.Value::value)
+        .containsExactly(shown.read(), document(publisher, space).read());
+    List.of(newcomer, publisher).forEach(Port::sync);
+    assertThat(shown.json()).contains("flooding").isEqualTo(document(publisher, space).json());
+    assertThat(shown.conflicts()).isEmpty();
+  }
+
+  @Test
   void aFetchedVersionThatARemovalOutdatesIsMissedUntilTheNextSync() {
     String space = "outdated";
     Device office = port.writer(space);
@@ -166,7 +198,7 @@ class SnapshotsTest extends WithPort {
   void aFirstSyncMakesALongDocumentReadableBeforeItsHistoryHasArrived() throws Exception {
     String space = "first";
     String value = document(publisher(space), space).json();
-    BadLink link = new BadLink(350_000, 100_000);
+    BadLink link = new BadLink(0, 100_000).hanging(Duration.ofSeconds(3));
     Device joined = port.newcomer(space, Role.READER);
     joined.close();
     Device newcomer = port.open(joined.name(), options -> options.withSocketFactory(link));
@@ -177,7 +209,7 @@ class SnapshotsTest extends WithPort {
     }
     assertThat(sync).isNotDone();
     assertThat(document(newcomer, space).json()).isEqualTo(value);
-
+    newcomer.space(space).inventory(item -> assertThat(item).isNotInstanceOf(Bundle.class));
     link.mend();
     assertThat(sync.get().upToDate()).isTrue();
     assertThat(showsASnapshot(newcomer, space)).isFalse();
@@ -188,7 +220,7 @@ class SnapshotsTest extends WithPort {
   void aFirstSyncsListenerHearsOfWhatTheFetchBesideItStored() throws Exception {
     String space = "beside";
     publisher(space);
-    BadLink link = new BadLink(350_000, 100_000);
+    BadLink link = new BadLink(0, 100_000).hanging(Duration.ofSeconds(3));
     Device joined = port.newcomer(space, Role.READER);
     joined.close();
     Device newcomer = port.open(joined.name(), options -> options.withSocketFactory(link));

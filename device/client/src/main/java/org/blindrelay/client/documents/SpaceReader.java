@@ -147,7 +147,8 @@ public final class SpaceReader {
     for (Address document : List.copyOf(documents.previews.documents())) {
       Preview preview = document.space().equals(space) ? documents.preview(document) : null;
       if (preview != null) {
-        previews.put(document.topic(), new Encoder().ids(preview.awaited()).hash());
+        Encoder digest = new Encoder().ids(preview.awaited());
+        previews.put(document.topic(), digest.u8(preview.fork() == null ? 0 : 1).hash());
       }
     }
     return previews;
@@ -210,7 +211,7 @@ public final class SpaceReader {
     if (brief != null) {
       return new Reading(
           brief.bytes(),
-          () -> brief.merge((merged, past, seals) -> show(merged, past, seals, status, false)));
+          () -> brief.merge((merged, past, seals) -> show(merged, past, seals, status, false, false)));
     }
     Shown shown = show(address, status, isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
@@ -219,8 +220,9 @@ public final class SpaceReader {
   private Shown show(Address address, DocumentStatus status, boolean isPreview, LogView view) {
     try {
       StoredPast past = new StoredPast(new DocumentSource(shared, address), isPreview);
+      boolean isForked = documents.fork(address) != null;
       return documents.show(
-          address, false, merged -> show(merged, past, past::seals, status, isPreview));
+          address, false, merged -> show(merged, past, past::seals, status, isPreview, isForked));
     } catch (TooLargeException e) {
       String name = new DocumentSource(shared, address).firstName().orElse(null);
       return new Shown(
@@ -236,7 +238,7 @@ public final class SpaceReader {
   }
 
   private static Shown show(
-      Document merged, Past past, Supplier<Seals> seals, DocumentStatus status, boolean isPreview) {
+      Document merged, Past past, Supplier<Seals> seals, DocumentStatus status, boolean isPreview, boolean isForked) {
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
@@ -252,7 +254,7 @@ public final class SpaceReader {
     }
     boolean isTooLarge = exists && value == null;
     return new Shown(
-        name, value, json, status, !conflicts.isEmpty(), isTooLarge, signOff, seen.hash());
+        name, value, json, status, isForked || !conflicts.isEmpty(), isTooLarge, signOff, seen.hash());
   }
 
   static List<Conflict> conflicts(Document merged, StoredPast past) {
@@ -300,6 +302,10 @@ public final class SpaceReader {
       Statement snapshot = preview == null ? null : preview.snapshot();
       if (snapshot != null) {
         publishers.add(shared.keyring().deviceName(space, snapshot.author()));
+      } else if (preview != null && preview.fork() != null) {
+        DocumentSource source = new DocumentSource(shared, new Address(space, document));
+        warnings.add(
+            "'" + source.firstName().orElse("?") + "' is " + preview.fork().warning(source));
       }
     }
     if (!publishers.isEmpty()) {
