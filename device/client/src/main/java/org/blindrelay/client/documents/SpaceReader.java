@@ -211,7 +211,9 @@ public final class SpaceReader {
     if (brief != null) {
       return new Reading(
           brief.bytes(),
-          () -> brief.merge((merged, past, seals) -> show(merged, past, seals, status, false, false)));
+          () ->
+              brief.merge(
+                  (merged, past, seals) -> show(merged, past, seals, status, false, false)));
     }
     Shown shown = show(address, status, isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
@@ -238,7 +240,12 @@ public final class SpaceReader {
   }
 
   private static Shown show(
-      Document merged, Past past, Supplier<Seals> seals, DocumentStatus status, boolean isPreview, boolean isForked) {
+      Document merged,
+      Past past,
+      Supplier<Seals> seals,
+      DocumentStatus status,
+      boolean isPreview,
+      boolean isForked) {
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
@@ -254,7 +261,14 @@ public final class SpaceReader {
     }
     boolean isTooLarge = exists && value == null;
     return new Shown(
-        name, value, json, status, isForked || !conflicts.isEmpty(), isTooLarge, signOff, seen.hash());
+        name,
+        value,
+        json,
+        status,
+        isForked || !conflicts.isEmpty(),
+        isTooLarge,
+        signOff,
+        seen.hash());
   }
 
   static List<Conflict> conflicts(Document merged, StoredPast past) {
