@@ -3,7 +3,7 @@
 ## Problem
 
 In a trial of 0.3.0, an approval was an ordinary field. An approved 11.5 mm read "approved, 7.9 mm" once an offline edit arrived, and any writer could write an
-approval in another's name. Nothing can lock a document while a tablet is at sea, and we wanted no new merge rule. The options below were reasoned through; only the chosen ones were built.
+approval in another's name. Nothing can lock a document while a tablet is at sea, and we wanted no new merge rule. The options below were reasoned through; those that were built say so or were chosen.
 
 ## Where the seal lives
 
@@ -22,15 +22,16 @@ to the signed value changes nothing that shows. So a conflict counts as an amend
 
 ## Who may sign
 
-The aim was that servers learn nothing new. We missed it here, knowingly.
+Servers were to learn nothing new.
 
 | Option | Outcome |
 | --- | --- |
-| Admins only | It tells servers nothing, but every lead surveyor could then add and remove members. |
-| An encrypted list of approvers | It cannot be withdrawn. With no clock, a former approver cites the old list for ever, and a former admin appoints itself under its old grant. |
-| **A role between writer and admin** | Chosen. Demotion, removal, revocation and rosters work as they are. The host sees the role, and can tell the sign-offs of a member who also has a writer's grant. |
+| Admins only | Every lead surveyor could then add and remove members. |
+| A list in an encrypted document | It cannot be withdrawn. With no clock, a former approver cites the old list for ever, and a former admin appoints itself under its old grant. |
+| A role between writer and admin | Built first, in commit bf551ab9. It took 20 lines, and demotions worked as they were. It was dropped because the host saw who approves, and which bundles were sign-offs. |
+| **Sealed notes among the access records** | Chosen. We had wrongly taken every encrypted form to share the list's fault. A note falls with its author's rights, like a grant, and a withdrawal names the bundles that it keeps, like a removal. It also holds none of the approver's ordinary work. |
 
-Using the approver's grant for all of a device's edits would hide the second fact, but a demotion would then hold its ordinary work at sea.
+It costs about 250 lines, and a space is indexed again when its approvers change. A salted hash before the ciphertext lets an issued file disclose one appointment with no key.
 
 ## The issued file
 

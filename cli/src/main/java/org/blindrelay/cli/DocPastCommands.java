@@ -154,7 +154,7 @@ final class DocPastCommands {
           List.of(
               HistoryText.printable(verdict),
               "Seal " + issued.seal(),
-              "The file cannot show whether it was amended later, or whether its signer had lost the role."));
+              "The file cannot show whether it was amended later, or whether its signer had lost the right."));
       return Exit.OK;
     }
 

@@ -117,6 +117,7 @@ public final class Main {
         new RosterCommand(home),
         new RecoveryCommand(home),
         new DocCommand(home),
+        new ApproverCommand(home),
         new FormCommand(home),
         new CsvCommand(home),
         new IndexCommand(home),

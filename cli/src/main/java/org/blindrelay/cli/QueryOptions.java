@@ -65,7 +65,10 @@ final class QueryOptions {
   @Option(names = "--conflicts", description = "Only those with conflicts.")
   boolean conflicts;
 
-  @Option(names = "--sign-off", paramLabel = "STATE", description = "unsigned, signed or amended.")
+  @Option(
+      names = "--sign-off",
+      paramLabel = "STATE",
+      description = "unsigned, signed, amended or withdrawn.")
   SignOff.@Nullable State signOff;
 
   @Option(names = "--csv", description = "Print all that are found as CSV.")

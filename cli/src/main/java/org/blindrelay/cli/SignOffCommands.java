@@ -116,7 +116,8 @@ final class SignOffCommands {
     return (signOff.id().brief() + "  signed off by " + signOff.signer())
         + (" at " + signOff.signedAt() + " (signer's clock)")
         + (signOff.reason().isEmpty() ? "" : ": " + signOff.reason())
-        + (signOff.replaced() ? "  (replaced)" : "");
+        + (signOff.replaced() ? "  (replaced)" : "")
+        + (signOff.withdrawn() ? "  (signer's right withdrawn)" : "");
   }
 
   @Command(

@@ -53,7 +53,7 @@ final class SpaceCommand {
               names = "--role",
               required = true,
               paramLabel = "ROLE",
-              description = "reader, writer, approver or admin.")
+              description = "reader, writer or admin.")
           Role role) {
     home.run(device -> device.space(name.space).add(member, role));
     Output.note(member + " has the role " + role + " in " + name.space + "." + SYNC_NEXT);

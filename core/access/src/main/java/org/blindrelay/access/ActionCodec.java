@@ -46,9 +46,6 @@ final class ActionCodec {
   private static final int FOUND = 32;
   private static final int UPGRADE = 33;
 
-  /** An earlier release asks for an upgrade at an unknown tag, but not at an unknown role. */
-  private static final int ADD_WITH_APPROVER = 40;
-
   private ActionCodec() {}
 
   static void encode(Action action, Encoder out) {
@@ -57,8 +54,7 @@ final class ActionCodec {
       out.bytes(found.credential()).id(found.commitment()).bytes(found.sealedName());
       encode(found.grants(), out).bytes(found.sealedNames());
     } else if (action instanceof Add add) {
-
-      encode(add.grants(), out.u8(additionTag(add)).ids(add.epochs())).bytes(add.sealedNames());
+      encode(add.grants(), out.u8(ADD).ids(add.epochs())).bytes(add.sealedNames());
     } else if (action instanceof Remove remove && remove.citesRevocation()) {
       out.u8(REMOVE_REVOKED).id(remove.device()).ids(remove.kept()).ids(remove.overruled());
       out.bytes(remove.revocation());
@@ -97,8 +93,7 @@ final class ActionCodec {
       case FOUND_V0_1 -> founding(in, FormatVersion.V0_1);
       case UPGRADE -> new Upgrade(FormatVersion.V0_4);
       case UPGRADE_V0_3 -> new Upgrade(FormatVersion.V0_3);
-      case ADD -> addition(in, ADD);
-      case ADD_WITH_APPROVER -> addition(in, ADD_WITH_APPROVER);
+      case ADD -> new Add(epochs(in), grants(in), in.bytes());
       case REMOVE -> removal(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
       case REMOVE_REVOKED ->
           Remove.ofRevoked(in.publicKey(), in.hashes(), in.hashes(), revocation(in));
@@ -114,18 +109,6 @@ final class ActionCodec {
       case PROOF -> new Proof(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.bytes());
       default -> throw new NewerFormatException("an access record");
     };
-  }
-
-  private static int additionTag(Add add) {
-    return add.grants().stream().anyMatch(grant -> grant.role() == Role.APPROVER)
-        ? ADD_WITH_APPROVER
-        : ADD;
-  }
-
-  private static Add addition(Decoder in, int tag) {
-    Add add = new Add(epochs(in), grants(in), in.bytes());
-    check(additionTag(add) == tag, "a grant has the wrong tag for its roles");
-    return add;
   }
 
   private static int foundingTag(FormatVersion version) {
@@ -198,7 +181,7 @@ final class ActionCodec {
   }
 
   private static Remove removal(PublicKey device, List<Hash> kept, List<Hash> ids, boolean erase) {
-    for (Role role : List.of(Role.READER, Role.WRITER, Role.APPROVER)) {
+    for (Role role : List.of(Role.READER, Role.WRITER)) {
       if (!erase && ids.size() >= 2 && ids.get(0).equals(closingMark(role))) {
         return Remove.closing(
             device, kept, ids.subList(2, ids.size()), new Action.Demotion(ids.get(1), role));

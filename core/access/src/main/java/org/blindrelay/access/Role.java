@@ -1,6 +1,5 @@
 package org.blindrelay.access;
 
-import java.util.List;
 import java.util.Locale;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -12,12 +11,8 @@ public enum Role {
   READER,
   /** Also edits them. */
   WRITER,
-  /** Also signs them off. */
-  APPROVER,
   /** Also grants, removes and admits. */
   ADMIN;
-
-  private static final List<Role> BY_CODE = List.of(READER, WRITER, ADMIN, APPROVER);
 
   public boolean includes(Role other) {
     return compareTo(other) >= 0;
@@ -30,16 +25,16 @@ public enum Role {
         return role;
       }
     }
-    throw new FormatException(
-        "'" + name + "' is not a role. Use reader, writer, approver or admin.");
+    throw new FormatException("'" + name + "' is not a role. Use reader, writer or admin.");
   }
 
   static Role decode(Decoder in) {
-    return BY_CODE.get(in.varint(BY_CODE.size() - 1));
+    return values()[in.varint(values().length - 1)];
   }
 
+  @SuppressWarnings("EnumOrdinal") // The order is the roles' rank, and is fixed by the format.
   void encode(Encoder out) {
-    out.varint(BY_CODE.indexOf(this));
+    out.varint(ordinal());
   }
 
   @Override

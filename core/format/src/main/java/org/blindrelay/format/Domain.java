@@ -40,7 +40,8 @@ public enum Domain {
   COURIER(62),
   SEAL(70),
   SEALED_CONTENT(71),
-  FORM(72);
+  FORM(72),
+  APPOINTMENT(73);
 
   final int tag;
 

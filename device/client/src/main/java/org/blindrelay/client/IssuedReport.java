@@ -14,7 +14,7 @@ import org.blindrelay.format.PublicKey;
  * that the organization had made an approver or admin of the space.
  *
  * <p>The signer's name and the time are the signer's word. A file cannot tell whether the report
- * was amended afterwards, or whether its signer had lost the role.
+ * was amended afterwards, or whether its signer had lost the right.
  *
  * @param organization the root of trust that the file names; compare it with your own
  * @param seal names the sign-off, as the file prints it

@@ -14,6 +14,8 @@ import org.blindrelay.format.PublicKey;
  * @param reason empty unless one was given
  * @param heads the latest changes of the signed version
  * @param replaced whether a later sign-off has taken amendments in
+ * @param withdrawn whether it does not count, because its signer's right was withdrawn before the
+ *     admin had seen it, or is not known here
  */
 public record SignOff(
     Hash id,
@@ -22,7 +24,8 @@ public record SignOff(
     Instant signedAt,
     String reason,
     List<Hash> heads,
-    boolean replaced) {
+    boolean replaced,
+    boolean withdrawn) {
   /** How a document's present version stands to its sign-offs. */
   public enum State {
     UNSIGNED,
@@ -30,6 +33,8 @@ public record SignOff(
     SIGNED,
     /** What shows now differs from every sign-off that stands, or has a conflict. */
     AMENDED,
+    /** It has sign-offs, but each is {@linkplain SignOff#withdrawn withdrawn}. */
+    WITHDRAWN,
     /** It may have a sign-off, but its history is not all on this device. A sync brings it. */
     UNKNOWN
   }

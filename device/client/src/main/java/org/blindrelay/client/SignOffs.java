@@ -22,15 +22,18 @@ public interface SignOffs {
 
   SignOff.State state();
 
-  /** Those that have effect, each after any that it replaces. A held one has none. */
+  /** Whether this device is an admin or an {@linkplain Space#appointApprover approver}. */
+  boolean maySign();
+
+  /** All but the held ones, each after any that it replaces. */
   List<SignOff> list();
 
   /** The one that stands. Throws if there is none, or if different versions were signed apart. */
   SignOff current();
 
   /**
-   * Signs the version with these {@link Document#heads}. This needs the role of approver or admin,
-   * and all its attachments on this device. Signing the same again returns the same sign-off.
+   * Signs the version with these {@link Document#heads}. This needs an approver or admin, and all
+   * its attachments on this device. Signing the same again returns the same sign-off.
    *
    * <p>It is refused if the document has changed since, has a conflict, or breaks its form.
    *

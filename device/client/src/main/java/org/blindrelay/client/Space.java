@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.documents.StoredForms;
+import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Membership;
 import org.blindrelay.client.internal.SpaceEviction;
@@ -223,6 +224,26 @@ public final class Space {
    */
   public void remove(Collection<String> deviceNames, boolean erase) {
     core.run(() -> membership().remove(deviceNames, erase));
+  }
+
+  /** Lets a writer {@linkplain SignOffs sign reports off}, as admins may. The host is not told. */
+  public void appointApprover(String deviceName) {
+    core.run(() -> Approvals.set(core.workspace(), id, deviceName, true));
+  }
+
+  /** Ends that. Sync first: its sign-offs that this device has not seen stop counting. */
+  public void withdrawApprover(String deviceName) {
+    core.run(() -> Approvals.set(core.workspace(), id, deviceName, false));
+  }
+
+  /** The names of the appointed approvers, in order. */
+  public List<String> approvers() {
+    return core.transact(
+        () ->
+            core.keyring().approvals().appointed(id).stream()
+                .map(device -> core.keyring().deviceName(id, device))
+                .sorted()
+                .collect(toList()));
   }
 
   /** The current members, in order of name. The recovery key is not listed. */

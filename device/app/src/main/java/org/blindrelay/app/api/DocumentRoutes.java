@@ -47,6 +47,7 @@ final class DocumentRoutes {
       List<String> warnings,
       SignOff.State signOff,
       List<SignOff> signOffs,
+      boolean maySign,
       @Nullable List<Integer> selection,
       @Nullable Integer index) {}
 
@@ -110,6 +111,7 @@ final class DocumentRoutes {
         document.warnings(),
         state,
         signOffs(document, state),
+        document.signOffs().maySign(),
         selection(document, asked),
         index(document, asked));
   }

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.Load;
@@ -35,6 +36,9 @@ final class ReportRoutes {
     all.add("GET", "/v1/built-in-form", call -> Form.builtIn());
     all.add("GET", SPACE + "/forms", call -> Map.of("forms", targets.space(call).forms().list()));
     all.add("POST", SPACE + "/forms", this::publish);
+    all.add("GET", SPACE + "/approvers", call -> approvers(targets.space(call)));
+    all.add("PUT", SPACE + "/approvers/{device}", call -> change(call, Space::appointApprover));
+    all.add("DELETE", SPACE + "/approvers/{device}", call -> change(call, Space::withdrawApprover));
     // Each may read a whole history or table, and so must not take an edit's turn.
     Routes routes = all.with(Load.HISTORY);
     routes.add(
@@ -60,6 +64,15 @@ final class ReportRoutes {
     Form form = Form.parse(call.json().toString());
     targets.space(call).forms().publish(form);
     return form;
+  }
+
+  private Object change(Call call, BiConsumer<Space, String> change) {
+    change.accept(targets.space(call), call.name("device"));
+    return approvers(targets.space(call));
+  }
+
+  private static Object approvers(Space space) {
+    return Map.of("approvers", space.approvers());
   }
 
   private SignOff sign(Call call) throws IOException {

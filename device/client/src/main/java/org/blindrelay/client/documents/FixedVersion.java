@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.AccessRecord;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.issue.Content;
 import org.blindrelay.client.issue.Evidence;
 import org.blindrelay.client.issue.IssuedPage;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Attachments;
 import org.blindrelay.merge.Json;
@@ -58,8 +60,26 @@ record FixedVersion(
         .read(name, Attachment.decode(reference), out);
   }
 
-  void issue(byte[] signedSeal, List<byte[]> grants, OutputStream target) throws IOException {
-    Evidence evidence = new Evidence(grants, signedSeal, content());
+  private Evidence evidence(Seals.Entry signOff, Content content) {
+    Hash authority = signOff.seal().authority();
+    List<byte[]> line = new ArrayList<>();
+    for (AccessRecord record : host.verifiedStore().access(space).lineOf(authority)) {
+      byte[] body = host.verifiedStore().store().space(space).body(record.id());
+      if (body == null) {
+        throw new BlindrelayException("an access record is damaged here; sync to repair it");
+      }
+      line.add(0, body);
+    }
+    return new Evidence(
+        line,
+        documents.shared.keyring().approvals().appointmentIn(space, authority),
+        signOff.signed(),
+        content);
+  }
+
+  void issue(Seals.Entry signOff, OutputStream target) throws IOException {
+    Content content = content();
+    Evidence evidence = documents.locked(host, () -> evidence(signOff, content));
     OutputStream out =
         new BufferedOutputStream(target) {
           /** Only closing the Base64 stream writes its last bytes. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lackedKeys the epochs whose keys have not arrived
  * @param lastUnsealed the newest unsealed change
  * @param previews a digest of each preview
+ * @param approvals a digest of whose sign-offs count
  */
 public record LogView(
     int end,
@@ -26,16 +27,23 @@ public record LogView(
     BitSet damaged,
     List<Hash> lackedKeys,
     @Nullable Hash lastUnsealed,
-    Map<Topic, Hash> previews) {
+    Map<Topic, Hash> previews,
+    Hash approvals) {
+
+  private static final int HAS_UNSEALED = 1;
+  private static final int HAS_APPROVALS = 2;
 
   public static LogView empty() {
-    return new LogView(0, new BitSet(), new BitSet(), new BitSet(), List.of(), null, Map.of());
+    return new LogView(
+        0, new BitSet(), new BitSet(), new BitSet(), List.of(), null, Map.of(), Hash.ZERO);
   }
 
   /** The items that are new, or whose effect or status may have changed. */
   public BitSet changedSince(LogView earlier) {
     BitSet changed = new BitSet();
-    changed.set(lackedKeys.containsAll(earlier.lackedKeys) ? earlier.end + 1 : 1, end + 1);
+    boolean readsAlike =
+        lackedKeys.containsAll(earlier.lackedKeys) && approvals.equals(earlier.approvals);
+    changed.set(readsAlike ? earlier.end + 1 : 1, end + 1);
     addDifference(changed, unsaved, earlier.unsaved);
     addDifference(changed, held, earlier.held);
     addDifference(changed, damaged, earlier.damaged);
@@ -51,21 +59,33 @@ public record LogView(
   public Encoder encode(Encoder out) {
     out.varint(end);
     List.of(unsaved, held, damaged).forEach(set -> writeRuns(out, set));
-    out.ids(lackedKeys).ids(lastUnsealed == null ? List.<Hash>of() : List.of(lastUnsealed));
+    boolean hasApprovals = !approvals.equals(Hash.ZERO);
+    out.ids(lackedKeys)
+        .u8((lastUnsealed == null ? 0 : HAS_UNSEALED) | (hasApprovals ? HAS_APPROVALS : 0));
+    if (lastUnsealed != null) {
+      out.id(lastUnsealed);
+    }
     out.varint(previews.size());
     previews.forEach((document, digest) -> out.id(document).id(digest));
-    return out;
+    return hasApprovals ? out.id(approvals) : out;
   }
 
   public static LogView decode(Decoder in) {
+    int end = in.varint(Integer.MAX_VALUE);
+    BitSet unsaved = readRuns(in);
+    BitSet held = readRuns(in);
+    BitSet damaged = readRuns(in);
+    List<Hash> lackedKeys = in.hashes();
+    int flags = in.u8();
     return new LogView(
-        in.varint(Integer.MAX_VALUE),
-        readRuns(in),
-        readRuns(in),
-        readRuns(in),
-        in.hashes(),
-        in.u8() == 0 ? null : in.hash(),
-        readPreviews(in));
+        end,
+        unsaved,
+        held,
+        damaged,
+        lackedKeys,
+        (flags & HAS_UNSEALED) == 0 ? null : in.hash(),
+        readPreviews(in),
+        (flags & HAS_APPROVALS) == 0 ? Hash.ZERO : in.hash());
   }
 
   /** Writes a set as the length and start of each run, and then a zero. */

@@ -19,32 +19,32 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Document;
-import org.blindrelay.merge.Past;
 import org.blindrelay.merge.TextMark;
 
-/**
- * The seals of one document that have effect: those in a change that is not held, and that was made
- * under a grant which lets its author approve.
- */
+/** The seals of one document, from its changes that are not held. */
 final class Seals {
   /** {@code depth} is one more than that of any that it replaces. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Entry(Hash change, Seal seal, byte[] signed, int depth) {}
+  record Entry(Hash change, Seal seal, byte[] signed, int depth, boolean counts) {}
 
   private final Map<Hash, Entry> entries = new HashMap<>();
   private final Set<Hash> replaced = new HashSet<>();
   private final Hash space;
   private final Predicate<String> isName;
 
-  /** Reads the changes that approvers made. */
-  Seals(Past byApprovers, Hash space, Predicate<String> isName) {
+  Seals(Hash space, Predicate<String> isName) {
     this.space = space;
     this.isName = isName;
-    byApprovers.forEach(
-        change -> TextMark.SIGN_OFF.read(change).ifPresent(text -> add(change, text)));
   }
 
-  private void add(Change change, String text) {
+  /** Takes a change, with the records by right of which it may sign. */
+  void offer(Change change, Supplier<Set<Hash>> rights) {
+    if (!change.held()) {
+      TextMark.SIGN_OFF.read(change).ifPresent(text -> add(change, text, rights.get()));
+    }
+  }
+
+  private void add(Change change, String text, Set<Hash> rights) {
     byte[] signed;
     Seal seal;
     try {
@@ -61,8 +61,11 @@ final class Seals {
         Entry known = entries.get(earlier);
         depth = Math.max(depth, known == null ? 0 : known.depth + 1);
       }
-      entries.put(change.id(), new Entry(change.id(), seal, signed, depth));
-      replaced.addAll(seal.replaces());
+      boolean counts = rights.contains(seal.authority());
+      entries.put(change.id(), new Entry(change.id(), seal, signed, depth, counts));
+      if (counts) {
+        replaced.addAll(seal.replaces());
+      }
     }
   }
 
@@ -79,14 +82,15 @@ final class Seals {
     if (!merged.mayBeSigned()) {
       return SignOff.State.UNSIGNED;
     }
-    List<Entry> standing;
+    Seals seals;
     try {
-      standing = read.get().standing();
+      seals = read.get();
     } catch (StoredPast.Unavailable e) {
       return SignOff.State.UNKNOWN;
     }
+    List<Entry> standing = seals.standing();
     if (standing.isEmpty()) {
-      return SignOff.State.UNSIGNED;
+      return seals.entries.isEmpty() ? SignOff.State.UNSIGNED : SignOff.State.WITHDRAWN;
     }
     Hash present = versionOf(json, merged.attachments());
     boolean isSigned = standing.stream().anyMatch(each -> each.seal.version().equals(present));
@@ -103,7 +107,7 @@ final class Seals {
   }
 
   List<Entry> standing() {
-    return all().stream().filter(each -> !isReplaced(each)).collect(toList());
+    return all().stream().filter(each -> each.counts && !isReplaced(each)).collect(toList());
   }
 
   boolean isReplaced(Entry entry) {

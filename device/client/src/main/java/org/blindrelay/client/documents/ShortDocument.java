@@ -1,8 +1,8 @@
 package org.blindrelay.client.documents;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,9 +11,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.blindrelay.access.Role;
 import org.blindrelay.format.Change;
-import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Document;
@@ -41,7 +39,10 @@ final class ShortDocument {
   private final Function<String, Topic> topics;
   private final Map<Hash, ContentKey> epochKeys = new HashMap<>();
   private final Hash space;
-  private final Set<ChangeContext> approvers = new HashSet<>();
+
+  /** For each change, the records by right of which it may sign the document off. */
+  private final List<Set<Hash>> rights = new ArrayList<>();
+
   private final List<Change> changes = new ArrayList<>();
 
   private ShortDocument(DocumentSource source) {
@@ -75,9 +76,9 @@ final class ShortDocument {
       }
       document.epochKeys.put(slice.epoch(), key);
       document.changes.addAll(slice.changes());
-      if (source.gives(slice.header().context(), Role.APPROVER)) {
-        document.approvers.add(slice.header().context());
-      }
+      Set<Hash> rights =
+          source.shared.keyring().approvals().rightsOf(slice.header().context(), slice.bundle());
+      document.rights.addAll(Collections.nCopies(slice.changes().size(), rights));
       if (document.bytes() > MAX_BYTES) {
         return null;
       }
@@ -106,12 +107,12 @@ final class ShortDocument {
       opened.add(keys.decrypt(key, change, false));
     }
     PieceMark.finished(opened).forEach(merged::apply);
-    Past byApprovers =
-        action ->
-            IntStream.range(0, changes.size())
-                .filter(i -> approvers.contains(changes.get(i).context()))
-                .mapToObj(opened::get)
-                .forEach(action);
-    return reader.read(merged, opened::forEach, () -> new Seals(byApprovers, space, isName));
+    return reader.read(merged, opened::forEach, () -> seals(opened, isName));
+  }
+
+  private Seals seals(List<org.blindrelay.merge.Change> opened, Predicate<String> isName) {
+    Seals seals = new Seals(space, isName);
+    IntStream.range(0, opened.size()).forEach(i -> seals.offer(opened.get(i), () -> rights.get(i)));
+    return seals;
   }
 }

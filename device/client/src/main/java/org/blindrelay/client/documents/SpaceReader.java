@@ -128,7 +128,15 @@ public final class SpaceReader {
     List<Change> unsealed = shared.backlog().changes(space);
     Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
     int end = Math.toIntExact(store().end().position());
-    return new LogView(end, unsaved, held, damaged(), lacked, last, previews());
+    return new LogView(
+        end,
+        unsaved,
+        held,
+        damaged(),
+        lacked,
+        last,
+        previews(),
+        shared.keyring().approvals().version(space));
   }
 
   /** The one part of a view that reading documents can change. */
@@ -160,7 +168,10 @@ public final class SpaceReader {
     List<Change> unsealed = shared.backlog().changes(space);
     Hash seen = earlier.lastUnsealed();
     boolean keyCame = !now.lackedKeys().containsAll(earlier.lackedKeys());
-    int known = seen == null || keyCame ? 0 : Slice.indexOf(unsealed, seen) + 1;
+    int known =
+        seen == null || keyCame || !now.approvals().equals(earlier.approvals())
+            ? 0
+            : Slice.indexOf(unsealed, seen) + 1;
     unsealed.subList(known, unsealed.size()).forEach(change -> changed.add(change.document()));
     if (!earlier.previews().equals(now.previews())) {
       changed.addAll(earlier.previews().keySet());

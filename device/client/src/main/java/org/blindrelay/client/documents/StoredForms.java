@@ -60,8 +60,12 @@ public final class StoredForms implements Forms {
   private static List<Form> read(DocumentSource source) {
     Map<Hash, Form> published = new HashMap<>();
     new StoredPast(source, false)
-        .by(Role.ADMIN)
-        .forEach(change -> formIn(change).ifPresent(form -> published.put(change.id(), form)));
+        .visit(
+            (change, context, bundle) -> {
+              if (!change.held() && source.gives(context, Role.ADMIN)) {
+                formIn(change).ifPresent(form -> published.put(change.id(), form));
+              }
+            });
     Map<String, Form> forms = new LinkedHashMap<>();
     for (Change change : History.of(source).inOrder()) {
       Form form = published.get(change.id());

@@ -1,13 +1,13 @@
 package org.blindrelay.client.documents;
 
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.blindrelay.access.Role;
+import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Past;
+import org.jspecify.annotations.Nullable;
 
 /** A document's history, read from the store one bundle at a time. It needs the lock. */
 record StoredPast(DocumentSource source, boolean isPreview) implements Past {
@@ -20,49 +20,45 @@ record StoredPast(DocumentSource source, boolean isPreview) implements Past {
     }
   }
 
-  @Override
-  public void forEach(Consumer<Change> action) {
-    read(context -> true, action);
+  /** Takes each change with its context, and its bundle if it is in one yet. */
+  interface Visitor {
+    void visit(Change change, ChangeContext context, @Nullable Hash bundle);
   }
 
-  /** The changes that have effect, and were made under a grant of at least this role. */
-  Past by(Role role) {
-    return action ->
-        read(
-            context -> source.gives(context, role),
-            change -> {
-              if (!change.held()) {
-                action.accept(change);
-              }
-            });
+  @Override
+  public void forEach(Consumer<Change> action) {
+    visit((change, context, bundle) -> action.accept(change));
   }
 
   Seals seals() {
-    return new Seals(by(Role.APPROVER), source.address.space(), source::isName);
+    Seals seals = new Seals(source.address.space(), source::isName);
+    Approvals approvals = source.shared.keyring().approvals();
+    visit(
+        (change, context, bundle) ->
+            seals.offer(change, () -> approvals.rightsOf(context, bundle)));
+    return seals;
   }
 
-  private void read(Predicate<ChangeContext> isWanted, Consumer<Change> action) {
+  void visit(Visitor visitor) {
     if (isPreview) {
       throw new Unavailable("that needs the document's history; sync to get it");
     }
     source.visit(
         0,
         (bundle, slice) -> {
-          if (slice != null && isWanted.test(slice.header().context())) {
+          if (slice != null) {
             source.keys.decryptKnown(slice.changes(), source.isHeld(slice)).stream()
                 .map(source.keys.marksOf(slice))
-                .forEach(action);
-          } else if (slice == null && !source.store().holds(bundle)) {
+                .forEach(change -> visitor.visit(change, slice.header().context(), bundle));
+          } else if (!source.store().holds(bundle)) {
             throw new Unavailable(
                 "part of the document's history is damaged on this device; sync to repair it");
           }
           return true;
         });
+    var unsealed = source.unsealed();
     source
-        .decryptUnsealed(
-            source.unsealed().stream()
-                .filter(each -> isWanted.test(each.context()))
-                .collect(Collectors.toList()))
-        .forEach(action);
+        .decryptUnsealed(unsealed)
+        .forEach(change -> visitor.visit(change, unsealed.get(0).context(), null));
   }
 }

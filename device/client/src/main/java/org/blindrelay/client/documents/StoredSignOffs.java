@@ -8,25 +8,24 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Supplier;
-import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Role;
-import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.Version;
+import org.blindrelay.client.internal.Names;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
@@ -34,6 +33,7 @@ import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.TextMark;
 import org.blindrelay.sync.SyncHost;
+import org.jspecify.annotations.Nullable;
 
 /** The public handle. It does not hold the device's lock while it reads attachments. */
 final class StoredSignOffs implements SignOffs {
@@ -85,7 +85,8 @@ final class StoredSignOffs implements SignOffs {
         seal.signedAt(),
         seal.reason(),
         seal.heads(),
-        all.isReplaced(entry));
+        all.isReplaced(entry),
+        !entry.counts());
   }
 
   @Override
@@ -124,8 +125,41 @@ final class StoredSignOffs implements SignOffs {
     return describe(find(made), seals());
   }
 
+  @Override
+  public boolean maySign() {
+    return locked(
+        () ->
+            role() == Role.ADMIN
+                || (role() == Role.WRITER
+                    && documents
+                        .shared
+                        .keyring()
+                        .approvals()
+                        .appointed(space)
+                        .contains(host.signer().publicKey())));
+  }
+
+  private @Nullable Role role() {
+    return host.verifiedStore().access(space).rights().role(host.signer().publicKey());
+  }
+
+  private Role signingRole() {
+    return role() == Role.ADMIN ? Role.ADMIN : Role.WRITER;
+  }
+
+  /** The record by right of which this device signs. Throws if there is none. */
+  private Hash authority() {
+    ChangeContext context = documents.shared.keyring().writeContext(space, signingRole());
+    SortedSet<Hash> rights = documents.shared.keyring().approvals().rightsOf(context, null);
+    if (rights.isEmpty()) {
+      throw refusal(
+          "can be signed only by an admin or an approver; ask an admin to appoint this device");
+    }
+    return rights.contains(context.grant()) ? context.grant() : rights.first();
+  }
+
   private FixedVersion toSign(List<Hash> seen) {
-    documents.shared.keyring().writeContext(space, Role.APPROVER);
+    authority();
     JsonObject value = document.read();
     VersionNames names = new VersionNames(document.withHistory());
     VersionNames.Version shown = names.read(seen);
@@ -174,7 +208,8 @@ final class StoredSignOffs implements SignOffs {
             space,
             document.spelling(),
             self,
-            nameOf(self),
+            authority(),
+            Names.base(nameOf(self)),
             Objects.requireNonNullElse(documents.clock.now(), Instant.EPOCH),
             reason,
             document.viewWhole(merged -> merged.heads()),
@@ -187,7 +222,7 @@ final class StoredSignOffs implements SignOffs {
             replaces);
     String text = Base64.getEncoder().encodeToString(seal.sign(host.signer()));
     return documents.committer.commitAs(
-        Role.APPROVER, address, edit -> TextMark.SIGN_OFF.add(edit, text));
+        signingRole(), address, edit -> TextMark.SIGN_OFF.add(edit, text));
   }
 
   @Override
@@ -216,34 +251,18 @@ final class StoredSignOffs implements SignOffs {
   public void issue(Hash signOff, OutputStream out) {
     Seals.Entry entry = find(signOff);
     Seal seal = entry.seal();
-    // A namesake's suffix comes and goes.
-    if (!seal.signer().split("~", -1)[0].equals(nameOf(seal.device()).split("~", -1)[0])) {
+    if (!entry.counts()) {
+      throw refusal("was signed by a device whose right was withdrawn; have it signed again");
+    }
+    if (!seal.signer().equals(Names.base(nameOf(seal.device())))) {
       throw refusal(
           "was signed by " + nameOf(seal.device()) + " under another name; sign it again");
     }
     try {
-      rebuild(seal).issue(entry.signed(), locked(() -> grantsOf(seal.device())), out);
+      rebuild(seal).issue(entry, out);
     } catch (IOException e) {
       throw new BlindrelayException("could not write out the report: " + e, e);
     }
-  }
-
-  private List<byte[]> grantsOf(PublicKey approver) {
-    SpaceAccess access = host.verifiedStore().access(space);
-    AccessRecord grant =
-        access.rights().allGrants(approver).stream()
-            .filter(each -> each.gives(approver, Role.APPROVER))
-            .min(Comparator.comparing(AccessRecord::id))
-            .orElseThrow(IllegalStateException::new);
-    List<byte[]> line = new ArrayList<>();
-    for (AccessRecord record : access.lineOf(grant.id())) {
-      byte[] body = host.verifiedStore().store().space(space).body(record.id());
-      if (body == null) {
-        throw refusal("needs an access record that is damaged here; sync to repair it");
-      }
-      line.add(0, body);
-    }
-    return line;
   }
 
   /** Merges the changes that the signer had, each held or not as it was then. */

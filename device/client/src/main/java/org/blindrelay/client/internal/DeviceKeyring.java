@@ -40,6 +40,7 @@ public final class DeviceKeyring implements Keyring {
   private final Trust trust;
   private final Quarantine quarantine;
   private final MemberNames names;
+  private final Approvals approvals;
   private final Map<Hash, Choice> choices = new LruMap<>(MAX_CACHED_SPACES);
 
   DeviceKeyring(
@@ -58,6 +59,7 @@ public final class DeviceKeyring implements Keyring {
     this.recorder = recorder;
     this.quarantine = quarantine;
     this.names = new MemberNames(keys);
+    this.approvals = new Approvals(verifiedStore, keys, quarantine);
   }
 
   @Override
@@ -111,6 +113,11 @@ public final class DeviceKeyring implements Keyring {
   public ChangeContext writeContext(Hash space, Role role) {
     Hash grant = recorder.authority(verifiedStore.access(space), role);
     return ChangeContext.of(space, self, grant, writeContext(space).epoch());
+  }
+
+  @Override
+  public Approvals approvals() {
+    return approvals;
   }
 
   /** The context in which another writer, knowing what this device knows, would write. */

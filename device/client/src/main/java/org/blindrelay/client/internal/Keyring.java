@@ -22,6 +22,8 @@ public interface Keyring {
   /** The same under a grant of at least this role, so that the change is held if that ends. */
   ChangeContext writeContext(Hash space, Role role);
 
+  Approvals approvals();
+
   /** An epoch's key. Null means that it has not arrived yet. */
   @Nullable ContentKey key(Hash space, Hash epoch);
 

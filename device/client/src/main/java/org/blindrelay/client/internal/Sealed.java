@@ -15,6 +15,7 @@ import org.blindrelay.secrets.SecretBox;
 enum Sealed {
   SPACE_NAME("space name"),
   DEVICE_NAMES("device names"),
+  APPOINTMENT("appointment"),
   EARLIER_KEYS("earlier keys"),
   DIRECTORY_ENTRIES("directory entries");
 

@@ -12,14 +12,17 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Verifier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data from which an issued file is drawn.
  *
- * @param grants the space's founding record, and each grant on the way to the signer's
+ * @param grants the space's founding record, and each grant on the way to the seal's authority
+ * @param appointment what that authority holds sealed, unless it is an admin's grant
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Evidence(List<byte[]> grants, byte[] signedSeal, Content content) {
+public record Evidence(
+    List<byte[]> grants, @Nullable Appointment appointment, byte[] signedSeal, Content content) {
 
   /** Throws {@link FormatException} unless an approver of the organization signed the content. */
   Seal verify() {
@@ -42,13 +45,26 @@ public record Evidence(List<byte[]> grants, byte[] signedSeal, Content content) 
       }
       last = grant;
     }
-    check(last != null && last.gives(seal.device(), Role.APPROVER), "its signer was no approver");
+    check(
+        last != null && last.id().equals(seal.authority()) && entitles(last, seal),
+        "its signer was no approver");
     return seal;
+  }
+
+  private boolean entitles(AccessRecord authority, Seal seal) {
+    return appointment == null
+        ? authority.gives(seal.device(), Role.ADMIN)
+        : appointment.isIn(authority)
+            && !appointment.withdrawn()
+            && appointment.device().equals(seal.device())
+            && appointment.name().equals(seal.signer());
   }
 
   byte[] encode() {
     Encoder out = new Encoder().varint(grants.size());
     grants.forEach(out::bytes);
+    out.u8(appointment == null ? 0 : 1)
+        .raw(appointment == null ? new byte[0] : appointment.encode());
     return content.write(out.bytes(signedSeal)).toBytes();
   }
 
@@ -59,7 +75,8 @@ public record Evidence(List<byte[]> grants, byte[] signedSeal, Content content) 
     for (int left = in.count(); left > 0; left--) {
       grants.add(in.bytes());
     }
-    Evidence evidence = new Evidence(grants, in.bytes(), Content.read(in));
+    Appointment appointment = in.varint(1) == 0 ? null : Appointment.decode(in);
+    Evidence evidence = new Evidence(grants, appointment, in.bytes(), Content.read(in));
     in.finish();
     return evidence;
   }

@@ -16,6 +16,7 @@ import org.blindrelay.format.Verifier;
  * What an approver signs. It has a signature of its own, so it can be shown without the key that
  * opens the change that carries it.
  *
+ * @param authority the signer's grant as an admin, or the note that appointed it
  * @param held the first eight bytes of the id of each change that had no effect in that version
  * @param version a digest of the value and the attachments' references, which members can compare
  * @param content the {@link Content#digest}, which anyone can check
@@ -25,6 +26,7 @@ public record Seal(
     Hash space,
     String document,
     PublicKey device,
+    Hash authority,
     String signer,
     Instant signedAt,
     String reason,
@@ -43,7 +45,7 @@ public record Seal(
   }
 
   private Encoder write(Encoder out) {
-    out.id(space).string(document).id(device).string(signer);
+    out.id(space).string(document).id(device).id(authority).string(signer);
     out.varint(Math.max(0, signedAt.getEpochSecond() / 60))
         .string(reason)
         .ids(heads)
@@ -60,6 +62,7 @@ public record Seal(
             in.hash(),
             in.string(),
             in.publicKey(),
+            in.hash(),
             in.string(),
             Instant.ofEpochSecond(60L * in.varint(Integer.MAX_VALUE)),
             in.string(),

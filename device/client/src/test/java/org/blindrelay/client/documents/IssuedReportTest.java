@@ -15,6 +15,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.IssuedReport;
+import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.format.Hash;
@@ -30,7 +31,9 @@ class IssuedReportTest {
     Office office = new Office(1);
     Form form = FormsTest.example("safety-checklist");
     new StoredForms(office.admin.documents(), office.admin, office.space).publish(form);
-    Core rita = office.member("rita", Role.APPROVER);
+    Core rita = office.member("rita", Role.WRITER);
+    office.admin.run(() -> Approvals.set(office.admin.workspace(), office.space, "rita", true));
+    office.carry(office.admin, rita);
     rita.setClock(() -> NOON);
     Document report = office.report(rita);
     report.put("{\"title\": \"A rude draft\"}");

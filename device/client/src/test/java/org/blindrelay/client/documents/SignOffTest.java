@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.client.SignOff.State.AMENDED;
 import static org.blindrelay.client.SignOff.State.SIGNED;
 import static org.blindrelay.client.SignOff.State.UNSIGNED;
+import static org.blindrelay.client.SignOff.State.WITHDRAWN;
 
 import com.google.gson.JsonPrimitive;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.access.Role;
@@ -17,10 +19,12 @@ import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
+import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.merge.TextMark;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +37,7 @@ class SignOffTest {
   private final Core ben = office.member("ben", Role.WRITER);
 
   SignOffTest() {
-    office.admin.grant(office.space, Map.of("rita", Role.APPROVER));
+    appoint(office.admin, "rita", true);
     office.report(ben).put(APPROVED);
     settle();
   }
@@ -122,15 +126,67 @@ class SignOffTest {
   }
 
   @Test
-  void aSignOffMadeAfterTheRoleWasTakenAwayIsHeld() {
-    office.admin.grant(office.space, Map.of("rita", Role.WRITER));
-    office.admin.caughtUp(office.space);
-    sign(rita, "");
+  void aWithdrawalKeepsTheSignOffsThatTheAdminHadAndNoOthers() {
+    SignOff kept = sign(rita, "");
+    settle();
+    appoint(office.admin, "rita", false);
+    office.report(rita).put("{}");
+    SignOff late = sign(rita, "At sea");
+    settle();
+    assertThatThrownBy(() -> sign(rita, "Again")).hasMessageContaining("approver");
+    appoint(office.admin, "rita", true);
     settle();
 
-    assertThat(of(ben).state()).isEqualTo(UNSIGNED);
+    assertThat(of(ben).list()).extracting(SignOff::withdrawn).containsExactly(false, true);
+    assertThat(of(ben).current()).isEqualTo(kept);
+    assertThat(office.report(ben).json()).isEqualTo("{}");
+    assertThatThrownBy(() -> of(ben).issue(late.id(), new ByteArrayOutputStream()))
+        .hasMessageContaining("withdrawn");
+    sign(rita, "Again");
+    assertThat(of(rita).state()).isEqualTo(SIGNED);
+  }
+
+  @Test
+  void theHostCannotTellWhomANoteAppointsOrWhetherItWithdraws() {
+    appoint(office.admin, "ben", true);
+    appoint(office.admin, "ben", false);
+    List<Item> items = Office.items(office.admin, office.space);
+    List<String> notes =
+        items.stream()
+            .skip(items.size() - 2)
+            .map(item -> HexFormat.of().formatHex(item.encoded()))
+            .toList();
+
+    assertThat(notes).noneMatch(note -> note.contains(ben.identity().id().toString()));
+    assertThat(notes.get(0)).hasSameSizeAs(notes.get(1));
+  }
+
+  @Test
+  void anAppointmentEndsWithARemovalAndARemovedAdminMakesNone() {
+    Core chief = office.member("chief", Role.ADMIN);
+    office.admin.remove(office.space, "chief");
+    office.admin.remove(office.space, "rita");
+    office.admin.grant(office.space, Map.of("rita", Role.WRITER));
+    appoint(chief, "ben", true);
+    office.carry(chief, ben);
+    sign(ben, "");
+    settle();
+
+    assertThat(of(office.admin).state()).isEqualTo(WITHDRAWN);
+    assertThat(List.of(of(rita).maySign(), of(ben).maySign())).containsOnly(false);
+  }
+
+  @Test
+  void aSignOffByAnAdminWhoWasDemotedMeanwhileIsHeld() {
+    office.admin.grant(office.space, Map.of("ben", Role.ADMIN));
+    settle();
+    office.admin.grant(office.space, Map.of("ben", Role.WRITER));
+    office.admin.caughtUp(office.space);
+    sign(ben, "");
+    settle();
+
+    assertThat(of(rita).state()).isEqualTo(UNSIGNED);
     assertThat(office.report(rita).held()).hasSize(1);
-    assertThatThrownBy(() -> sign(rita, "")).hasMessageContaining("approver");
   }
 
   @Test
@@ -138,7 +194,7 @@ class SignOffTest {
     forge(ben, "report");
     forge(office.admin, "another");
     settle();
-    assertThat(of(rita).state()).isEqualTo(UNSIGNED);
+    assertThat(of(rita).state()).isEqualTo(WITHDRAWN);
 
     forge(office.admin, "report");
     assertThat(of(office.admin).state()).isEqualTo(SIGNED);
@@ -166,6 +222,7 @@ class SignOffTest {
             office.space,
             name,
             device.identity().id(),
+            office.space,
             "rita",
             Instant.EPOCH,
             "",
@@ -176,6 +233,10 @@ class SignOffTest {
             List.of());
     String text = Base64.getEncoder().encodeToString(seal.sign(device.signer()));
     report.edit(edit -> TextMark.SIGN_OFF.add(edit, text));
+  }
+
+  private void appoint(Core admin, String name, boolean appointed) {
+    admin.run(() -> Approvals.set(admin.workspace(), office.space, name, appointed));
   }
 
   private SignOff sign(Core device, String reason) {

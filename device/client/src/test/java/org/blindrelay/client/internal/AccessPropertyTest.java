@@ -76,7 +76,7 @@ class AccessPropertyTest {
         new Grantee(
             other.identity().name(),
             other.identity().keys(),
-            List.of(Role.values()).get(random.nextInt(Role.values().length)));
+            List.of(Role.values()).get(random.nextInt(3)));
     Membership membership = device.with(parts -> parts.membership(office.space));
     Role role = device.verifiedStore().access(office.space).rights().role(device.identity().id());
     boolean able = role != null && office.hasKey(device, office.space);

@@ -52,7 +52,7 @@ function role() {
 }
 
 function canWrite() {
-  return ['writer', 'approver', 'admin'].includes(role());
+  return ['writer', 'admin'].includes(role());
 }
 
 /** A report's badge, if any tab has edits of it that the device may not. */
