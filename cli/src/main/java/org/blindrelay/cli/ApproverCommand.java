@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import org.blindrelay.format.BlindrelayException;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,8 +32,7 @@ final class ApproverCommand {
   @Command(description = "Withdraw that. Its sign-offs that this device lacks stop counting.")
   void remove(
       @Parameters(index = "0", paramLabel = "SPACE", description = SPACE_HELP) String space,
-      @Parameters(index = "1", paramLabel = "DEVICE", description = DEVICE_HELP) String name) {
-    home.run(device -> device.space(space).withdrawApprover(name));
+      @Parameters(index = "1", paramLabel = "DEVICE", description = DEVICE_HELP) String name, @Mixin SyncFirst first) { home.run(device -> { if (!first.trySync(device) && !first.offline) { throw new BlindrelayException("could not sync, so saved sign-offs might stop counting; try again, or pass --offline"); } device.space(space).withdrawApprover(name); });
   }
 
   @Command(description = "List a space's approvers, without its admins.")

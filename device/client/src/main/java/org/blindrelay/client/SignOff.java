@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.util.List;
 import org.blindrelay.format.Hash;
@@ -10,6 +11,7 @@ import org.blindrelay.format.PublicKey;
  *
  * @param id that of the change that carries it
  * @param signer the name of the device that made it
+ * @param person whose device that is, or null if no roster has said
  * @param signedAt by that device's clock, to the minute
  * @param reason empty unless one was given
  * @param heads the latest changes of the signed version
@@ -19,7 +21,7 @@ import org.blindrelay.format.PublicKey;
  */
 public record SignOff(
     Hash id,
-    String signer,
+    String signer, @Nullable String person,
     PublicKey device,
     Instant signedAt,
     String reason,

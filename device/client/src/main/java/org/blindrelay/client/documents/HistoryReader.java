@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import java.util.Optional;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +30,7 @@ final class HistoryReader implements AutoCloseable {
 
   HistoryReader(DocumentSource source) {
     this.source = source;
-    this.revisions = new Revisions(source::nameOf);
+    this.revisions = new Revisions(source::nameOf, device -> Optional.ofNullable(source.shared.keyring().personOf(source.address.space(), device)));
     try {
       addAll();
     } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import java.util.Optional;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +26,10 @@ final class Revisions {
   private final Map<PublicKey, String> names = new HashMap<>();
   private final Function<PublicKey, String> deviceNames;
 
-  Revisions(Function<PublicKey, String> deviceNames) {
+  private final Map<PublicKey, Optional<String>> people = new HashMap<>();
+private final Function<PublicKey, Optional<String>> owners;
+
+Revisions(Function<PublicKey, String> deviceNames, Function<PublicKey, Optional<String>> owners) { this.owners = owners;
     this.deviceNames = deviceNames;
   }
 
@@ -36,7 +40,7 @@ final class Revisions {
         change.author(),
         change.dependencies(),
         ChangeSummary.describe(change.plaintext()),
-        change.held(),
+        change.held(), people.computeIfAbsent(change.author(), owners).orElse(null),
         timeOf(change),
         storedBy);
   }

@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.client.internal.Approvals;
+import org.blindrelay.client.issue.Appointment;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
@@ -80,7 +82,7 @@ final class StoredSignOffs implements SignOffs {
     Seal seal = entry.seal();
     return new SignOff(
         entry.change(),
-        nameOf(seal.device()),
+        nameOf(seal.device()), documents.shared.keyring().personOf(space, seal.device()),
         seal.device(),
         seal.signedAt(),
         seal.reason(),
@@ -99,7 +101,7 @@ final class StoredSignOffs implements SignOffs {
     if (standing.stream().map(each -> each.seal().version()).distinct().count() > 1) {
       throw refusal("has sign-offs of different versions; name one, or sign it off again");
     }
-    return describe(standing.get(standing.size() - 1), seals);
+    return locked(() -> describe(standing.get(standing.size() - 1), seals));
   }
 
   @Override
@@ -122,7 +124,7 @@ final class StoredSignOffs implements SignOffs {
     }
     Hash content = version.content().digest();
     Hash made = locked(() -> commit(toSign(seen).digest(), content, reason.trim()));
-    return describe(find(made), seals());
+    return locked(() -> describe(find(made), seals()));
   }
 
   @Override
@@ -203,13 +205,14 @@ final class StoredSignOffs implements SignOffs {
     }
     Address address = document.withHistory().address;
     PublicKey self = host.signer().publicKey();
+Appointment appointment = documents.shared.keyring().approvals().appointmentIn(space, authority());
     Seal seal =
         new Seal(
             space,
             document.spelling(),
             self,
             authority(),
-            Names.base(nameOf(self)),
+            appointment == null ? Approvals.signatory(documents.shared.keyring(), space, self) : appointment.name(),
             Objects.requireNonNullElse(documents.clock.now(), Instant.EPOCH),
             reason,
             document.viewWhole(merged -> merged.heads()),
@@ -254,7 +257,8 @@ final class StoredSignOffs implements SignOffs {
     if (!entry.counts()) {
       throw refusal("was signed by a device whose right was withdrawn; have it signed again");
     }
-    if (!seal.signer().equals(Names.base(nameOf(seal.device())))) {
+    String name = Names.base(nameOf(seal.device()));
+if (!seal.signer().equals(name) && !seal.signer().endsWith(" (" + name + ")")) {
       throw refusal(
           "was signed by " + nameOf(seal.device()) + " under another name; sign it again");
     }

@@ -81,7 +81,7 @@ public final class Approvals {
         new Appointment(
             Hash.fromBytes(salt),
             device,
-            Names.base(keyring.deviceName(space, device)),
+            signatory(keyring, space, device),
             !appointed,
             kept);
     ContentKey key = requireNonNull(keyring.key(space, epoch));
@@ -90,6 +90,13 @@ public final class Approvals {
         new Action.Note(
             List.of(epoch), new Encoder().id(appointment.commitment()).raw(sealed).toBytes());
     workspace.recorder.record(space, note, Wrapping.NONE, new Batch());
+  }
+
+  /** The name under which a device signs: its owner's, if that is known, with its own. */
+  public static String signatory(Keyring keyring, Hash space, PublicKey device) {
+    String name = Names.base(keyring.deviceName(space, device));
+    String person = keyring.personOf(space, device);
+    return person == null ? name : person + " (" + name + ")";
   }
 
   /** The devices whose appointments have not ended. */

@@ -17,7 +17,8 @@ enum Sealed {
   DEVICE_NAMES("device names"),
   APPOINTMENT("appointment"),
   EARLIER_KEYS("earlier keys"),
-  DIRECTORY_ENTRIES("directory entries");
+  DIRECTORY_ENTRIES("directory entries"),
+  FACTS("facts");
 
   /** Names are padded to a multiple of this, to blur their lengths. */
   private static final int PADDING_BYTES = 64;

@@ -44,6 +44,7 @@ public final class Workspace {
   final Coverage coverage;
   final Directory directory;
   final Administration administration;
+  final Staffing staffing;
 
   Workspace(
       Engine engine,
@@ -76,6 +77,7 @@ public final class Workspace {
             verifiedStore, outbox, keyring, identity.signer(), random, clock, bundleLimit);
     directory = new Directory(this);
     administration = new Administration(this);
+    staffing = new Staffing(this);
   }
 
   /** Makes good what damage has left, as far as this device can by itself. */
@@ -94,6 +96,10 @@ public final class Workspace {
 
   public Administration administration() {
     return administration;
+  }
+
+  public Staffing staffing() {
+    return staffing;
   }
 
   public Revoker revoker() {
@@ -136,5 +142,6 @@ public final class Workspace {
     revocations.reload();
     keyring.reload();
     documents.reload();
+    staffing.reload();
   }
 }

@@ -60,9 +60,9 @@ export function showHistory(editor, canWrite) {
   }
 
   function item(row, index) {
-    const [{ author, held, written_at: written, stored_by: stored }] = row.revisions;
+    const [{ author, person, held, written_at: written, stored_by: stored }] = row.revisions;
     const detail = [
-      author,
+      person ? `${person} (${author})` : author,
       row.revisions.length > 1 && count(row.revisions.length, 'edit'),
       written && `${moment(written)} by its clock`,
       stored && `on the servers by ${moment(stored)}, they say`,
