@@ -1,7 +1,7 @@
 package org.blindrelay.cli;
 
-import org.blindrelay.format.BlindrelayException;
 import java.util.List;
+import org.blindrelay.format.BlindrelayException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -32,7 +32,16 @@ final class ApproverCommand {
   @Command(description = "Withdraw that. Its sign-offs that this device lacks stop counting.")
   void remove(
       @Parameters(index = "0", paramLabel = "SPACE", description = SPACE_HELP) String space,
-      @Parameters(index = "1", paramLabel = "DEVICE", description = DEVICE_HELP) String name, @Mixin SyncFirst first) { home.run(device -> { if (!first.trySync(device) && !first.offline) { throw new BlindrelayException("could not sync, so saved sign-offs might stop counting; try again, or pass --offline"); } device.space(space).withdrawApprover(name); });
+      @Parameters(index = "1", paramLabel = "DEVICE", description = DEVICE_HELP) String name,
+      @Mixin SyncFirst first) {
+    home.run(
+        device -> {
+          if (!first.trySync(device) && !first.offline) {
+            throw new BlindrelayException(
+                "could not sync, so saved sign-offs might stop counting; try again, or pass --offline");
+          }
+          device.space(space).withdrawApprover(name);
+        });
   }
 
   @Command(description = "List a space's approvers, without its admins.")

@@ -20,7 +20,12 @@ final class HistoryText {
   private HistoryText() {}
 
   static String describe(Revision revision) {
-    return (revision.id().brief() + "  " + revision.author() + (revision.person() == null ? "" : " (" + revision.person() + ")") + "  " + revision.summary())
+    return (revision.id().brief()
+            + "  "
+            + revision.author()
+            + (revision.person() == null ? "" : " (" + revision.person() + ")")
+            + "  "
+            + revision.summary())
         + (revision.held() ? "  (held)" : "")
         + (revision.writtenAt() == null
             ? ""

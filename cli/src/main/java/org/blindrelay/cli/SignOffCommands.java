@@ -114,7 +114,8 @@ final class SignOffCommands {
 
   private static String describe(SignOff signOff) {
     return (signOff.id().brief() + "  signed off by " + signOff.signer())
-        + (signOff.person() == null ? "" : " (" + signOff.person() + ")") + (" at " + signOff.signedAt() + " (signer's clock)")
+        + (signOff.person() == null ? "" : " (" + signOff.person() + ")")
+        + (" at " + signOff.signedAt() + " (signer's clock)")
         + (signOff.reason().isEmpty() ? "" : ": " + signOff.reason())
         + (signOff.replaced() ? "  (replaced)" : "")
         + (signOff.withdrawn() ? "  (signer's right withdrawn)" : "");

@@ -1,10 +1,10 @@
 package org.blindrelay.client;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An approver's signature on one version of a document.
@@ -21,7 +21,8 @@ import org.blindrelay.format.PublicKey;
  */
 public record SignOff(
     Hash id,
-    String signer, @Nullable String person,
+    String signer,
+    @Nullable String person,
     PublicKey device,
     Instant signedAt,
     String reason,

@@ -157,7 +157,8 @@ public final class Call {
         Map.of("Content-Type", "application/octet-stream", "Content-Disposition", "attachment"));
   }
 
-  private String text(long maxBytes) throws IOException { return utf8(received != null ? received : body(maxBytes).readAllBytes());
+  private String text(long maxBytes) throws IOException {
+    return utf8(received != null ? received : body(maxBytes).readAllBytes());
   }
 
   /** The server has checked the escapes, and gives each other byte as one character. */

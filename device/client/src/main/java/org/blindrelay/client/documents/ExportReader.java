@@ -107,7 +107,9 @@ public final class ExportReader {
   }
 
   private List<Revision> revisions() {
-    Revisions revisions = new Revisions(device -> names.getOrDefault(device, device.brief()), device -> Optional.empty());
+    Revisions revisions =
+        new Revisions(
+            device -> names.getOrDefault(device, device.brief()), device -> Optional.empty());
     List<Revision> all = new ArrayList<>();
     history.inOrder().forEach(each -> all.add(revisions.next(each, changeTimes.get(each.id()))));
     return all;

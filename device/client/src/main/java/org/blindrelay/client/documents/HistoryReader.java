@@ -1,11 +1,11 @@
 package org.blindrelay.client.documents;
 
-import java.util.Optional;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.blindrelay.client.Revision;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
@@ -30,7 +30,12 @@ final class HistoryReader implements AutoCloseable {
 
   HistoryReader(DocumentSource source) {
     this.source = source;
-    this.revisions = new Revisions(source::nameOf, device -> Optional.ofNullable(source.shared.keyring().personOf(source.address.space(), device)));
+    this.revisions =
+        new Revisions(
+            source::nameOf,
+            device ->
+                Optional.ofNullable(
+                    source.shared.keyring().personOf(source.address.space(), device)));
     try {
       addAll();
     } catch (RuntimeException e) {

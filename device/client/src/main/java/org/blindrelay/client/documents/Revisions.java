@@ -1,9 +1,9 @@
 package org.blindrelay.client.documents;
 
-import java.util.Optional;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.blindrelay.client.Revision;
 import org.blindrelay.format.Hash;
@@ -27,9 +27,10 @@ final class Revisions {
   private final Function<PublicKey, String> deviceNames;
 
   private final Map<PublicKey, Optional<String>> people = new HashMap<>();
-private final Function<PublicKey, Optional<String>> owners;
+  private final Function<PublicKey, Optional<String>> owners;
 
-Revisions(Function<PublicKey, String> deviceNames, Function<PublicKey, Optional<String>> owners) { this.owners = owners;
+  Revisions(Function<PublicKey, String> deviceNames, Function<PublicKey, Optional<String>> owners) {
+    this.owners = owners;
     this.deviceNames = deviceNames;
   }
 
@@ -40,7 +41,8 @@ Revisions(Function<PublicKey, String> deviceNames, Function<PublicKey, Optional<
         change.author(),
         change.dependencies(),
         ChangeSummary.describe(change.plaintext()),
-        change.held(), people.computeIfAbsent(change.author(), owners).orElse(null),
+        change.held(),
+        people.computeIfAbsent(change.author(), owners).orElse(null),
         timeOf(change),
         storedBy);
   }

@@ -1,7 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.client.internal.Approvals;
-import org.blindrelay.client.issue.Appointment;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
@@ -24,7 +22,9 @@ import org.blindrelay.client.Form;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.Version;
+import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.issue.Appointment;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ChangeContext;
@@ -82,7 +82,8 @@ final class StoredSignOffs implements SignOffs {
     Seal seal = entry.seal();
     return new SignOff(
         entry.change(),
-        nameOf(seal.device()), documents.shared.keyring().personOf(space, seal.device()),
+        nameOf(seal.device()),
+        documents.shared.keyring().personOf(space, seal.device()),
         seal.device(),
         seal.signedAt(),
         seal.reason(),
@@ -205,14 +206,17 @@ final class StoredSignOffs implements SignOffs {
     }
     Address address = document.withHistory().address;
     PublicKey self = host.signer().publicKey();
-Appointment appointment = documents.shared.keyring().approvals().appointmentIn(space, authority());
+    Appointment appointment =
+        documents.shared.keyring().approvals().appointmentIn(space, authority());
     Seal seal =
         new Seal(
             space,
             document.spelling(),
             self,
             authority(),
-            appointment == null ? Approvals.signatory(documents.shared.keyring(), space, self) : appointment.name(),
+            appointment == null
+                ? Approvals.signatory(documents.shared.keyring(), space, self)
+                : appointment.name(),
             Objects.requireNonNullElse(documents.clock.now(), Instant.EPOCH),
             reason,
             document.viewWhole(merged -> merged.heads()),
@@ -258,7 +262,7 @@ Appointment appointment = documents.shared.keyring().approvals().appointmentIn(s
       throw refusal("was signed by a device whose right was withdrawn; have it signed again");
     }
     String name = Names.base(nameOf(seal.device()));
-if (!seal.signer().equals(name) && !seal.signer().endsWith(" (" + name + ")")) {
+    if (!seal.signer().equals(name) && !seal.signer().endsWith(" (" + name + ")")) {
       throw refusal(
           "was signed by " + nameOf(seal.device()) + " under another name; sign it again");
     }

@@ -79,11 +79,7 @@ public final class Approvals {
     workspace.random.nextBytes(salt);
     Appointment appointment =
         new Appointment(
-            Hash.fromBytes(salt),
-            device,
-            signatory(keyring, space, device),
-            !appointed,
-            kept);
+            Hash.fromBytes(salt), device, signatory(keyring, space, device), !appointed, kept);
     ContentKey key = requireNonNull(keyring.key(space, epoch));
     byte[] sealed = Sealed.APPOINTMENT.seal(key, appointment.padded(), workspace.random);
     Action note =

@@ -22,7 +22,10 @@ import org.blindrelay.merge.Attachments;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
 
-/** Draws an issued file. It shows every value but the ids of a form's rows, also one that the form has no place for. */
+/**
+ * Draws an issued file. It shows every value but the ids of a form's rows, also one that the form
+ * has no place for.
+ */
 public final class IssuedPage {
   static final String START =
       "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\">"
@@ -142,7 +145,8 @@ public final class IssuedPage {
           && !rows.isEmpty()
           && rows.asList().stream().allMatch(JsonElement::isJsonObject)) {
         table(field, rows.asList());
-      } else if (!field.conditional() || !isBlank(value)) { put("<dl><dt>" + text(field.title()) + "</dt><dd>");
+      } else if (!field.conditional() || !isBlank(value)) {
+        put("<dl><dt>" + text(field.title()) + "</dt><dd>");
         value(field, value);
         boolean hasUnit =
             !field.unit().isEmpty() && value instanceof JsonPrimitive n && n.isNumber();
@@ -153,7 +157,7 @@ public final class IssuedPage {
 
   private void table(Field list, List<JsonElement> rows) throws IOException {
     List<Field> columns = withOthers(list.fields(), rows);
-columns.removeIf(column -> column.key().equals("id") && !list.fields().isEmpty());
+    columns.removeIf(column -> column.key().equals("id") && !list.fields().isEmpty());
     put("<section class=\"rows\"><h2>" + text(list.title()) + "</h2><table><thead><tr>");
     for (Field column : columns) {
       String unit = column.unit().isEmpty() ? "" : " (" + column.unit() + ")";
@@ -192,9 +196,15 @@ columns.removeIf(column -> column.key().equals("id") && !list.fields().isEmpty()
         key, Kind.LINE, key, "", "", null, null, List.of(), null, false, false, "", List.of());
   }
 
-  private static boolean isBlank(@Nullable JsonElement value) { return value == null || value.isJsonNull() || value.equals(new JsonArray()) || value.equals(new JsonPrimitive("")); }
+  private static boolean isBlank(@Nullable JsonElement value) {
+    return value == null
+        || value.isJsonNull()
+        || value.equals(new JsonArray())
+        || value.equals(new JsonPrimitive(""));
+  }
 
-private void value(Field field, @Nullable JsonElement value) throws IOException { if (value == null || isBlank(value)) {
+  private void value(Field field, @Nullable JsonElement value) throws IOException {
+    if (value == null || isBlank(value)) {
       put(BLANK);
     } else if (field.kind() == Kind.PHOTOS && value instanceof JsonArray names) {
       for (JsonElement name : names) {

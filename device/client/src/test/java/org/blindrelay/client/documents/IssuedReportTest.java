@@ -52,7 +52,6 @@ class IssuedReportTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     report.signOffs().issue(signOff, out);
     file = out.toByteArray();
-java.nio.file.Files.write(java.nio.file.Path.of("/tmp/reports/issued.html"), file);
   }
 
   @Test
