@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RosterFile {
   static final int MAX_ROWS = 1_000_000;
-  private static final int MAX_LINES_BEFORE_HEADER = 50;
-  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
   /** The known columns, each with the headings that it goes by, in lower-case letters only. */
   private enum Column {
@@ -71,43 +69,43 @@ final class RosterFile {
     }
   }
 
-  private final List<String> lines;
   private final boolean hasPeople;
   private final Map<Column, Integer> columns = new EnumMap<>(Column.class);
   private List<String> header = List.of();
 
-  private RosterFile(String text, boolean hasPeople) {
+  private RosterFile(boolean hasPeople) {
     this.hasPeople = hasPeople;
-    this.lines = text.replaceFirst("^\uFEFF", "").lines().toList();
   }
 
   /** A roster of devices. Each row has a device, and a role exactly if it has a space. */
   static List<Row> parse(String text) {
-    return parse(new RosterFile(text, false), "'device,space,role' or 'device,request'");
+    return new RosterFile(false).read(text, "'device,space,role' or 'device,request'");
   }
 
   /** A roster of people and teams, whose rows are left for the library to judge. */
   static List<Row> parseWithPeople(String text) {
-    return parse(new RosterFile(text, true), "'person,device,team,space,role'");
+    return new RosterFile(true).read(text, "'person,device,team,space,role'");
   }
 
-  private static List<Row> parse(RosterFile roster, String exampleHeader) {
-    for (int line = 0; line < Math.min(roster.lines.size(), MAX_LINES_BEFORE_HEADER); line++) {
-      for (char separator : SEPARATORS) {
-        if (roster.takeHeader(line, separator)) {
-          return roster.rowsAfter(line, separator);
-        }
-      }
-    }
-    throw new FormatException("no header row. Start with one such as " + exampleHeader + ".");
+  private List<Row> read(String text, String exampleHeader) {
+    Sheet sheet = Sheet.find(text, this::takeHeader).orElseThrow(() -> new FormatException("no header row. Start with one such as " + exampleHeader + "."));
+    columns.forEach(
+        (column, at) -> {
+          if (header.stream().filter(heading -> Column.of(heading) == column).count() > 1) {
+            throw problem(sheet.firstLine() - 1, "two columns mean '" + header.get(at) + "'. Keep one.");
+          }
+        });
+    List<Row> rows = new ArrayList<>();
+    sheet.forEachRow((cells, line) -> {
+          rows.add(row(line, cells));
+          check(rows.size() <= MAX_ROWS, "it has more than 1,000,000 rows. Split it.");
+    });
+    check(!rows.isEmpty(), "it has no rows under its header.");
+    return rows;
   }
 
-  private boolean takeHeader(int line, char separator) {
-    try (CSVParser parser = CSVParser.parse(lines.get(line), format(separator))) {
-      header = parser.stream().findFirst().map(RosterFile::cells).orElse(List.of());
-    } catch (IOException | UncheckedIOException e) {
-      return false; // Not a row with this separator.
-    }
+  private boolean takeHeader(List<String> cells) {
+    header = cells;
     List<@Nullable Column> named = new ArrayList<>();
     header.forEach(heading -> named.add(Column.of(heading)));
     columns.clear();
@@ -119,37 +117,8 @@ final class RosterFile {
     if (!hasPeople) {
       columns.keySet().removeAll(List.of(Column.PERSON, Column.TEAM));
     }
-    if (!columns.containsKey(hasPeople ? Column.PERSON : Column.DEVICE) || columns.size() < 2) {
-      return false;
-    }
-    columns.forEach(
-        (column, at) -> {
-          if (named.lastIndexOf(column) != at) {
-            throw problem(line + 1, "two columns mean '" + header.get(at) + "'. Keep one.");
-          }
-        });
-    return true;
-  }
-
-  private List<Row> rowsAfter(int headerLine, char separator) {
-    String body = String.join("\n", lines.subList(headerLine + 1, lines.size()));
-    List<Row> rows = new ArrayList<>();
-    long line = headerLine + 2L;
-    try (CSVParser parser = CSVParser.parse(body, format(separator))) {
-      for (CSVRecord record : parser) {
-        List<String> cells = cells(record);
-        if (!cells.equals(header) && !cells.stream().allMatch(String::isEmpty)) {
-          rows.add(row(line, cells));
-          check(rows.size() <= MAX_ROWS, "it has more than 1,000,000 rows. Split it.");
-        }
-        line = headerLine + 2 + parser.getCurrentLineNumber();
-      }
-    } catch (IOException | UncheckedIOException e) {
-      throw problem(line, "a quotation mark is unmatched or misplaced.");
-    }
-    check(!rows.isEmpty(), "it has no rows under its header.");
-    return rows;
-  }
+return columns.containsKey(hasPeople ? Column.PERSON : Column.DEVICE) && columns.size() >= 2;
+}
 
   private Row row(long line, List<String> cells) {
     if (cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
@@ -185,27 +154,6 @@ final class RosterFile {
   private String cell(List<String> cells, Column column) {
     int at = columns.getOrDefault(column, cells.size());
     return at < cells.size() ? cells.get(at) : "";
-  }
-
-  /** Trimmed of spaces, the non-breaking kind too, and in the form in which names are stored. */
-  private static List<String> cells(CSVRecord record) {
-    return record.stream()
-        .map(cell -> Normalizer.normalize(trim(cell), Normalizer.Form.NFC))
-        .toList();
-  }
-
-  private static String trim(String cell) {
-    String spaced = cell.replace('\u00a0', ' ');
-    int start = spaced.length() - spaced.stripLeading().length();
-    return cell.substring(start, start + spaced.strip().length());
-  }
-
-  private static CSVFormat format(char separator) {
-    return CSVFormat.RFC4180
-        .builder()
-        .setDelimiter(separator)
-        .setIgnoreSurroundingSpaces(true)
-        .get();
   }
 
   private static FormatException problem(long line, String text) {
