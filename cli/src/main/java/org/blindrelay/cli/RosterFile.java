@@ -2,18 +2,12 @@ package org.blindrelay.cli;
 
 import static org.blindrelay.format.FormatException.check;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.internal.Names;
 import org.blindrelay.format.FormatException;
@@ -88,18 +82,25 @@ final class RosterFile {
   }
 
   private List<Row> read(String text, String exampleHeader) {
-    Sheet sheet = Sheet.find(text, this::takeHeader).orElseThrow(() -> new FormatException("no header row. Start with one such as " + exampleHeader + "."));
+    Sheet sheet =
+        Sheet.find(text, this::takeHeader)
+            .orElseThrow(
+                () ->
+                    new FormatException(
+                        "no header row. Start with one such as " + exampleHeader + "."));
     columns.forEach(
         (column, at) -> {
           if (header.stream().filter(heading -> Column.of(heading) == column).count() > 1) {
-            throw problem(sheet.firstLine() - 1, "two columns mean '" + header.get(at) + "'. Keep one.");
+            throw problem(
+                sheet.firstLine() - 1, "two columns mean '" + header.get(at) + "'. Keep one.");
           }
         });
     List<Row> rows = new ArrayList<>();
-    sheet.forEachRow((cells, line) -> {
+    sheet.forEachRow(
+        (cells, line) -> {
           rows.add(row(line, cells));
           check(rows.size() <= MAX_ROWS, "it has more than 1,000,000 rows. Split it.");
-    });
+        });
     check(!rows.isEmpty(), "it has no rows under its header.");
     return rows;
   }
@@ -117,8 +118,8 @@ final class RosterFile {
     if (!hasPeople) {
       columns.keySet().removeAll(List.of(Column.PERSON, Column.TEAM));
     }
-return columns.containsKey(hasPeople ? Column.PERSON : Column.DEVICE) && columns.size() >= 2;
-}
+    return columns.containsKey(hasPeople ? Column.PERSON : Column.DEVICE) && columns.size() >= 2;
+  }
 
   private Row row(long line, List<String> cells) {
     if (cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
