@@ -105,7 +105,8 @@ final class AtSeaStory implements Stories.Story {
       perform(device, act, what, new Rollback(version, device.log.values()::forEach));
     } catch (ConflictedVersionException e) {
       perform(device, act, what + " and confirms", Rollback.confirmed(version));
-      ledger.keepDoubles(words(device.json()));
+      ledger.keepDoubles(device.json());
+      ledger.keepTexts(version.value());
     }
     ledger.restore(words(device.json()));
   }
@@ -124,7 +125,8 @@ final class AtSeaStory implements Stories.Story {
     perform(device, act, what, new Resolution(conflict.id(), choice, device.log.values()::forEach));
     List<String> shown = words(device.json());
     ledger.restore(outcomes.get(choice));
-    ledger.keepDoubles(shown);
+    ledger.keepDoubles(device.json());
+    ledger.keepTexts(conflict.values().get(choice).value());
     outcomes.forEach(act.replaced::addAll);
     shown.forEach(act.replaced::remove);
   }

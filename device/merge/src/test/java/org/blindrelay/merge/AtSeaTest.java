@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.blindrelay.merge.WordLedger.Act;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,11 +16,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  * -Datsea.first=SEED} choose them.
  */
 class AtSeaTest {
+  private static final int[] ONCE_FAILED = {5045512, 5045781, 5059068, 5092531, 6011342};
+
   @ParameterizedTest
   @ValueSource(strings = {"id", "number"})
   void nothingIsLostGarbledOrDoubledWithoutAConflict(String rowKey) {
     Stories stories = new Stories((seed, account) -> new AtSeaStory(seed, rowKey, account));
     assertThat(stories.failures("atsea", 1000)).isEmpty();
+    assertThat(stories.failures(IntStream.of(ONCE_FAILED))).isEmpty();
   }
 
   @ParameterizedTest

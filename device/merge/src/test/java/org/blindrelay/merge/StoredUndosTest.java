@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.blindrelay.format.Decoder;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,46 @@ class StoredUndosTest {
     byte[] root = bytes(STORED.getAsJsonObject(FIGURE).get("snapshot"));
     assertThatThrownBy(() -> Document.load(root, digest -> fail("it reads a section")))
         .isInstanceOf(SnapshotException.class);
+  }
+
+  @Test
+  void falseMarksChangeNoValueAndStopNoUndoOrChoice() {
+    List<String> names = List.copyOf(names());
+    Seeds.forEach(
+        300,
+        random -> {
+          Device device = open(names.get(random.nextInt(names.size())));
+          device.edit(Transaction::undelete);
+          String before = device.json();
+          for (String mark : marksIn(device)) {
+            Path name = Path.ROOT.key(falsify(mark, random));
+            device.edit(edit -> edit.editor.emit(Operation.Kind.DETACH, name, Value.NULL));
+            assertThat(Device.reload(device.document).conflicts(device.log.values()::forEach))
+                .isEqualTo(device.conflicts());
+          }
+          device.undo(device.edit(edit -> edit.set("/port", "Oslo")));
+          assertThat(device.json()).isEqualTo(before);
+          for (int left = 20; left > 0 && !device.conflicts().isEmpty(); left--) {
+            device.resolve(device.conflicts().get(0), 0);
+          }
+          assertThat(device.conflicts()).isEmpty();
+        });
+  }
+
+  private static List<String> marksIn(Device device) {
+    return device.log.values().stream()
+        .flatMap(change -> ChangeSummary.operations(change.plaintext()).stream())
+        .filter(UndoMark::is)
+        .map(mark -> mark.path().key)
+        .toList();
+  }
+
+  /** Damages the word that names a mark's originals and places. */
+  private static String falsify(String mark, Random random) {
+    String[] words = mark.split(" ", -1);
+    byte[] damaged = Seeds.mutate(Base64.getDecoder().decode(words[2]), random);
+    words[2] = Base64.getEncoder().withoutPadding().encodeToString(damaged);
+    return String.join(" ", words);
   }
 
   private static Device open(String name) {

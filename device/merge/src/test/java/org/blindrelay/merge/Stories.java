@@ -28,7 +28,11 @@ final class Stories {
   /** The properties {@code NAME.first} and {@code NAME.stories} choose other seeds. */
   List<String> failures(String name, int count) {
     int first = Integer.getInteger(name + ".first", 0);
-    return IntStream.range(first, first + Integer.getInteger(name + ".stories", count))
+    return failures(IntStream.range(first, first + Integer.getInteger(name + ".stories", count)));
+  }
+
+  List<String> failures(IntStream seeds) {
+    return seeds
         .parallel()
         .filter(seed -> failure(seed, new BitSet(), null) != null)
         .mapToObj(this::shrinkAndTell)

@@ -249,7 +249,7 @@ class UndoCasesTest extends TwoDevices {
           merged();
           a.goBackTo(first);
           b.goBackTo(first);
-          merged();
+          a.pull(b);
           a.edit(edit -> edit.set("/l/" + copy + "/note", "LEAKING"));
           a.edit(edit -> edit.remove("/l/" + (1 - copy) + "/note"));
           assertThatAnUnrelatedUndoChangesNothing();

@@ -21,6 +21,7 @@ import org.blindrelay.format.Hash;
  */
 final class WordLedger {
   static final Pattern WORD = Pattern.compile("w[0-9]+ ");
+  private static final Pattern ROW_NUMBER = Pattern.compile(":([0-9]+)");
 
   /** An edit, a choice or a going back. */
   static final class Act {
@@ -60,7 +61,11 @@ final class WordLedger {
     }
   }
 
-  private record Birth(Act act, String place) {}
+  private record Birth(Act act, String place) {
+    String row() {
+      return place.substring(0, place.lastIndexOf('/'));
+    }
+  }
 
   final List<Act> acts = new ArrayList<>();
   private final Map<String, Birth> births = new TreeMap<>();
@@ -70,6 +75,12 @@ final class WordLedger {
 
   /** Those that someone saw twice, and chose or confirmed. */
   private final Set<String> keptTwice = new HashSet<>();
+
+  /** The rows that someone saw twice, and chose or confirmed. Each copy may get a word back. */
+  private final Set<String> rowsKeptTwice = new HashSet<>();
+
+  /** The broken words of each merged text that someone chose or confirmed as it read. */
+  private final Set<String> keptFragments = new HashSet<>(Set.of(""));
 
   static List<String> words(Object printable) {
     return WORD.matcher(printable.toString()).results().map(MatchResult::group).toList();
@@ -113,8 +124,24 @@ final class WordLedger {
     restored.addAll(wanted);
   }
 
-  void keepDoubles(List<String> shown) {
-    shown.stream().filter(word -> Collections.frequency(shown, word) > 1).forEach(keptTwice::add);
+  void keepDoubles(String json) {
+    repeated(words(json)).forEach(keptTwice::add);
+    repeated(ROW_NUMBER.matcher(json).results().map(row -> "/tanks/" + row.group(1)).toList())
+        .forEach(rowsKeptTwice::add);
+  }
+
+  private static Stream<String> repeated(List<String> all) {
+    return all.stream().filter(each -> Collections.frequency(all, each) > 1);
+  }
+
+  void keepTexts(JsonElement chosen) {
+    List<String> texts = new ArrayList<>();
+    addCalmTexts(chosen, "", List.of(), texts);
+    texts.forEach(text -> keptFragments.add(fragmentsOf(text)));
+  }
+
+  private static String fragmentsOf(String text) {
+    return WORD.matcher(text).replaceAll("").strip();
   }
 
   /** Throws unless the document is right, given every act. */
@@ -123,7 +150,7 @@ final class WordLedger {
     List<String> calmTexts = new ArrayList<>();
     addCalmTexts(value, "", conflicts.stream().map(Conflict::pointer).toList(), calmTexts);
     calmTexts.forEach(
-        text -> require(WORD.matcher(text).replaceAll("").isBlank(), "garbled", text));
+        text -> require(keptFragments.contains(fragmentsOf(text)), "garbled", text));
     List<String> calm = words(calmTexts);
     List<Act> standing = acts.stream().filter(act -> act.stands).toList();
     births.forEach(
@@ -133,8 +160,12 @@ final class WordLedger {
           boolean isGone =
               !birth.act.stands || standing.stream().anyMatch(act -> act.removed.contains(word));
           require(!isDue || offered.contains(word), "lost", word);
-          require(
-              Collections.frequency(calm, word) < 2 || keptTwice.contains(word), "doubled", word);
+          long copies =
+              rowsKeptTwice.contains(birth.row())
+                  ? calmTexts.stream().filter(text -> text.contains(word)).count()
+                  : 1;
+          boolean isDoubled = Collections.frequency(calm, word) > copies;
+          require(!isDoubled || keptTwice.contains(word), "doubled", word);
           require(!isGone || !calm.contains(word) || restored.contains(word), "returned", word);
         });
   }
