@@ -11,3 +11,4 @@ intended document again in each process.
 **Fix.** Nothing is crossed any more: see [undo.md](undo.md). Caching the check was not tried, since the check itself went.
 
 **Test.** `UndoTest.anUndoBesideAnUnrelatedEditMakesNobodyReadTheHistory` counts the decrypted changes, and allows fewer than 10 of 3,000.
+On the study's document of 100,000 changes, the reader now decrypts 3.

@@ -1,6 +1,6 @@
 # seam-1: an edit of one copy of a row goes with a removal in the other
 
-Status: open. No fix has been tried.
+Status: fixed.
 
 The fuzzer of the tester of merges found it, in the hands of the tester of the last merge fixes; ff670be9 has it too. I showed it on the real programs, in 8 of 8 reports.
 
@@ -8,8 +8,8 @@ The fuzzer of the tester of merges found it, in the hands of the tester of the l
 
 **Cause**, which I did not trace. The copies count as one, so the removal seems to act on the same member as the write, which its author had seen. [splice-5](bug-splice-5-keeping-both-copies-lost-the-edited-one.md) and [rows-6](bug-rows-6-removing-one-of-two-like-rows-lost-both.md) were like it.
 
-**To try.** Let a removal in one copy take only the writes that this copy showed.
+**Fix.** Copies no longer count as one, and no correction is written: see [undo.md](undo.md). Letting a removal take only the writes that its copy showed was not tried.
 
-**Script.** `known-bugs/run seam-1`
+**Test.** `UndoCasesTest.removingAMemberFromOneCopyOfARowLeavesItInTheOther`.
 
 **Other stories** of that fuzzer were not followed up. Of 2,495, seven failed its check of going back, six doubled something, three reopened a conflict, two changed an offer, and one garbled an outcome; ff670be9 had as many or more of each.

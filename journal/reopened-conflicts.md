@@ -1,5 +1,7 @@
 # Conflicts that an undo brings back
 
+Since 0.4.0 such an undo is refused, and the marks are only read: see [undo.md](undo.md).
+
 Undoing the edit that settled a conflict brought back only rivals that were plain values or files,
 as concurrent copies. A rival object, list, shared text or increment was left in the history, with
 nothing to say so. The manual listed that as a limit. So were a removal that had crossed an edit, a
@@ -12,7 +14,7 @@ deletion, and covered work, which the manual did not say.
 | Note only that the document has such a conflict, and ask the intended document | Argued only. An ordinary write that settles it could not clear the note, so every later listing would merge the history twice. |
 | **The mark names the places, and the intended document tells the outcomes** | Chosen. |
 
-The [intended document](undo.md), the merge without the undone edits, already has every such
+The [intended document](undo-by-a-second-merge.md), the merge without the undone edits, already has every such
 conflict. The state keeps only the places. A write that saw the mark clears its place, and the next
 mark replaces them all, so the state is the same in any order. To list a conflict there, the history
 is merged again with only the operations under that key of the document, and the ordinary search runs

@@ -58,7 +58,7 @@ Each cell is the median of three or five runs in seconds, with CPU time in brack
 - **A further index** takes its terms from the values that the catalog already keeps.
 - **The app** merged everything twice at its first start: its event stream built the catalog before the page
   had declared its indexes. Only the progress bar showed that, by filling twice.
-- **Undo** starts from the snapshot; see [undo.md](undo.md).
+- **Undo** starts from the snapshot; see [undo-by-a-second-merge.md](undo-by-a-second-merge.md).
 
 Decrypting one long document on several cores was built and dropped uncommitted. With the cores busy (load 40
 to 70), a first read took 1.71 s (4.6) against 1.56 s (3.8), and `doc history` 2.71 s (5.7) against 2.55 s

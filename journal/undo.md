@@ -1,108 +1,85 @@
-# Undo
+# Undo as an ordinary edit
+
+This entry covers `merge`. [undo-on-the-device.md](undo-on-the-device.md) covers the stacks, the history that an undo reads, and the app.
+Figures marked *study* come from a study of 0.3.0 and its prototype, and are not mine.
 
 ## The problem
 
-Undo must work after shipmates have edited around the edit, after a restart, and for every kind of
-operation. The merge keeps no overwritten values and no deleted text, so its state cannot say what an edit
-replaced.
+Up to 0.3.0, an undo made the document what it would be had the edit never been made. It [merged the history a second time](undo-by-a-second-merge.md),
+and devices wrote corrections when undos crossed. Each counterexample got a mechanism of its own, and ordinary use still went wrong:
+
+| Bug | What showed, with no conflict |
+| --- | --- |
+| note-1 | A corrects `12 mm` to 10, B to 9, and A undoes: `912 mm`. |
+| note-3, hull-3 | Two people bring back one sentence or digit, and it doubles. |
+| note-4 | B chooses A's figure and A undoes it: no figure is left. |
+| hull-1, seam-1 | A removal of or in one copy of a row takes the work in the other. |
+| hull-2 | Erased digits come back in a restored row. |
+| hull-4, rows-7 | The undo of one field changes another. |
+
+The definition was the cause of note-1: the text "without that edit" is a string of characters that nobody wrote. Most of the others came from
+treating copies as one, or from writing the difference between two documents that had drifted apart.
 
 ## Options
 
-Only the last was built.
-
-| Option | Why not |
-| --- | --- |
-| Save the value as of `readAt` before the edit | It wipes out everyone's later work. |
-| Record an inverse with each edit | Each keystroke pays for it, and positions and ids must be carried over later edits, with a rule for each kind of operation. |
-| A new operation that cancels a change | It changes the format, and a device that has only a snapshot lacks the values to restore. |
-| **Merge the history again with the change held, and write the difference** | |
-
-Holding already existed for removed members: a held change has no effect, but its characters and items stay
-as places, so that what others built on them still shows. That is the meaning that undo needs, and the merge's
-property tests cover it. The two versions number their elements alike, so their difference is exact, and it
-is written with ordinary operations.
-
-## Undoing several in a row
-
-An undo puts back copies, with new ids. Two simpler plans failed on paper:
-
-- Hold only the target. The previous undo wrote the target's value again, so holding it changes nothing.
-- Hold every undone edit and every undo. Erase "abc", undo, erase the copy's "b", undo: the last edit
-  touched only a held copy, so it seems to have done nothing.
-
-So only the edits *after* the target that cancel each other are held in both versions. Their difference is
-then carried to the present document, by id where one survives and by value among the copies. If a shipmate
-has changed a copy, no match is found and it is left alone.
-
-The stacks are not stored. They follow from the device's changes in order, and one private row for each undo
-or redo. An ordinary edit pays nothing.
-
-## Cost
-
-At first it read the whole history, and merged it two or three times. One-off runs on a text typed one change at a
-time, the median of seven undos in a row, twice, on a 32-core VM at load 40 to 85:
-
-| Changes | Undo, ms |
-| --: | --: |
-| 1,000 | 24, 34 |
-| 10,000 | 136, 157 |
-| 100,000 | 589, 472 |
-
-That is fine for a report and slow for a long log. A device keeps only its newest snapshot, but makes one only
-every thousand changes or more, so the edit to undo nearly always follows it. The versions are then merged from that
-snapshot, and the stacks built from the changes since, which have the same tops. Anything that reaches further
-back, or a held or waiting change, falls back to the whole history. [slow-calls.md](slow-calls.md) has the gain.
-
-## Checks
-
-`UndoTest` mixes edits of all kinds with undos and redos, while a shipmate types into the same text and
-list. Each undo must return to the earlier value, and lose none of the shipmate's marks. 2,000 seeds passed.
-With the cancelled edits left in effect, 17 of its 32 cases failed. Two thirds of the seeds now have a snapshot before
-or among their steps, and a copy of the device without it must make each undo and redo alike.
-
-## Undos that meet
-
-The design above failed on several devices. The fault report (its figures, not mine) found two cases. An
-increment that had raced a string made a later undo do nothing, in about 1 of 70 short random histories: the rule
-"someone edited inside the new value" took the old increment for such an edit. And when 12 was overwritten with 11
-and 10 and both authors undid, each wrote the other's value back, since only its author knew an undo for one.
-
-`UndoModelTest` came first. Three devices edit, undo, redo and sync at random, and a model that treats an undo
-as a switch says what must show. The released code failed 128 of 200 seeds on two fields, and 66 of 200 on a text or list.
+All but the first and the last were tried in the study's prototype, which is commit 5cfdc058.
 
 | Option | Outcome |
 | --- | --- |
-| A merge rule that cancels a change | Not built. Released devices would show another value, so the first undo in a space would have to shut them out. |
-| Write the old value as a hidden loser, by choosing the undo's dependencies | Right on paper for two concurrent writes. For three writes in a row, the order that the losers need has a cycle. |
-| A mark that released devices ignore, the old difference, and a second pass to the merge with all undone edits held | 10 of 200 field seeds and 40 of 200 sequence seeds still failed, and 61 of `UndoTest`'s 200. The second pass had to skip every place where an edit named a copy, and got one kind of them wrong. |
-| **The mark also names each copy's original, and that merge translates edits of copies to the originals** | No failure in 300 seeds of each. It replaced the old difference altogether. |
+| Mend each case | Not tried again. 0.3.0 did that, and garbles 162 of 3,000 random stories (study). |
+| Make the undo at the edit's own version | One user makes 12 into 8, then 9, and undoes twice. The undos are concurrent, and give `128`. |
+| Give every edit an inverse | Undoing a choice between 8 and 9 gives `89`. 20 of 3,000 stories were garbled (study). |
+| Write no marks at all | Rows without an id doubled silently in 31 of 3,000 stories (study). So a restored row still names its lineage. |
+| **Edit the present, by whole fields, rows and sentences, or refuse** | Chosen. The prototype garbled 2 of 30,000, and refused 8% of undos (study). |
 
-I had expected the third to be enough, since copies seemed a corner. They are not: any undo of an erasure makes one.
+`UndoPlanner` takes one copy of the document forward from a snapshot. It compares the versions on either side of the edit, which gives an `Inverse`, and applies that to
+the present. Each kind of inverse first checks that its place is as the edit left it.
 
-Two undos that cross cannot be right by any merge of ordinary writes, so their authors write a correction after the
-sync. Only authors do, or every writer in a large space would. I first let just one of them add text, since two would add it
-twice. With families that needs no leader: both remove the same duplicate next time.
+The study expected `merge` to lose 4,400 lines. It lost 877, from 18,318 to 17,441. The prototype was densely written, listed conflicts too slowly, and did not read old marks.
 
-A write overwrites all that it saw, so undoing the winner of three rivals would drop the third. That write now goes in a
-change that does not depend on the rivals.
+## What it costs
 
-`ReversalTest` draws nested edits of every kind. "Undo everything, and the start is back" passed at once. "An edit, its undo
-and its redo change nothing" failed 12 of 1,500 seeds, for three reasons:
+- The share of the study's stories that end in a conflict rose from 36% to 53%, together with the rule for sentences. I did not measure the two apart.
+- A restored row lacks concurrent edits. In hull-2 the row shows 125, and a conflict offers 9.
+- An undo overrules a concurrent removal. A value that it restored also stays if its first author's edit is held later, as if it had been retyped.
+- A mix can still show while its conflict is open. In hull-4 it is `Very Fit to sail`, and the conflict offers `Fit to sail` and `Very Unsafe`.
 
-- An insertion names its right neighbour, often a hidden one whose original lies elsewhere. It now follows its left one.
-- Of two concurrent copies of a string, the loser counted as shown, so erasing from the winner did not count.
-- The first splice of a string erases rival text. The translated one did not.
+## An undo inside a row that another removed and restored
 
-That left 1 of 1,500. The new conflicts over text and removals then showed in 7 of 150 seeds after everything had been undone,
-so a correction now settles those that the intended document lacks.
+The prototype lost such an undo in 12 of 30,000 stories (study). B writes 7 over 13, and A, who had removed the row, restores it with the 7. B undoes. The removed row
+now reads as its remover saw it, so nothing was offered, and the copy kept the 7.
 
-A sweep of 6,000 seeds then failed that property 14 times. In most, the intended text took in a rival string that the splicing
-author had never seen in it; the translation now erases such rivals as the editor does. 4 still fail. Of the two that I read, one
-swaps two concurrent runs in a restored text, and one loses an empty object. `UndoModelTest` failed 1 of 10,000 histories, and there
-the model was wrong: a device had removed one of two copies that crossing undos had made. The test no longer draws that.
+Now an edit of a removed row counts even if it was taken back, and the row is compared with what each remover saw. The price is a conflict in some cases where nobody made a copy.
+`RemovedAndRestoredRowTest` tries 576 short stories of this kind. Both people's readings showed or were offered in all, with and without ids, written or typed.
 
-The first mark reader trusted its ids. With random false marks, 540 of 1,200 histories threw in a later undo or correction, because
-a mark can name the start of a list. Those entries are now skipped.
+## Stored histories
 
-On one document of 100,000 keystrokes, the local API's median undo went from 83 to 106 ms, and a redo from 48 to 62
-(`ApiBenchmark`, one run each, at load 40 on 32 cores, so within the noise).
+An old undo could bring a conflict back by naming its place in a mark, and the second merge supplied the outcomes. I had 0.3.0 write 10,000 histories that are dense with undos,
+and compared what each release shows and offers. 1,642 of them have such a conflict.
+
+| Reader | Values that differ | Histories in which an offered word is gone |
+| --- | --: | --: |
+| Ignores the marks (study) | 0 | 496 |
+| **Offers each marked place as the authors of its standing edits left it** | 0 | 5 |
+
+I read all five. In each, the missing word's own author had undone it, so 0.3.0 was wrong to offer it. The new lists are often longer than the old, since they include earlier versions too.
+Of 7,284 histories without a conflict, 665 now have one. Five of the 193 that awaited a correction lose their conflict, which was about the order or the removal of rows that all show.
+
+## Random stories
+
+In `AtSeaTest`, each word is written once, so a judge that knows no merge rule can tell whether it is lost, broken or doubled.
+
+| Seeds | Reports | Cause |
+| --- | --- | --- |
+| 100,000 from 5,000,000 | 1 lost | A real loss, in seed 5045512. A rival string left its conflict after the string that showed had been both erased and overwritten. A fix for text conflicts cured it. |
+| | 2 garbled | The judge's mistake. A user had chosen the mixed text from its conflict. |
+| | 1 doubled | The judge's mistake. A user had kept both copies of a row, and an undo then restored a word in one. |
+| 20,000 from 6,000,000 | 1 garbled | My first mending of the judge accepted only the very text that was chosen, and the user typed on. It now accepts the same broken words, and no others. |
+RUN3
+
+The reported bugs are in `UndoCasesTest`. Run against 0.3.0, without its checks of the reason for a refusal, each bug's test fails. Only the variant of note-3 in which the sentence is retyped passes there.
+
+## Wrong guesses
+
+- The test of false marks was deleted with the code that wrote marks. Any member can still write one, and they are still read, so it is back, in `StoredUndosTest`.
+- My first comparison of stored histories said that all 10,000 had lost a word. The two programs disagreed on whether a word includes its space.
