@@ -15,10 +15,10 @@ final class TextOrigins {
   /** By their writes, the texts that it is made of, if it runs several together. */
   final Map<Integer, String> joined = new LinkedHashMap<>();
 
-  /** The writes whose strings have been spliced, if there are several. The latest comes first. */
+  /** The writes whose strings have been spliced, if they have rivals. The latest comes first. */
   final List<Integer> rivals = new ArrayList<>();
 
-  /** The changes that typed into a text which a concurrent write was replacing. */
+  /** The changes that spliced a text which a concurrent write was replacing. */
   final Set<Integer> stranded = new TreeSet<>();
 
   /** Those of them whose typing still shows. */
@@ -34,7 +34,7 @@ final class TextOrigins {
     this.transcript = transcript;
     this.history = history;
     for (int i = writes.size() - 1; i >= Math.max(writes.size() - Clash.MAX_SIDES, 0); i--) {
-      if (stranded.isEmpty() && writes.get(i).value().type() == ValueType.TEXT) {
+      if (writes.get(i).value().type() == ValueType.TEXT) {
         findStranded(writes.get(i).node());
       }
     }
@@ -84,18 +84,28 @@ final class TextOrigins {
     Predicate<Integer> isConcurrent =
         node -> !history.saw(node, write) && !history.saw(write, node);
     int first = overwritten.stream().min(history::compare).orElse(write);
-    if (first != write && history.saw(write, first)) {
-      Predicate<Integer> typedInOldText = isConcurrent.and(typist -> history.saw(typist, first));
-      addTypists(typedInOldText);
+    boolean replacedText = first != write && history.saw(write, first);
+    Predicate<Integer> typedInOldText = isConcurrent.and(typist -> history.saw(typist, first));
+    if (replacedText) {
       addErasedUnseen(write, typedInOldText);
     }
-    if (shownStranded.isEmpty()) {
-      // What stood beside the write has been removed since, but perhaps not all typing in that.
+    if (showsStranded()) {
+      return; // A later write has accounted for what shows.
+    }
+    if (replacedText) {
+      addTypists(typedInOldText);
+    }
+    if (!showsStranded()) {
+      // What stood beside the write has been removed since, but perhaps not all splices of that.
       List<Integer> gone = new ArrayList<>();
       overwritten.stream()
           .filter(isConcurrent)
           .forEachOrdered(typist -> Removed.addUnlessItFollows(gone, typist, history));
-      addTypists(typist -> gone.stream().anyMatch(earlier -> history.saw(typist, earlier)));
+      if (!gone.isEmpty()) {
+        Predicate<Integer> hadGone = node -> gone.stream().anyMatch(old -> history.saw(node, old));
+        addTypists(hadGone);
+        addErasers(hadGone);
+      }
     }
     stranded.addAll(shownStranded);
     overwrite = write;
@@ -127,6 +137,13 @@ final class TextOrigins {
         .forEach(shownStranded::add);
   }
 
+  private void addErasers(Predicate<Integer> isStranded) {
+    transcript.runs.stream()
+        .flatMapToInt(run -> IntStream.of(run.erasers))
+        .filter(isStranded::test)
+        .forEach(stranded::add);
+  }
+
   /** Each write's own text, if several strings that were written at once have been spliced. */
   private void findJoined(List<Slot.Write> writes) {
     Set<Integer> seeds = new HashSet<>();
@@ -139,6 +156,8 @@ final class TextOrigins {
     }
     if (spliced.size() > 1) {
       rivals.addAll(spliced);
+    } else if (spliced.size() == 1 && hasErasedRival(spliced.get(0), writes)) {
+      rivals.add(spliced.get(0));
     }
     Predicate<Run> lackedOne =
         run -> !spliced.stream().allMatch(w -> history.saw(run.inserter(), w));
@@ -151,6 +170,13 @@ final class TextOrigins {
     if (joined.size() < 2) {
       joined.clear();
     }
+  }
+
+  /** Whether a string's rival that began empty has lost typing, as splicing any string makes it. */
+  private boolean hasErasedRival(int string, List<Slot.Write> writes) {
+    return transcript.runs.stream()
+        .filter(run -> !run.isShown() && !history.saw(run.inserter(), string))
+        .anyMatch(run -> writes.stream().anyMatch(w -> history.saw(run.inserter(), w.node())));
   }
 
   private String text(Predicate<Run> isWanted) {

@@ -2,10 +2,12 @@ package org.blindrelay.replica;
 
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
@@ -76,17 +78,21 @@ public final class Quota {
   }
 
   /**
-   * Has the author of a bundle that was just stored pay for the parts that this device carried for
-   * it. What the author has no room for stays with the carrier, so nothing is ever free.
+   * Has the author of a bundle or attachment that was just stored pay for the parts that this
+   * device carried for it. What the author has no room for stays with the carrier, so nothing is
+   * ever free.
    */
-  void passOn(VerifiedStore verifiedStore, Bundle bundle) {
-    PublicKey author = bundle.header().context().author();
-    if (author.equals(device) || bundle.parts().isEmpty()) {
+  void passOn(VerifiedStore verifiedStore, Item item) {
+    PublicKey author =
+        item instanceof Bundle bundle
+            ? bundle.context().author()
+            : ((AttachmentHeader) item).author();
+    if (author.equals(device) || item.parts().isEmpty()) {
       return;
     }
-    PartUses uses = new PartUses(store, bundle.space());
+    PartUses uses = new PartUses(store, item.space());
     long carried = 0;
-    for (Hash part : verifiedStore.reachableParts(bundle)) {
+    for (Hash part : verifiedStore.reachableParts(item)) {
       PartUses.Charge charge = uses.chargeFor(part);
       carried += charge != null && charge.payer().equals(device) ? cost(charge.bytes()) : 0;
     }
