@@ -75,7 +75,7 @@ In `AtSeaTest`, each word is written once, so a judge that knows no merge rule c
 | | 2 garbled | The judge's mistake. A user had chosen the mixed text from its conflict. |
 | | 1 doubled | The judge's mistake. A user had kept both copies of a row, and an undo then restored a word in one. |
 | 20,000 from 6,000,000 | 1 garbled | My first mending of the judge accepted only the very text that was chosen, and the user typed on. It now accepts the same broken words, and no others. |
-RUN3
+| 100,000 from 7,000,000 | None | Half of each run had rows without ids. |
 
 The reported bugs are in `UndoCasesTest`. Run against 0.3.0, without its checks of the reason for a refusal, each bug's test fails. Only the variant of note-3 in which the sentence is retyped passes there.
 
