@@ -149,8 +149,7 @@ final class WordLedger {
     List<String> offered = words(List.of(value, Device.offers(conflicts)));
     List<String> calmTexts = new ArrayList<>();
     addCalmTexts(value, "", conflicts.stream().map(Conflict::pointer).toList(), calmTexts);
-    calmTexts.forEach(
-        text -> require(keptFragments.contains(fragmentsOf(text)), "garbled", text));
+    calmTexts.forEach(text -> require(keptFragments.contains(fragmentsOf(text)), "garbled", text));
     List<String> calm = words(calmTexts);
     List<Act> standing = acts.stream().filter(act -> act.stands).toList();
     births.forEach(
