@@ -16,6 +16,8 @@ import org.blindrelay.client.Group;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Searchable;
+import org.blindrelay.client.SignOff;
+import org.blindrelay.client.Space;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,15 @@ final class QueryOptions {
   boolean conflicts;
 
   @Option(
+      names = "--sign-off",
+      paramLabel = "STATE",
+      description = "unsigned, signed, amended or withdrawn.")
+  SignOff.@Nullable State signOff;
+
+  @Option(names = "--csv", description = "Print all that are found as CSV.")
+  boolean csv;
+
+  @Option(
       names = "--sort",
       paramLabel = "INDEX[:desc]",
       description = "Sort by it. Repeat to break ties; the last go by name.")
@@ -105,6 +116,20 @@ final class QueryOptions {
   void run(Home home, Function<Searchable, Filter> also) {
     Query query = query();
     String group = countBy;
+    if (csv) {
+      if (group != null || report.json || limit != Query.DEFAULT_LIMIT) {
+        throw new Exit.UsageException("--csv does not go with --count-by, --json or --limit.");
+      }
+      home.run(
+          device -> {
+            Space space = device.space(spaceName);
+            space
+                .spreadsheets()
+                .exportQuery(query.where(also.apply(space)), Output.RESULTS)
+                .forEach(Output::warn);
+          });
+      return;
+    }
     if (group == null) {
       Listing listing = new Listing(report, "rows");
       end(
@@ -189,6 +214,9 @@ final class QueryOptions {
     present.forEach(index -> filters.add(Filter.has(index)));
     if (status != null) {
       filters.add(Filter.status(status));
+    }
+    if (signOff != null) {
+      filters.add(Filter.signOff(signOff));
     }
     if (conflicts) {
       filters.add(Filter.hasConflicts());

@@ -48,7 +48,7 @@ public final class AllSpaces implements Searchable {
       String name,
       boolean exists,
       DocumentStatus status,
-      boolean hasConflicts,
+      boolean hasConflicts, SignOff.State signOff,
       @Nullable JsonObject value,
       List<Author> authors) {}
 

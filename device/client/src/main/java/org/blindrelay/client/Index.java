@@ -26,6 +26,9 @@ public record Index(String name, Kind kind, List<String> pointers) {
   /** In {@link AllSpaces} only: the built-in field index of the spaces' names. */
   public static final String SPACE = "$space";
 
+  /** The built-in field index of each {@link SignOff.State}, in lower case. */
+  public static final String SIGN_OFF = "$sign_off";
+
   public static final int MAX_PER_SPACE = 64;
   public static final int MAX_POINTERS = 32;
 

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.documents.StoredForms;
+import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Membership;
 import org.blindrelay.client.internal.SpaceEviction;
@@ -65,6 +67,16 @@ public final class Space implements Searchable {
   /** The document with that name, which need not exist yet. */
   public Document document(String documentName) {
     return core.documents().document(core, id, documentName);
+  }
+
+  /** The forms that its admins have published. */
+  public Forms forms() {
+    return new StoredForms(core.documents(), core, id);
+  }
+
+  /** Imports and exports CSV. */
+  public Spreadsheets spreadsheets() {
+    return new Spreadsheets(core, this);
   }
 
   /** The names of the documents, in order of code point. Throws if they do not fit the heap. */
@@ -205,6 +217,26 @@ public final class Space implements Searchable {
    */
   public void remove(Collection<String> deviceNames, boolean erase) {
     core.run(() -> membership().remove(deviceNames, erase));
+  }
+
+  /** Lets a writer {@linkplain SignOffs sign reports off}, as admins may. The host is not told. */
+  public void appointApprover(String deviceName) {
+    core.run(() -> Approvals.set(core.workspace(), id, deviceName, true));
+  }
+
+  /** Ends that. Sync first: its sign-offs that this device has not seen stop counting. */
+  public void withdrawApprover(String deviceName) {
+    core.run(() -> Approvals.set(core.workspace(), id, deviceName, false));
+  }
+
+  /** The names of the appointed approvers, in order. */
+  public List<String> approvers() {
+    return core.transact(
+        () ->
+            core.keyring().approvals().appointed(id).stream()
+                .map(device -> core.keyring().deviceName(id, device))
+                .sorted()
+                .collect(toList()));
   }
 
   /** The current members, in order of name. The recovery key is not listed. */

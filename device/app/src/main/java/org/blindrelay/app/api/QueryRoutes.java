@@ -43,6 +43,7 @@ final class QueryRoutes {
     addTo(routes, SPACE, targets::space);
     addTo(routes, ALL, call -> targets.device().allSpaces());
     Routes queries = routes.with(Load.QUERY);
+    queries.addStream("POST", SPACE + "/query/csv", this::export);
     queries.add("POST", SPACE + "/deleted", this::deleted);
     queries.add("POST", SPACE + "/held", this::held);
     queries.add("GET", SPACE + "/changes", call -> changes(call, targets.space(call)::changes));
@@ -83,14 +84,22 @@ final class QueryRoutes {
 
   private QueryResult query(Call call, Searchable space) throws IOException {
     Fields body = call.fields("where", "order_by", "descending", "limit", "after", "select");
-    Query query =
-        Query.all().where(where(body)).limit(body.number("limit", 1, MAX_ROWS, USUAL_ROWS));
-    String order = body.text("order_by").orElse(Index.NAME);
-    query = body.flag("descending") ? query.orderByDescending(order) : query.orderBy(order);
+    Query query = ordered(body).limit(body.number("limit", 1, MAX_ROWS, USUAL_ROWS));
     query = body.text("after").map(query::after).orElse(query);
     QueryResult result = space.query(query);
     result.rows().forEach(row -> select(body, row));
     return result;
+  }
+
+  private static Query ordered(Fields body) {
+    Query query = Query.all().where(where(body));
+    String order = body.text("order_by").orElse(Index.NAME);
+    return body.flag("descending") ? query.orderByDescending(order) : query.orderBy(order);
+  }
+
+  private void export(Call call) throws IOException {
+    Query query = ordered(call.fields("where", "order_by", "descending"));
+    targets.space(call).spreadsheets().exportQuery(query, call.download());
   }
 
   private QueryResult deleted(Call call) throws IOException {

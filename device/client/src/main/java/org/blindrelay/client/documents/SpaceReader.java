@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SignOff;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
@@ -56,6 +57,7 @@ public final class SpaceReader {
       DocumentStatus status,
       boolean hasConflicts,
       boolean isTooLarge,
+      SignOff.State signOff,
       Hash digest) {
     public boolean exists() {
       return value != null || isTooLarge;
@@ -64,12 +66,12 @@ public final class SpaceReader {
     /** The same document with so many held bundles, which show in nothing else but are news. */
     Shown holding(long bundles) {
       Hash withHeld = new Encoder().id(digest).varint(bundles).hash();
-      return new Shown(name, value, json, status, hasConflicts, isTooLarge, withHeld);
+      return new Shown(name, value, json, status, hasConflicts, isTooLarge, signOff, withHeld);
     }
 
     /** The same document without its value, as when that is too large to index. */
     public Shown tooLarge() {
-      return new Shown(name, null, "", status, false, true, digest);
+      return new Shown(name, null, "", status, false, true, signOff, digest);
     }
   }
 
@@ -137,7 +139,15 @@ public final class SpaceReader {
     List<Change> unsealed = shared.backlog().changes(space);
     Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
     int end = Math.toIntExact(store().end().position());
-    return new LogView(end, unsaved, held, damaged(), lacked, last, previews());
+    return new LogView(
+        end,
+        unsaved,
+        held,
+        damaged(),
+        lacked,
+        last,
+        previews(),
+        shared.keyring().approvals().version(space));
   }
 
   /** The one part of a view that reading documents can change. */
@@ -169,7 +179,10 @@ public final class SpaceReader {
     List<Change> unsealed = shared.backlog().changes(space);
     Hash seen = earlier.lastUnsealed();
     boolean keyCame = !now.lackedKeys().containsAll(earlier.lackedKeys());
-    int known = seen == null || keyCame ? 0 : Slice.indexOf(unsealed, seen) + 1;
+    int known =
+        seen == null || keyCame || !now.approvals().equals(earlier.approvals())
+            ? 0
+            : Slice.indexOf(unsealed, seen) + 1;
     unsealed.subList(known, unsealed.size()).forEach(change -> changed.add(change.document()));
     if (!earlier.previews().equals(now.previews())) {
       changed.addAll(earlier.previews().keySet());
@@ -220,7 +233,9 @@ public final class SpaceReader {
     if (brief != null) {
       return new Reading(
           brief.bytes(),
-          () -> brief.merge((merged, past) -> show(merged, past, status, false, false)));
+          () ->
+              brief.merge(
+                  (merged, past, seals) -> show(merged, past, seals, status, false, false)));
     }
     Shown shown = show(address, status, isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
@@ -228,19 +243,31 @@ public final class SpaceReader {
 
   private Shown show(Address address, DocumentStatus status, boolean isPreview, LogView view) {
     try {
-      Past past = new StoredPast(new DocumentSource(shared, address), isPreview);
+      StoredPast past = new StoredPast(new DocumentSource(shared, address), isPreview);
       boolean isForked = documents.fork(address) != null;
       return documents.show(
-          address, false, merged -> show(merged, past, status, isPreview, isForked));
+          address, false, merged -> show(merged, past, past::seals, status, isPreview, isForked));
     } catch (TooLargeException e) {
       String name = new DocumentSource(shared, address).firstName().orElse(null);
       return new Shown(
-          name, null, "", status, false, true, new Encoder().varint(view.end()).hash());
+          name,
+          null,
+          "",
+          status,
+          false,
+          true,
+          SignOff.State.UNKNOWN,
+          new Encoder().varint(view.end()).hash());
     }
   }
 
   private static Shown show(
-      Document merged, Past past, DocumentStatus status, boolean isPreview, boolean isForked) {
+      Document merged,
+      Past past,
+      Supplier<Seals> seals,
+      DocumentStatus status,
+      boolean isPreview,
+      boolean isForked) {
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
@@ -250,9 +277,20 @@ public final class SpaceReader {
     Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
     seen.string(status.name()).string(conflicts.toString());
     merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
+    SignOff.State signOff = Seals.stateOf(merged, json, !conflicts.isEmpty(), seals);
+    if (signOff != SignOff.State.UNSIGNED) {
+      seen.string(signOff.name());
+    }
     boolean isTooLarge = exists && value == null;
     return new Shown(
-        name, value, json, status, isForked || !conflicts.isEmpty(), isTooLarge, seen.hash());
+        name,
+        value,
+        json,
+        status,
+        isForked || !conflicts.isEmpty(),
+        isTooLarge,
+        signOff,
+        seen.hash());
   }
 
   static List<Conflict> conflicts(Document merged, StoredPast past) {
