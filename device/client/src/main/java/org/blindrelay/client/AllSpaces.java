@@ -48,7 +48,8 @@ public final class AllSpaces implements Searchable {
       String name,
       boolean exists,
       DocumentStatus status,
-      boolean hasConflicts, SignOff.State signOff,
+      boolean hasConflicts,
+      SignOff.State signOff,
       @Nullable JsonObject value,
       List<Author> authors) {}
 

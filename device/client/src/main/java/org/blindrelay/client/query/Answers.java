@@ -154,7 +154,9 @@ final class Answers {
               entry.name(),
               exists,
               entry.status(),
-              entry.hasConflicts(), entry.signOff(), value,
+              entry.hasConflicts(),
+              entry.signOff(),
+              value,
               reader(space).authors(entry.topic())));
     }
     Updates page = new Updates(updates, feed.token(), feed.hasMore(), feed.restarted, warnings);
