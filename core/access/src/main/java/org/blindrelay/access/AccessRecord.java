@@ -3,8 +3,6 @@ package org.blindrelay.access;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -104,8 +102,19 @@ public final class AccessRecord {
 
   /** Where the device is in {@link #grants}, or a negative number. */
   public int indexOf(PublicKey device) {
-    Grant probe = new Grant(new DeviceKeys(device, Hash.ZERO), Role.READER);
-    return Collections.binarySearch(grants(), probe, Comparator.comparing(g -> g.device().id()));
+    List<Grant> grants = grants();
+    for (int low = 0, high = grants.size() - 1; low <= high; ) {
+      int middle = (low + high) >>> 1;
+      int order = grants.get(middle).device().id().compareTo(device);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -1;
   }
 
   /** The role that this record gives a device, which must be among its grants. */

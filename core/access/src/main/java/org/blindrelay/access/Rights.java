@@ -42,6 +42,9 @@ public final class Rights {
   private final Map<PublicKey, List<AccessRecord>> removalsOf = new HashMap<>();
   private final Map<PublicKey, List<AccessRecord>> grantsOf = new LinkedHashMap<>();
 
+  /** The roles of the members that were asked about since the last record came. */
+  private final Map<PublicKey, Role> knownRoles = new HashMap<>();
+
   /** Null from the arrival of a removal until the next question. */
   private @Nullable Disputes disputes;
 
@@ -64,6 +67,7 @@ public final class Rights {
   }
 
   void add(AccessRecord record) {
+    knownRoles.clear();
     for (Grant grant : record.grants()) {
       if (grantsOf.containsKey(grant.device().id())) {
         regranted.add(grant.device().id());
@@ -85,6 +89,11 @@ public final class Rights {
 
   /** The device's role, or null if it is no member. */
   public @Nullable Role role(PublicKey device) {
+    Role known = knownRoles.get(device);
+    return known != null ? known : knownRoles.computeIfAbsent(device, this::highestCurrentRole);
+  }
+
+  private @Nullable Role highestCurrentRole(PublicKey device) {
     Role best = null;
     for (AccessRecord record : currentGrants(device)) {
       Role role = record.roleOf(device);

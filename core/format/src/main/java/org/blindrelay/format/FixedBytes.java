@@ -9,12 +9,16 @@ import org.jspecify.annotations.Nullable;
 public abstract class FixedBytes<T extends FixedBytes<T>> implements Comparable<T> {
   final byte[] bytes;
 
+  /** Kept here, so that a lookup passes over other ids without loading their arrays. */
+  private final int hashCode;
+
   /** Takes ownership of the array. */
   FixedBytes(byte[] bytes, int length) {
     if (bytes.length != length) {
       throw new FormatException("an id has " + bytes.length + " bytes instead of " + length);
     }
     this.bytes = bytes;
+    this.hashCode = bytes[4] << 24 | byteAt(5) << 16 | byteAt(6) << 8 | byteAt(7);
   }
 
   public static String hex(byte[] bytes) {
@@ -62,13 +66,14 @@ public abstract class FixedBytes<T extends FixedBytes<T>> implements Comparable<
   @Override
   public final boolean equals(@Nullable Object other) {
     return other instanceof FixedBytes<?> that
+        && hashCode == that.hashCode
         && getClass().isInstance(that)
         && Arrays.equals(bytes, that.bytes);
   }
 
   @Override
   public final int hashCode() {
-    return bytes[4] << 24 | byteAt(5) << 16 | byteAt(6) << 8 | byteAt(7);
+    return hashCode;
   }
 
   @Override

@@ -86,12 +86,17 @@ public final class VerifiedStore {
 
   /** The rights that the space's stored access records give. Do not keep it. */
   public SpaceAccess access(Hash space) {
-    return rights.computeIfAbsent(space, this::loadRights).access;
+    return rightsOf(space).access;
   }
 
   /** Whether damage keeps some access record from counting. */
   public boolean isAccessDamaged(Hash space) {
-    return !rights.computeIfAbsent(space, this::loadRights).whole;
+    return !rightsOf(space).whole;
+  }
+
+  private Rights rightsOf(Hash space) {
+    Rights known = rights.get(space);
+    return known != null ? known : rights.computeIfAbsent(space, this::loadRights);
   }
 
   /** Records that an access record belongs here but is unreadable. The rights then have a hole. */
@@ -307,13 +312,17 @@ public final class VerifiedStore {
 
   public List<Hash> missingNeeds(Item item) {
     SpaceStore space = store.space(item.space());
-    List<Hash> missing = new ArrayList<>(item.needs());
-    missing.removeIf(space::holds);
+    List<Hash> missing = new ArrayList<>();
+    for (Hash need : item.needs()) {
+      if (!space.holds(need)) {
+        missing.add(need);
+      }
+    }
     return missing;
   }
 
   public List<Hash> missingParts(Item item) {
-    return missingParts(item.space(), item.parts());
+    return item.parts().isEmpty() ? new ArrayList<>() : missingParts(item.space(), item.parts());
   }
 
   /** The parts that are not here, among the roots and all that lies under them. */

@@ -422,6 +422,9 @@ public final class SpaceStore {
 
   /** The first of what is marked damaged in this space. */
   public List<Store.Damage> damage(int limit) {
+    if (store.damageCount() == 0) {
+      return new ArrayList<>();
+    }
     byte[] prefix = store.key(Row.DAMAGED).id(id).toBytes();
     return store.damage(prefix, Keys.after(prefix), limit);
   }

@@ -135,7 +135,12 @@ public final class Store {
 
   /** Returns a space, empty if unknown. Do not keep it across {@link #tidy} or {@link #reload}. */
   public SpaceStore space(Hash id) {
-    return cache.computeIfAbsent(id, unused -> new SpaceStore(this, id, tails));
+    SpaceStore space = cache.get(id);
+    if (space == null) {
+      space = new SpaceStore(this, id, tails);
+      cache.put(id, space);
+    }
+    return space;
   }
 
   /** The ids of all spaces that hold anything. */

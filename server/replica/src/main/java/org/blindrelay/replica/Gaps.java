@@ -38,8 +38,11 @@ final class Gaps {
 
   /** A gap in a stored item's past, or null if there is none. */
   @Nullable Hash before(Hash item) {
+    if (gaps.isEmpty()) {
+      return null;
+    }
     Set<Hash> seen = new HashSet<>();
-    Deque<Hash> next = new ArrayDeque<>(gaps.isEmpty() ? List.of() : List.of(item));
+    Deque<Hash> next = new ArrayDeque<>(List.of(item));
     while (!next.isEmpty()) {
       Hash id = next.remove();
       if (gaps.contains(id) && !space.holds(id)) {

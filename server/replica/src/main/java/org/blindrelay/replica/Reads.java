@@ -105,6 +105,9 @@ final class Reads {
   private void nameDamage(SpaceStore space, Listing.Builder listing) {
     int limit = Math.max(0, Math.min(idsLeft, MAX_DAMAGED_IDS));
     List<Store.Damage> damage = space.damage(limit + 1);
+    if (damage.isEmpty()) {
+      return;
+    }
     List<Hash> named = damage.stream().limit(limit).map(Store.Damage::id).toList();
     listing.setDamaged(Wire.bytes(named)).setMoreDamaged(damage.size() > limit);
     idsLeft -= named.size();

@@ -138,7 +138,9 @@ final class Writes {
   }
 
   private static ByteString reported(Set<Hash> ids, int limit) {
-    return Wire.bytes(new ArrayList<>(ids).subList(0, Math.min(ids.size(), limit)));
+    return ids.isEmpty()
+        ? ByteString.EMPTY
+        : Wire.bytes(new ArrayList<>(ids).subList(0, Math.min(ids.size(), limit)));
   }
 
   /** One bad object does not keep the others out. */
