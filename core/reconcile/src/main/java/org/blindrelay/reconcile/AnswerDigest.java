@@ -66,8 +66,12 @@ public final class AnswerDigest {
   }
 
   private static ByteString receiptIds(Ask ask, Listing listing) {
-    boolean isLastPage = !listing.getMore();
-    Set<Hash> ids = new LinkedHashSet<>(isLastPage ? Wire.listed(listing) : List.of());
+    boolean counts = !listing.getMore() && listing.getIds().size() % Hash.BYTES == 0;
+    ByteString listed = counts ? listing.getIds() : ByteString.EMPTY;
+    if (ask.getUnproved().isEmpty()) {
+      return listed;
+    }
+    Set<Hash> ids = new LinkedHashSet<>(Wire.hashes(listed));
     Set<Integer> lacking = new HashSet<>(listing.getLackingList());
     List<Hash> asked = Wire.hashes(ask.getUnproved());
     for (int index = 0; index < asked.size(); index++) {
