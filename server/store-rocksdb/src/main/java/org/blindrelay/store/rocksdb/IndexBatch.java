@@ -3,6 +3,7 @@ package org.blindrelay.store.rocksdb;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.blindrelay.format.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows in the form in which RocksDB itself stores a batch. So they reach it in one native call, and
@@ -25,12 +26,13 @@ final class IndexBatch {
     out = new Encoder(64 * (rows + 1)).raw(new byte[HEADER_BYTES]);
   }
 
-  void put(int family, byte[] key, byte[] value) {
-    row(PUT, family, key).varint(value.length).raw(value);
-  }
-
-  void delete(int family, byte[] key) {
-    row(DELETE, family, key);
+  /** A null value deletes the row. */
+  void add(int family, byte[] key, byte @Nullable [] value) {
+    if (value == null) {
+      row(DELETE, family, key);
+    } else {
+      row(PUT, family, key).varint(value.length).raw(value);
+    }
   }
 
   private Encoder row(int kind, int family, byte[] key) {
@@ -40,7 +42,11 @@ final class IndexBatch {
 
   /** Adds the last row, which {@link #stamp} fills in. */
   byte[] finish(int positionFamily) {
-    put(positionFamily, POSITION_KEY, new byte[LogPosition.BYTES]);
+    add(positionFamily, POSITION_KEY, new byte[LogPosition.BYTES]);
+    return toBytes();
+  }
+
+  byte[] toBytes() {
     byte[] batch = out.toBytes();
     ByteBuffer.wrap(batch).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, count);
     return batch;

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -29,7 +31,7 @@ import org.rocksdb.Status;
  * </ul>
  *
  * <p>Thread-safe, but for {@link #close}, which must follow all other calls. After a failed write
- * or sync, close it and open it again. It keeps the arrays that it is given until the next sync.
+ * or sync, close it and open it again. It keeps the arrays that it is given, and may return them.
  */
 public final class RocksEngine implements Engine {
   /** Enough to flush the index, finish a compaction and pack a segment. */
@@ -229,26 +231,29 @@ public final class RocksEngine implements Engine {
   }
 
   /** Appends a batch to the log, and returns its rows for the index. */
-  private byte[] append(Batch batch) {
-    IndexBatch rows = new IndexBatch(batch.writes().size());
+  private List<RowBuffer.Row> append(Batch batch) {
+    List<RowBuffer.Row> rows = new ArrayList<>(batch.writes().size() + 1);
     for (Batch.Write write : batch.writes()) {
-      int family = index.id(family(write.table()));
       boolean isBody = write.table() == Table.BODIES;
       byte[] value = write.value();
       bytesWritten.addAndGet(write.bytes());
-      if (value != null) {
-        rows.put(family, write.key(), isBody ? log.appendBody(value).encode() : value);
-      } else {
-        rows.delete(family, write.key());
-        deletedBodies.addAndGet(isBody ? 1 : 0);
-        if (isBody && index.hasBlobs()) {
-          rows.delete(index.id(Family.BLOBS), write.key());
+      byte[] indexed = isBody && value != null ? log.appendBody(value).encode() : value;
+      rows.add(new RowBuffer.Row(family(write.table()), write.key(), indexed));
+      if (isBody && value == null) {
+        deletedBodies.incrementAndGet();
+        if (index.hasBlobs()) {
+          rows.add(new RowBuffer.Row(Family.BLOBS, write.key(), null));
         }
       }
     }
-    byte[] encoded = rows.finish(index.id(Family.POSITION));
-    log.appendRows(encoded, batch.writes().size());
-    return encoded;
+    IndexBatch logged = new IndexBatch(rows.size());
+    for (RowBuffer.Row row : rows) {
+      logged.add(index.id(row.family()), row.key(), row.value());
+    }
+    LogPosition end =
+        log.appendRows(logged.finish(index.id(Family.POSITION)), batch.writes().size());
+    rows.add(new RowBuffer.Row(Family.POSITION, IndexBatch.POSITION_KEY, end.encode()));
+    return rows;
   }
 
   @Override

@@ -6,12 +6,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -40,10 +42,22 @@ import org.rocksdb.util.Environment;
  * Every row but the bodies, in RocksDB with no write-ahead log. All its families are flushed
  * together, and only after the log has been fsynced. So what it holds on disk is a prefix of the
  * log's batches, and {@link #position} says which. Thread-safe, but for {@link #close}.
+ *
+ * <p>Rows wait in a {@link RowBuffer}, and reach RocksDB thousands at a time, sorted, in one batch
+ * that ends where one of the log's does. A head or a counter that each item rewrites goes just
+ * once.
  */
 final class RocksIndex implements Closeable {
   /** The version in pom.xml. RocksDB cannot tell its own before it is loaded. */
   static final String ROCKSDB_VERSION = "11.8.1";
+
+  /** Readers wait while these go to RocksDB, for some milliseconds. */
+  private static final int MAX_BUFFERED_ROWS = 2048;
+
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+  /** About what a row takes in a memtable besides its key and value. */
+  private static final int ROW_OVERHEAD_BYTES = 26;
 
   private static final Pattern DATA_FILE =
       Pattern.compile("[0-9a-f]\\.(sst|blob|log|segment|packed)$");
@@ -66,6 +80,12 @@ final class RocksIndex implements Closeable {
   private final BlobSweep sweep;
   private final boolean hasBlobs;
   private volatile @Nullable SegmentLog log;
+
+  /** Guards itself and {@link #unflushedBytes}. */
+  private final RowBuffer buffer = new RowBuffer();
+
+  /** By family, what its memtable would hold had it been given every write. It bounds a replay. */
+  private final Map<Family, long[]> unflushedBytes = new EnumMap<>(Family.class);
 
   private record Opened(ColumnFamilyHandle handle, int id) {}
 
@@ -170,27 +190,56 @@ final class RocksIndex implements Closeable {
   }
 
   byte @Nullable [] get(Family family, byte[] key) throws RocksDBException {
-    return db.get(handle(family), key);
+    RowBuffer.Row row;
+    synchronized (buffer) {
+      row = buffer.get(family, key);
+    }
+    return row != null ? row.value() : db.get(handle(family), key);
   }
 
   void scan(Family family, byte[] from, byte @Nullable [] to, Engine.Visitor visitor)
       throws RocksDBException {
     try (Slice end = to == null ? null : new Slice(to);
-        ReadOptions bounds = new ReadOptions();
-        RocksIterator rows =
+        ReadOptions bounds = new ReadOptions()) {
+      List<RowBuffer.Row> newer;
+      RocksIterator older;
+      synchronized (buffer) {
+        newer = buffer.between(family, from, to);
+        older =
             db.newIterator(
                 handle(family),
-                end == null ? bounds.setFillCache(false) : bounds.setIterateUpperBound(end))) {
-      rows.seek(from);
-      while (rows.isValid() && visitor.row(rows.key(), rows.value())) {
-        rows.next();
+                end == null ? bounds.setFillCache(false) : bounds.setIterateUpperBound(end));
       }
-      rows.status();
+      try (older) {
+        older.seek(from);
+        merge(new ArrayDeque<>(newer), older, visitor);
+      }
+    }
+  }
+
+  private static void merge(Queue<RowBuffer.Row> newer, RocksIterator older, Engine.Visitor visitor)
+      throws RocksDBException {
+    byte[] key = keyAt(older);
+    while (key != null || !newer.isEmpty()) {
+      int order =
+          key == null
+              ? -1
+              : newer.isEmpty() ? 1 : Arrays.compareUnsigned(newer.element().key(), key);
+      byte[] next = order <= 0 ? newer.element().key() : Objects.requireNonNull(key);
+      byte[] value = order <= 0 ? newer.remove().value() : older.value();
+      if (value != null && !visitor.row(next, value)) {
+        return;
+      }
+      if (order >= 0) {
+        older.next();
+        key = keyAt(older);
+      }
     }
   }
 
   /** Visits the keys of all bodies in a range, wherever they are, and reads none. */
   void scanBodyKeys(byte[] from, byte[] to, Predicate<byte[]> visitor) throws RocksDBException {
+    drain();
     try (Slice end = new Slice(to);
         ReadOptions bounds = new ReadOptions().setIterateUpperBound(end);
         RocksIterator addresses = db.newIterator(handle(Family.ADDRESSES), bounds);
@@ -214,11 +263,45 @@ final class RocksIndex implements Closeable {
   }
 
   private static byte @Nullable [] keyAt(RocksIterator rows) throws RocksDBException {
+    if (rows.isValid()) {
+      return rows.key();
+    }
     rows.status();
-    return rows.isValid() ? rows.key() : null;
+    return null;
   }
 
-  /** Takes what {@link IndexBatch} made. */
+  /** Takes one of the log's batches, whose last row is its position. */
+  void write(List<RowBuffer.Row> batch) throws RocksDBException {
+    synchronized (buffer) {
+      boolean isFlushDue = false;
+      for (RowBuffer.Row row : batch) {
+        buffer.put(row);
+        long[] bytes = unflushedBytes.computeIfAbsent(row.family(), unused -> new long[1]);
+        bytes[0] += ROW_OVERHEAD_BYTES + row.bytes();
+        isFlushDue |= bytes[0] >= RocksSettings.MEMTABLE_BYTES;
+      }
+      if (isFlushDue) {
+        flush(false);
+      } else if (buffer.size() >= MAX_BUFFERED_ROWS || buffer.bytes() >= MAX_BUFFERED_BYTES) {
+        drain();
+      }
+    }
+  }
+
+  private void drain() throws RocksDBException {
+    synchronized (buffer) {
+      if (buffer.size() > 0) {
+        IndexBatch batch = new IndexBatch(buffer.size());
+        for (RowBuffer.Row row : buffer.sorted()) {
+          batch.add(id(row.family()), row.key(), row.value());
+        }
+        write(batch.toBytes());
+        buffer.clear();
+      }
+    }
+  }
+
+  /** Takes what {@link IndexBatch} made, past the buffer. */
   void write(byte[] batch) throws RocksDBException {
     try (WriteBatch rows = new WriteBatch(batch)) {
       db.write(unlogged, rows);
@@ -227,8 +310,16 @@ final class RocksIndex implements Closeable {
 
   /** Returns once every batch written so far is in the index's files. */
   void flush() throws RocksDBException {
-    try (FlushOptions waiting = new FlushOptions()) {
-      db.flush(waiting.setWaitForFlush(true).setAllowWriteStall(true), families);
+    flush(true);
+  }
+
+  private void flush(boolean waits) throws RocksDBException {
+    synchronized (buffer) {
+      drain();
+      unflushedBytes.clear();
+    }
+    try (FlushOptions options = new FlushOptions()) {
+      db.flush(options.setWaitForFlush(waits).setAllowWriteStall(true), families);
     }
   }
 
@@ -257,6 +348,7 @@ final class RocksIndex implements Closeable {
   }
 
   void checkpoint(Path to) throws RocksDBException {
+    drain();
     try (Checkpoint checkpoint = Checkpoint.create(db)) {
       checkpoint.createCheckpoint(to.toString());
     }

@@ -22,7 +22,7 @@ import org.rocksdb.WALRecoveryMode;
  */
 final class RocksSettings implements AutoCloseable {
   /** What opening may have to replay, unless flushes had fallen behind. */
-  private static final long MEMTABLE_BYTES = 12L << 20;
+  static final long MEMTABLE_BYTES = 12L << 20;
 
   private static final int MAX_MEMTABLES = 3;
   private static final long BLOCK_CACHE_BYTES = 128L << 20;

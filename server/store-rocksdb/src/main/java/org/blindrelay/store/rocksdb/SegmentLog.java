@@ -84,12 +84,14 @@ final class SegmentLog implements Closeable {
   }
 
   /** Ends a batch of so many rows, and stamps it with its position. */
-  void appendRows(byte[] batch, int count) {
+  LogPosition appendRows(byte[] batch, int count) {
     int end = offset + Frame.HEADER_BYTES + batch.length;
     long after = rows + count;
-    IndexBatch.stamp(batch, rows, new LogPosition(segment, end, after));
+    LogPosition position = new LogPosition(segment, end, after);
+    IndexBatch.stamp(batch, rows, position);
     enqueue(new Queued(segment, nextFrame(false, batch), batch, after));
     rows = after;
+    return position;
   }
 
   private Frame nextFrame(boolean isBody, byte[] payload) {
