@@ -15,7 +15,6 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
-import org.blindrelay.wire.ShorterLine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -283,8 +282,6 @@ final class Connector implements Link.Listener {
     } else if (frame.hasRefusal() && frame.getRequest() == 0) {
       long wait = Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random());
       drop(Wire.detail(frame.getRefusal()), false, wait);
-    } else if (frame.getPulse().hasShorterLine()) {
-      consider(frame.getPulse().getShorterLine());
     } else if (frame.hasMapUpdate()) {
       news.updated(frame);
     } else if (frame.hasRefusal() && frame.getMapVersion() != 0) {
@@ -308,13 +305,6 @@ final class Connector implements Link.Listener {
       return;
     }
     requireNonNull(events).received(whole);
-  }
-
-  private void consider(ShorterLine other) {
-    if (other.getByMs() > (ROUND_TRIPS_TO_OPEN + 1) * roundTripMillis()) {
-      dialling.rotation.goOnFrom(other.getNode());
-      drop("another gateway's line is shorter");
-    }
   }
 
   @Override

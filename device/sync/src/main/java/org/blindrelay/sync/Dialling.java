@@ -112,8 +112,7 @@ final class Dialling {
         hello.getHello().toBuilder()
             .setInsist(attempt.turn.insists())
             .setResumes(wasServed && hasRested && now - offlineSince < MAX_RESUMED_OUTAGE_MILLIS)
-            .setWaitedMs(isResting ? 0 : (int) Math.min(now - syncingSince, Integer.MAX_VALUE))
-            .addAllAlternatives(rotation.alternatives()));
+            .setWaitedMs(isResting ? 0 : (int) Math.min(now - syncingSince, Integer.MAX_VALUE)));
     link.send(hello.setMapVersion(host.map().version()).build());
   }
 

@@ -60,11 +60,6 @@ final class Rotation {
     forgetReferrer();
   }
 
-  /** The replicas of the busiest space, any of which will do as well as another. */
-  List<Integer> alternatives() {
-    return nodes.subList(0, Math.min(nodes.size(), ClusterMap.REPLICAS));
-  }
-
   void avoid(int node) {
     avoided = node;
   }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * it is within its allowance, and when there is {@link ByteBudget}. Fetches wait apart, so that a
  * slow download holds up no upload.
  */
-final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
+final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget.Tenant {
   /** Far above the windows that a client keeps to. */
   private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
 
@@ -41,6 +41,21 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
   private static final int ARRIVAL_MILLIS = 1000;
 
   private static final int MAX_LIGHT_ITEMS = 8;
+
+  /** As long as a device stands in a line that does not move. */
+  private static final int MAX_EARLIER_WAIT_MILLIS = 15 * 60_000;
+
+  private enum Stage {
+    /** It has yet to ask for anything. */
+    GREETED,
+    IN_LINE,
+    /** Its requests go on. If it stays online, it is in line again for each backlog. */
+    ADMITTED,
+    /** It has gone, or has been told to. Nothing more goes on, but replies still reach it. */
+    SENT_ON,
+    /** It is revoked, or this node cannot tell. Nothing passes either way. */
+    SHUT_OUT
+  }
 
   final PublicKey device;
 
@@ -60,8 +75,15 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
   private final String release;
   private final Heartbeats heartbeats;
-  private final Wait wait;
+
+  /** When the sync began that the link was opened for. Time at other gateways counts. */
+  private final long beganAt;
+
+  /** It is a subscriber whose link has just broken, and so goes first. */
+  private final boolean resumes;
+
   private final Replies replies = new Replies(this::transmit);
+  private Stage stage = Stage.GREETED;
   private long number;
 
   /** The newest version of the map that the device has, or has been sent. */
@@ -75,12 +97,8 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
 
   private long syncingSince;
   private int awaitedAcks;
-  private boolean inLine;
-  private boolean admitted;
   private boolean throttled;
   private boolean idle = true;
-  private boolean sentOn;
-  private boolean shutOut;
 
   DeviceSession(Gateway gateway, PublicKey device, PublicKey account, Frame hello, Link link) {
     this.credential = RevocationWire.credential(hello.getHello());
@@ -98,8 +116,11 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
     this.reading = new ReadAhead(link, loop, this::stopped);
     this.relay = new Relay(gateway, this::send);
     this.heartbeats = new Heartbeats(loop, this::pulse, this::beat);
-    this.wait =
-        new Wait(gateway, hello.getHello(), link.millisSinceHandshake(), this::send, this::admit);
+    this.resumes = hello.getHello().getResumes();
+    long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
+    // An overloaded node may read a hello seconds after it was written.
+    this.beganAt =
+        loop.nowMillis() - link.millisSinceHandshake() - Math.min(waited, MAX_EARLIER_WAIT_MILLIS);
   }
 
   private void beat() {
@@ -126,8 +147,8 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
    */
   void leaveIfShutOut() {
     RevocationEntry by = revocations.list().shutOutBy(credential);
-    if (by != null && !shutOut && revocations.hindrance() == null) {
-      shutOut = true;
+    if (by != null && stage != Stage.SHUT_OUT && revocations.hindrance() == null) {
+      stage = Stage.SHUT_OUT;
       serveNoMore();
       link.send(RevocationWire.refusal(credential, by, revocations.list()).build());
       link.finish();
@@ -146,15 +167,15 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
   /** Returns whether the device has been turned away. */
   private boolean leaveUnlessCurrent() {
     String hindrance = revocations.hindrance();
-    if (hindrance != null && !shutOut && !mayEndRestore()) {
-      shutOut = true;
+    if (hindrance != null && stage != Stage.SHUT_OUT && !mayEndRestore()) {
+      stage = Stage.SHUT_OUT;
       serveNoMore();
       if (mapVersion < gateway.maps.current().version()) {
         link.send(gateway.maps.update(mapVersion, release).build()); // This node may have left.
       }
       Reception.sendOn(link, hindrance);
     }
-    return shutOut;
+    return stage == Stage.SHUT_OUT;
   }
 
   /** Once the lists are the same, it is sent on until this node has a lease. */
@@ -169,7 +190,7 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
 
   /** If the node is stopping, sends the device on, unless that would break off its sync. */
   void leaveUnlessSyncing() {
-    if (gateway.reception.isLeaving() && !sentOn && (idle || !admitted)) {
+    if (gateway.reception.isLeaving() && !isDismissed() && (idle || !isAdmitted())) {
       serveNoMore();
       gateway.sendOn(link);
     }
@@ -187,15 +208,15 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
 
   @Override
   public void received(Link from, Frame frame) {
-    if (!sentOn && frame.hasRevocations() && mayEndRestore()) {
+    if (!isDismissed() && frame.hasRevocations() && mayEndRestore()) {
       hearAdministrator(frame);
       return;
-    } else if (sentOn || leaveUnlessCurrent() || revocations.isAnswered(frame.getRevocations())) {
+    } else if (isDismissed()
+        || leaveUnlessCurrent()
+        || revocations.isAnswered(frame.getRevocations())) {
       return;
     }
-    if (isBulk(frame)) {
-      wakeForBulk();
-    }
+    boolean needsTurn = needsTurn(isBulk(frame));
     heartbeats.ask(frame.getPulseMs());
     setIdle(frame.getRelease().getIdle());
     if (!idle) {
@@ -203,7 +224,9 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
       endArrival();
     }
     (Responder.serves(frame) ? fetches : held).add(frame);
-    joinLine();
+    if (needsTurn) {
+      joinLine();
+    }
     drain();
     long bytes = held.bytes() + fetches.bytes();
     if (bytes > MAX_HELD_BYTES || held.size() + fetches.size() > MAX_HELD_FRAMES) {
@@ -216,29 +239,36 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
 
   /** The link has more than was to be read. */
   private void stopped() {
-    if (!sentOn) {
-      wakeForBulk();
+    if (needsTurn(true)) {
       joinLine();
-      setPulses();
     }
   }
 
   /** A device that stays online waits its turn too, but not for a live edit. */
-  private void wakeForBulk() {
-    if (admitted && idle && !expected) {
-      admitted = false;
-      inLine = false;
-    }
+  private boolean needsTurn(boolean forBulk) {
+    return stage == Stage.GREETED || (stage == Stage.ADMITTED && forBulk && idle && !expected);
   }
 
   private void joinLine() {
-    if (!admitted && !inLine) {
-      syncingSince = loop.nowMillis();
-      inLine = true;
-      if (!wait.join()) {
-        defer();
-      }
+    syncingSince = loop.nowMillis();
+    long waited = 0;
+    if (stage == Stage.GREETED) {
+      waited = Math.max(syncingSince - beganAt, resumes ? gateway.admission.waitMillis() + 1 : 0);
     }
+    stage = Stage.IN_LINE;
+    if (!gateway.admission.join(this, waited)) {
+      defer();
+    } else if (stage == Stage.IN_LINE) {
+      setPulses();
+    }
+  }
+
+  private boolean isAdmitted() {
+    return stage == Stage.ADMITTED;
+  }
+
+  private boolean isDismissed() {
+    return stage == Stage.SENT_ON || stage == Stage.SHUT_OUT;
   }
 
   private void defer() {
@@ -249,11 +279,11 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
   }
 
   private void serveNoMore() {
-    sentOn = true;
+    stage = stage == Stage.SHUT_OUT ? stage : Stage.SENT_ON;
     held.clear();
     fetches.clear();
     endArrival();
-    wait.leave();
+    gateway.admission.leave(this);
     room.served(this);
   }
 
@@ -263,8 +293,9 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
             || first.getPut().getOfferedItems().size() > MAX_LIGHT_ITEMS * Hash.BYTES);
   }
 
-  private void admit() {
-    admitted = true;
+  @Override
+  public void admit() {
+    stage = Stage.ADMITTED;
     expected = reading.isStopped();
     if (expected) {
       // Otherwise all who wait with an upload would be admitted before the first had been read.
@@ -299,24 +330,24 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
 
   @Override
   public boolean isUploading() {
-    return !sentOn && reading.isUnlimited();
+    return !isDismissed() && reading.isUnlimited();
   }
 
   private void drain() {
     while (forwardFirst(held) || forwardFirst(fetches)) {
       room.served(this);
     }
-    if (sentOn) {
+    if (isDismissed()) {
       return;
     } else if (held.lack != ByteBudget.Lack.NOTHING || fetches.lack != ByteBudget.Lack.NOTHING) {
       room.await(this);
     } else {
       room.served(this);
     }
-    if (admitted && (expected || !idle) && held.bytes() < ReadAhead.BYTES) {
+    if (isAdmitted() && (expected || !idle) && held.bytes() < ReadAhead.BYTES) {
       reading.unlimit();
       room.grew(this, 0);
-    } else if (reading.isUnlimited() || (admitted && held.size() == 0)) {
+    } else if (reading.isUnlimited() || (isAdmitted() && held.size() == 0)) {
       reading.renew();
     }
     relay.keepPlace(
@@ -329,7 +360,7 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
   private boolean forwardFirst(Held queue) {
     Frame frame = queue.first();
     queue.lack = ByteBudget.Lack.NOTHING;
-    if (frame == null || !admitted || throttled || leaveUnlessCurrent()) {
+    if (frame == null || !isAdmitted() || throttled || leaveUnlessCurrent()) {
       return false;
     }
     TokenBucket allowance = gateway.allowance(account);
@@ -356,8 +387,7 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
 
   private Frame onBehalf(Frame.Builder request) {
     request.clearPulseMs().clearReplica().setNode(gateway.self).setSession(number);
-    gateway.nodes.stamp(request).setLineMs((int) gateway.admission.waitMillis());
-    return request.setDevice(Wire.bytes(device)).build();
+    return gateway.nodes.stamp(request).setDevice(Wire.bytes(device)).build();
   }
 
   private void route(Frame frame) {
@@ -403,7 +433,7 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
       serveNoMore();
       Reception.sendOn(link, "it has left the cluster");
     }
-    return sentOn;
+    return isDismissed();
   }
 
   private void compareRevocations(Frame request) {
@@ -459,7 +489,7 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
   private void setIdle(boolean now) {
     if (idle && !now) {
       syncingSince = loop.nowMillis();
-    } else if (!idle && now && admitted) {
+    } else if (!idle && now && isAdmitted()) {
       gateway.events.took(Measure.SYNC, loop.nowMillis() - syncingSince);
     }
     idle = now;
@@ -467,11 +497,11 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
   }
 
   private void setPulses() {
-    boolean rests = idle && (admitted || !reading.isStopped());
+    boolean rests = idle && (isAdmitted() || !reading.isStopped());
     heartbeats.enter(
         rests
             ? Heartbeats.State.IDLE
-            : admitted ? Heartbeats.State.SYNCING : Heartbeats.State.IN_LINE);
+            : isAdmitted() ? Heartbeats.State.SYNCING : Heartbeats.State.IN_LINE);
   }
 
   private void send(Frame.Builder frame) {

@@ -34,8 +34,8 @@ public final class Gateway {
   private static final int MAX_CONNECTIONS_PER_DEVICE = 8;
   private static final int MAX_REMEMBERED_DEVICES = 1 << 16;
 
-  /** Enough to keep the shards busy between two looks at the line. */
-  private static final int MAX_BACKLOG_FRAMES = 32;
+  /** Enough to keep the shards busy while the line is looked at again. */
+  private static final int MAX_BACKLOG_MILLIS = 50;
 
   public final RevocationService revocations;
   final Maps maps;
@@ -44,7 +44,6 @@ public final class Gateway {
   final Loop loop;
   final Admission admission;
   final ByteBudget room;
-  final PeerQueueDelays lines = new PeerQueueDelays();
   final ReplyTimes replyTimes;
   final Reception reception;
   final NodeEvents events;
@@ -70,7 +69,7 @@ public final class Gateway {
     this.verifier = verifier;
     this.loop = environment.gateway();
     this.events = environment.events();
-    this.admission = new Admission(loop, new OwnReplicas());
+    this.admission = new Admission(loop, this::keepsUp);
     this.room =
         new ByteBudget(
             loop, self, config.bufferBytes(), maps::current, nodes::isSuspect, this::spares);
@@ -186,26 +185,8 @@ public final class Gateway {
     return allowances.computeIfAbsent(device, key -> RequestCost.allowance(loop.nowMillis()));
   }
 
-  private final class OwnReplicas implements Admission.Load {
-    @Override
-    public boolean keepsUp() {
-      return nodes.backlogFrames() < MAX_BACKLOG_FRAMES && !spares(self) && !room.isFull();
-    }
-
-    @Override
-    public boolean isSwamped() {
-      return replyTimes.isSwamped(self, loop.nowMillis());
-    }
-
-    @Override
-    public long fsyncMillis() {
-      return nodes.usualFsyncMillis();
-    }
-
-    @Override
-    public boolean hasOlderElsewhere(long waitedMillis) {
-      return lines.haveOlder(waitedMillis, loop.nowMillis());
-    }
+  private boolean keepsUp() {
+    return nodes.backlogMillis() < MAX_BACKLOG_MILLIS && !room.isFull();
   }
 
   /** Whether to leave a node out of what others can do as well. */
@@ -223,13 +204,6 @@ public final class Gateway {
     DeviceSession session = sessions.get(frame.getSession());
     if (session != null) {
       session.replied(node, frame);
-    }
-  }
-
-  /** Takes note of a request that another gateway has sent this node. Any thread may call. */
-  public void overhear(int node, Frame request) {
-    if (!request.getDevice().isEmpty() && !request.getRelease().getUnwatch()) {
-      lines.heard(node, Integer.toUnsignedLong(request.getLineMs()), loop.nowMillis());
     }
   }
 

@@ -13,11 +13,8 @@ public interface Nodes {
   /** Lets the node that gets a frame notice if either of the two is behind. */
   Frame.Builder stamp(Frame.Builder frame);
 
-  /** How many frames wait for this node's own replicas. */
-  int backlogFrames();
-
-  /** How long an fsync of this node's disk takes at present. */
-  long usualFsyncMillis();
+  /** About how long the oldest request has waited for this node's own replicas. */
+  long backlogMillis();
 
   /** Whether a node has stopped answering. */
   boolean isSuspect(int node);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How long each node's replicas take to reply to this gateway, its own included. One request at a
  * time is timed at each node, and counts while it is still out, so a node that stalls is noticed
- * before it has replied.
+ * before it has replied. Puts are not timed, since their receipts wait for readers' leases.
  *
  * <p>A sync waits for many nodes, so the slowest machine would set the whole cluster's pace. One
  * that is far slower than the rest is left with the writes, which only it can do. If all are slow,
@@ -18,8 +18,10 @@ final class ReplyTimes {
   /** Well above a healthy node's reply, and well within the shortest lease. */
   private static final int TOLERATED_MILLIS = 50;
 
-  private static final int SLOW_RATIO = 2;
-  private static final int HEDGE_RATIO = 4;
+  /** Sparing a node can cost a device a round trip, and so must save more than one. */
+  private static final int MIN_SLOW_MILLIS = 150;
+
+  private static final int LATE_RATIO = 4;
   private static final int MAX_HEDGE_MILLIS = 1000;
   private static final double NEWEST_WEIGHT = 1.0 / 4;
 
@@ -28,9 +30,6 @@ final class ReplyTimes {
 
   /** A request that has been out this long was probably lost. */
   private static final int MAX_TIMED_MILLIS = 5000;
-
-  /** With replies this slow, more syncs at once would only make each outlast its leases. */
-  static final int SWAMPED_MILLIS = 500;
 
   private static final int MEDIAN_EVERY_MILLIS = 25;
 
@@ -41,15 +40,15 @@ final class ReplyTimes {
     double meanMillis;
     long meanUntil = Long.MIN_VALUE;
     long behindUntil = Long.MIN_VALUE;
-    long swampedUntil = Long.MIN_VALUE;
 
     /** For how long the timed request has been out, if there is one. */
     long outMillis(long now) {
       return timed == null || now - timed.sentAt > MAX_TIMED_MILLIS ? -1 : now - timed.sentAt;
     }
 
-    boolean hasMean(long now) {
-      return now < meanUntil;
+    /** What a reply takes at present, or -1 if that is not known. */
+    double replyMillis(long now) {
+      return Math.max((double) outMillis(now), now < meanUntil ? meanMillis : -1);
     }
   }
 
@@ -60,7 +59,7 @@ final class ReplyTimes {
   /** Call it only for a request that gets a reply. */
   void sent(int number, Frame request, long now) {
     Node node = node(number);
-    if (node.outMillis(now) < 0) {
+    if (!request.hasPut() && node.outMillis(now) < 0) {
       node.timed = new Timed(request.getSession(), request.getRequest(), now);
     }
   }
@@ -93,28 +92,13 @@ final class ReplyTimes {
       return false;
     }
     return now < node.behindUntil
-        || node.outMillis(now) > hedgeMillis(now)
-        || (node.hasMean(now)
-            && node.meanMillis > Math.max(TOLERATED_MILLIS, SLOW_RATIO * medianMillis(now)));
-  }
-
-  /**
-   * Whether a node is too slow for more work, however slow the others are. The verdict lasts for as
-   * long as the next slow reply would take.
-   */
-  boolean isSwamped(int number, long now) {
-    Node node = node(number);
-    long out = node.outMillis(now);
-    if (out > SWAMPED_MILLIS) {
-      node.swampedUntil = Math.max(node.swampedUntil, now + out);
-    }
-    return now < node.swampedUntil;
+        || node.replyMillis(now) > Math.max(MIN_SLOW_MILLIS, LATE_RATIO * medianMillis(now));
   }
 
   /** When an answer is late. */
   long hedgeMillis(long now) {
     return (long)
-        Math.max(TOLERATED_MILLIS, Math.min(HEDGE_RATIO * medianMillis(now), MAX_HEDGE_MILLIS));
+        Math.max(TOLERATED_MILLIS, Math.min(LATE_RATIO * medianMillis(now), MAX_HEDGE_MILLIS));
   }
 
   private double medianMillis(long now) {
@@ -122,10 +106,7 @@ final class ReplyTimes {
       medianUntil = now + MEDIAN_EVERY_MILLIS;
       double[] sorted =
           nodes.values().stream()
-              .mapToDouble(
-                  node ->
-                      Math.max(
-                          (double) node.outMillis(now), node.hasMean(now) ? node.meanMillis : -1))
+              .mapToDouble(node -> node.replyMillis(now))
               .filter(millis -> millis >= 0)
               .sorted()
               .toArray();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Put;
 import org.junit.jupiter.api.Test;
 
 class ReplyTimesTest {
@@ -45,21 +46,17 @@ class ReplyTimesTest {
   }
 
   @Test
-  void aNodeIsSwampedThoughAllAreAsSlowUntilAnotherSuchReplyCouldHaveCome() {
-    Frame request = request();
-    IntStream.range(0, 3).forEach(node -> times.sent(node, request, 0));
-    assertThat(times.isSwamped(0, ReplyTimes.SWAMPED_MILLIS)).isFalse();
-    assertThat(times.isSwamped(0, 2000)).isTrue();
-
-    times.replied(0, request, 2000);
-    assertThat(times.isSwamped(0, 3900)).isTrue();
-    assertThat(times.isSwamped(0, 4000)).isFalse();
+  void aReceiptThatWaitsForALeaseMakesNoNodeSlow() {
+    replies(2, 2);
+    times.sent(0, request().toBuilder().setPut(Put.getDefaultInstance()).build(), now);
+    now += 400;
+    assertThat(slow()).isEmpty();
   }
 
   @Test
   void aNodeThatStallsIsSlowBeforeItHasRepliedHoweverOftenItIsAsked() {
     replies(2, 2);
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 200; i++) {
       times.sent(0, request(), now++);
     }
     assertThat(slow()).containsExactly(0);

@@ -115,7 +115,6 @@ final class Inbound implements Link.Listener {
     } else if (!map.isGone(node)) {
       revocations.heard(node, frame.getRevocationsHash());
       neighbours.news.heard(node, frame.getMapVersion());
-      gateway.overhear(node, frame);
       shards.dispatch(
           frame,
           reply -> sendUnlessBehind(link, frame.hasNews() ? revocations.vouch(reply) : reply));

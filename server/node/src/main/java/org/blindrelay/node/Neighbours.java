@@ -130,13 +130,8 @@ final class Neighbours implements Nodes {
   }
 
   @Override
-  public int backlogFrames() {
-    return shards.backlogFrames();
-  }
-
-  @Override
-  public long usualFsyncMillis() {
-    return shards.usualFsyncMillis();
+  public long backlogMillis() {
+    return shards.backlogMillis();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.blindrelay.replica;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Engine;
@@ -35,9 +34,6 @@ final class DiskSyncer {
   private long paidUntilMillis = Long.MIN_VALUE;
 
   private volatile long busySinceMillis = IDLE;
-  private final long[] recentMillis = new long[3];
-  private int oldest;
-  private volatile long usualMillis;
 
   DiskSyncer(Engine engine, Loop loop) {
     this.engine = engine;
@@ -61,11 +57,6 @@ final class DiskSyncer {
     return since == IDLE ? 0 : loop.nowMillis() - since;
   }
 
-  /** The shortest of the last few fsyncs, since a starved process stretches some of them. */
-  long usualMillis() {
-    return usualMillis;
-  }
-
   private void syncSoon() {
     long now = loop.nowMillis();
     paidUntilMillis = Math.max(paidUntilMillis, now) + PERIOD_MILLIS;
@@ -85,9 +76,6 @@ final class DiskSyncer {
     }
     busySinceMillis = loop.nowMillis();
     engine.sync();
-    recentMillis[oldest] = busyMillis();
-    oldest = (oldest + 1) % recentMillis.length;
-    usualMillis = Arrays.stream(recentMillis).min().orElseThrow();
     busySinceMillis = IDLE;
     done.forEach(Runnable::run);
   }

@@ -27,6 +27,9 @@ final class Lanes {
   private final Mailbox urgent;
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
 
+  /** No bulk that is queued came before this. */
+  private volatile long backlogSince;
+
   Lanes(Loop loop, GroupCommit disk, long bufferBytes) {
     this.loop = loop;
     this.disk = disk;
@@ -39,17 +42,22 @@ final class Lanes {
     if (isUrgent(frame)) {
       return urgent.offer(frame, task);
     }
+    long now = loop.nowMillis();
+    if (bulk.queuedFrames() == 0) {
+      backlogSince = now;
+    }
     return bulk.offer(
         frame,
         () -> {
+          backlogSince = now;
           giveWay();
           task.run();
         });
   }
 
-  /** Thread-safe. */
-  int queuedFrames() {
-    return bulk.queuedFrames() + urgent.queuedFrames();
+  /** About how long the oldest bulk has waited. Thread-safe. */
+  long backlogMillis() {
+    return bulk.queuedFrames() == 0 ? 0 : loop.nowMillis() - backlogSince;
   }
 
   /** A read that watches or leases keeps its order with the release that undoes it. */

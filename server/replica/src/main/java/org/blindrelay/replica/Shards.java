@@ -134,13 +134,13 @@ public final class Shards {
         && standing.reports().stream().allMatch(report -> report.phase() == Phase.VOTING);
   }
 
-  /** How many frames wait for the shards. */
-  public int backlogFrames() {
-    int frames = 0;
+  /** About how long the oldest frame has waited for its shard. */
+  public long backlogMillis() {
+    long millis = 0;
     for (Shard shard : shards) {
-      frames += shard.lanes.queuedFrames();
+      millis = Math.max(millis, shard.lanes.backlogMillis());
     }
-    return frames;
+    return millis;
   }
 
   /** Completes once every shard has run a task. */
@@ -162,11 +162,6 @@ public final class Shards {
   /** How long the fsync that is under way has taken, or zero. */
   public long fsyncMillis() {
     return requireNonNull(syncer).busyMillis();
-  }
-
-  /** How long an fsync takes at present. */
-  public long usualFsyncMillis() {
-    return requireNonNull(syncer).usualMillis();
   }
 
   public void scrub(ScrubPolicy policy) {
