@@ -80,7 +80,7 @@ public abstract class FramedLink implements Link {
   protected abstract void closeSocket();
 
   /** Called after the listener has taken a frame that holds about this much memory. */
-  protected void delivered(int weight) {}
+  protected void delivered(Frame frame, int weight) {}
 
   /** Called, on any thread, once more may be read after {@link #mayRead} has returned zero. */
   protected void resumeReading() {}
@@ -329,7 +329,7 @@ public abstract class FramedLink implements Link {
         drop("the link's listener failed: " + e);
       }
     }
-    delivered(weight(frame));
+    delivered(frame, weight(frame));
   }
 
   private void hearGoodbye(String reason) {

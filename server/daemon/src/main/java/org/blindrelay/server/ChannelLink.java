@@ -24,6 +24,7 @@ import org.blindrelay.transport.FramedLink;
 import org.blindrelay.transport.LinkThreads;
 import org.blindrelay.transport.Records;
 import org.blindrelay.transport.Tls;
+import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -222,6 +223,9 @@ final class ChannelLink extends FramedLink {
       return;
     }
     countReceived(count);
+    if (in.position() == in.capacity()) {
+      reactor.readAgainSoon();
+    }
     in.flip();
     while (decrypt(in)) {}
     unread = in.hasRemaining() ? new byte[in.remaining()] : NONE;
@@ -288,7 +292,7 @@ final class ChannelLink extends FramedLink {
     }
     for (int i = 0; opened && !unsent.hasRemaining(); i++) {
       if (i == WRITES_PER_TURN) {
-        reactor.write(writer);
+        reactor.writeOn(writer);
         return;
       }
       Records records = next();
@@ -341,7 +345,10 @@ final class ChannelLink extends FramedLink {
   }
 
   @Override
-  protected void delivered(int weight) {
+  protected void delivered(Frame frame, int weight) {
+    if (!frame.getDevice().isEmpty()) {
+      reactor.heardFrom(frame.getDevice().byteAt(0));
+    }
     stranger = false;
     unpacedBytes += weight;
   }

@@ -19,7 +19,6 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.reconcile.Loop;
 import org.blindrelay.transport.Acceptor;
 import org.blindrelay.transport.Http2Farewell;
 import org.blindrelay.transport.PinnedTrust;
@@ -57,9 +56,9 @@ final class Network implements Dialer, AutoCloseable {
     return budget;
   }
 
-  /** A loop on the network's own threads, so that a frame reaches it with no thread woken. */
-  Loop newLoop() {
-    return reactor.newLoop();
+  /** Runs loops on the network's own threads, so that a frame reaches them with no thread woken. */
+  Reactor reactor() {
+    return reactor;
   }
 
   /** Fails if one of the threads has died. The process must then end. */

@@ -3,7 +3,6 @@ package org.blindrelay.server;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeConfig;
@@ -32,15 +31,15 @@ final class NodeRun {
       Engine engine,
       FsyncWatermark fsyncWatermark,
       Dialer dialer,
-      Supplier<Loop> newLoop,
+      Reactor reactor,
       NodeEvents events,
       Consumer<Throwable> onFailure) {
     this.events = events;
     loops = new Loops(onFailure);
-    gateway = loops.share(newLoop.get());
+    gateway = loops.share(reactor.newLoop());
     List<Loop> shards =
         IntStream.range(0, Math.min(MAX_SHARDS, Runtime.getRuntime().availableProcessors()))
-            .mapToObj(i -> loops.share(newLoop.get()))
+            .mapToObj(i -> loops.share(reactor.newLoop()))
             .toList();
     Dialer tracked =
         (address, pin, listener) ->
@@ -52,7 +51,12 @@ final class NodeRun {
               engine,
               fsyncWatermark,
               new NodeEnvironment(
-                  gateway, shards, loops.add("disk"), tracked, new SecureRandom(), events));
+                  gateway,
+                  shards,
+                  reactor.inRounds(loops.add("disk")),
+                  tracked,
+                  new SecureRandom(),
+                  events));
     } catch (RuntimeException e) {
       stop(); // It may have queued tasks, which must not outlive the engine.
       throw e;

@@ -11,19 +11,36 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.blindrelay.reconcile.Loop;
 
 /**
- * The loop that reads a node's sockets and rings its timers. It is one more job of the {@link
- * Workers}, so the thread that reads a frame goes on to the loops that handle it, then writes what
- * they sent, and then reads again.
+ * The loop that reads a node's sockets and rings its timers. It has the {@link Workers} go in
+ * rounds: read every socket, let the loops handle that, start one fsync, and write each link once.
+ *
+ * <p>Waking up, an fsync and a small packet each cost far more than a frame does. So while the node
+ * serves many devices, a round lasts {@link #ROUND_NANOS}, and they share those costs. Otherwise it
+ * waits for nothing. See journal/rounds.md.
  */
 final class Reactor implements Loop {
+  private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** For how long the loops may hold up a step, on a quiet node or in a round that is late. */
+  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** A busy node's writes wait this long for the fsync, so that they carry its receipts too. */
+  private static final long FSYNC_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
   private static final int READ_BYTES = 256 << 10;
 
   /** Bounds how long a crowd of new connections can hold up the links that are open. */
   private static final int GREETINGS_PER_TURN = 8;
+
+  private record DiskTask(Executor disk, Runnable task) {}
 
   /** For reading only. All links share them, and an idle link holds none. */
   final ByteBuffer incoming = ByteBuffer.allocateDirect(READ_BYTES);
@@ -33,12 +50,21 @@ final class Reactor implements Loop {
   private final Selector selector;
   private final Workers workers;
   private final Alarms alarms;
-  private final WritePace pace;
-  private final Runnable turn = this::turn;
+  private final RecentDevices devices = new RecentDevices();
+  private final Queue<Runnable> writers = new ConcurrentLinkedQueue<>();
+  private final Queue<DiskTask> diskTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<SelectionKey> ready = new ArrayList<>();
   private final Consumer<SelectionKey> noteReady = ready::add;
   private final Queue<Runnable> greetings = new ArrayDeque<>();
+
+  /** Open once the disk has done all that it was given. */
+  private CountDownLatch diskDone = new CountDownLatch(0);
+
+  /** On a quiet node, that is when the round began. */
+  private long roundEndNanos;
+
+  private boolean moreToRead;
 
   /** A task must not throw. If one does, {@code onFailure} is told, and the process must end. */
   Reactor(int cores, Consumer<Throwable> onFailure) {
@@ -49,11 +75,10 @@ final class Reactor implements Loop {
     }
     workers = new Workers(cores, selector::wakeup, onFailure);
     alarms = new Alarms(workers::interruptSelector);
-    pace = new WritePace(this, cores, writer -> workers.submit(writer, Turn.WRITE));
   }
 
   void start() {
-    workers.submit(turn, Turn.READ);
+    workers.submit(this::readAll, Turn.READ);
   }
 
   /** Ends the threads, and closes every socket. */
@@ -95,14 +120,41 @@ final class Reactor implements Loop {
     return channel.configureBlocking(false).register(selector, operations, handler);
   }
 
-  /** Runs a link's writer soon, beside this loop and on any worker. Any thread may call. */
+  /** The same loop, but its tasks start when a round's work is done, so one fsync covers it all. */
+  Loop inRounds(Loop disk) {
+    return new Loop() {
+      @Override
+      public void execute(Runnable task) {
+        diskTasks.add(new DiskTask(disk, task));
+        workers.interruptSelector();
+      }
+
+      @Override
+      public Timer after(long delayMillis, Runnable task) {
+        return disk.after(delayMillis, task);
+      }
+
+      @Override
+      public long nowMillis() {
+        return disk.nowMillis();
+      }
+    };
+  }
+
+  /** Runs a link's writer at the end of the round, on any worker. Any thread may call. */
   void write(Runnable writer) {
-    pace.write(writer);
+    writers.add(writer);
+    workers.interruptSelector();
   }
 
   /** The same for one that has enough for full packets, and so need not wait for more. */
   void writeFull(Runnable writer) {
-    workers.submit(writer, Turn.FULL_WRITE);
+    workers.submit(writer, Turn.WRITE);
+  }
+
+  /** The same for one that has had its turn, and has more. */
+  void writeOn(Runnable writer) {
+    workers.submit(writer, Turn.LOOP);
   }
 
   /** Queues a step of a handshake or a hello, which takes about a millisecond. */
@@ -110,12 +162,26 @@ final class Reactor implements Loop {
     greetings.add(step);
   }
 
-  private void turn() {
+  /**
+   * A request has been read from the device that {@link RecentDevices#add this number} stands for.
+   */
+  void heardFrom(int device) {
+    devices.add(device);
+  }
+
+  /** A socket has more than one round reads, so the next round follows at once. */
+  void readAgainSoon() {
+    moreToRead = true;
+  }
+
+  private void readAll() {
     try {
       select();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    roundEndNanos = System.nanoTime() + (devices.areMany(nowMillis()) ? ROUND_NANOS : 0);
+    moreToRead = false;
     for (int i = 0; i < ready.size(); i++) {
       if (ready.get(i).isValid()) {
         ((Runnable) ready.get(i).attachment()).run();
@@ -126,16 +192,78 @@ final class Reactor implements Loop {
       greetings.remove().run();
     }
     alarms.ring(); // After reading, so that a pause of this node is not taken for a peer's silence.
+    runTasks();
+    afterTheLoops(this::sync);
+  }
+
+  private void sync() {
+    if (diskTasks.isEmpty()) {
+      writeAll();
+      return;
+    }
+    boolean wasIdle = diskDone.getCount() == 0;
+    CountDownLatch done = new CountDownLatch(diskTasks.size());
+    diskDone = done;
+    for (long left = done.getCount(); left > 0; left--) {
+      DiskTask next = diskTasks.remove();
+      next.disk.execute(
+          () -> {
+            next.task.run();
+            done.countDown();
+          });
+    }
+    if (wasIdle && nanosLeft() > 0 && await(done, Math.min(nanosLeft(), FSYNC_WAIT_NANOS))) {
+      afterTheLoops(this::writeAll);
+    } else {
+      writeAll();
+    }
+  }
+
+  private void writeAll() {
+    for (int left = writers.size(); left > 0; left--) {
+      workers.submit(writers.remove(), Turn.WRITE);
+    }
+    workers.submit(this::endRound, Turn.READ);
+  }
+
+  private void endRound() {
+    runTasks(); // Some let a link read on.
+    if (!moreToRead && greetings.isEmpty()) {
+      while (nanosLeft() > 0) {
+        LockSupport.parkNanos(nanosLeft());
+      }
+    }
+    workers.submit(this::readAll, Turn.LOOP);
+  }
+
+  private long nanosLeft() {
+    return roundEndNanos - System.nanoTime();
+  }
+
+  private void afterTheLoops(Runnable step) {
+    workers.submitLast(step, System.nanoTime() + Math.max(nanosLeft(), STEP_NANOS));
+  }
+
+  private void runTasks() {
     for (int left = tasks.size(); left > 0; left--) {
       tasks.remove().run();
     }
-    workers.submit(turn, Turn.READ);
+  }
+
+  private static boolean await(CountDownLatch latch, long nanos) {
+    try {
+      return latch.await(nanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw Polling.interrupted(e);
+    }
   }
 
   private void select() throws IOException {
     boolean idle = workers.enterSelector();
     // Only now, since a task or an alarm that comes after entering interrupts the wait.
-    long millis = idle && greetings.isEmpty() && tasks.isEmpty() ? alarms.waitMillis() : 0;
+    boolean rests =
+        idle && greetings.isEmpty() && tasks.isEmpty() && writers.isEmpty() && diskTasks.isEmpty();
+    long millis = rests ? alarms.waitMillis() : 0;
     if (millis > 0) {
       selector.select(noteReady, millis);
     } else {

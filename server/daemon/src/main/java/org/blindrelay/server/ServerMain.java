@@ -89,7 +89,7 @@ public final class ServerMain {
               directory,
               mark == null ? FsyncWatermark.NONE : mark,
               dialer,
-              network::newLoop);
+              network.reactor());
       stopWithThisProcess(supervisor, stopped);
       try (Membership membership =
           new Membership(directory, clusterConfig, config, dialer, supervisor)) {

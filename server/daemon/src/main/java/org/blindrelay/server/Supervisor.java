@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeConfig;
@@ -14,7 +13,6 @@ import org.blindrelay.host.RevocationCopy;
 import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.rocksdb.RocksEngine;
@@ -40,7 +38,7 @@ final class Supervisor implements Runnable, NodeEvents {
   private final NodeSettings settings;
   private final Meters meters = new Meters();
   private final Dialer dialer;
-  private final Supplier<Loop> newLoop;
+  private final Reactor reactor;
   private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
   private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
   private volatile @Nullable NodeRun current;
@@ -58,14 +56,14 @@ final class Supervisor implements Runnable, NodeEvents {
       NodeDirectory directory,
       FsyncWatermark fsyncWatermark,
       Dialer dialer,
-      Supplier<Loop> newLoop) {
+      Reactor reactor) {
     this.config = config;
     this.newestMap = config.map();
     this.directory = directory;
     this.fsyncWatermark = fsyncWatermark;
     this.settings = directory.settings();
     this.dialer = dialer;
-    this.newLoop = newLoop;
+    this.reactor = reactor;
     this.votesFromVersion = new RestoreMark(directory).isSet() ? Long.MAX_VALUE : 0;
     this.unproven = new RestoreMark(directory).isUnproven();
   }
@@ -216,7 +214,7 @@ final class Supervisor implements Runnable, NodeEvents {
               meters.timing(SlowDisk.ifAllowed(engine, directory)),
               fsyncWatermark,
               dialer,
-              newLoop,
+              reactor,
               this,
               ended::complete);
       try {

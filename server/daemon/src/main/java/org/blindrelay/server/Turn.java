@@ -8,12 +8,13 @@ import java.util.concurrent.TimeUnit;
  */
 enum Turn {
   /** It gains nothing by waiting, and another machine can work on it while this one does. */
-  FULL_WRITE(-1),
+  WRITE(-1),
+
   LOOP(0),
-  /** The loops go first, so that all that a link is given leaves in one system call. */
-  WRITE(1),
+
   /** A loop that has used up its slice lets a frame be read, forwarded and written meanwhile. */
   BUSY_LOOP(3),
+
   /** Last, since there is always one of these. What has been read is answered first. */
   READ(4);
 

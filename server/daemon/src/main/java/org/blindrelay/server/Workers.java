@@ -34,6 +34,7 @@ final class Workers {
   private static final Duration LOOK_AGAIN_AT_REST = Duration.ofMillis(75);
 
   private record Job(long queuedNanos, long dueNanos, Runnable work) implements Comparable<Job> {
+
     @Override
     public int compareTo(Job other) {
       return Long.signum(dueNanos - other.dueNanos);
@@ -50,6 +51,7 @@ final class Workers {
   private final Queue<Job> jobs = new PriorityQueue<>();
   private final List<Worker> all = new ArrayList<>();
   private final Deque<Worker> parked = new ArrayDeque<>();
+  private @Nullable Job last;
   private @Nullable Worker selecting;
 
   /** The workers that will soon look for a job: those that are not parked, selecting or stuck. */
@@ -71,9 +73,19 @@ final class Workers {
     Runnable call;
     synchronized (lock) {
       jobs.add(job);
-      call = active == 0 ? callOne() : null;
+      call = callOneIfBehind(now);
     }
     run(call);
+  }
+
+  /**
+   * Runs a job once all others have ended, or else at the given time. Only a job may call this, and
+   * only one such may wait.
+   */
+  void submitLast(Runnable work, long dueNanos) {
+    synchronized (lock) {
+      last = new Job(dueNanos, dueNanos, work);
+    }
   }
 
   /**
@@ -145,7 +157,7 @@ final class Workers {
   }
 
   private @Nullable Runnable callOneIfBehind(long now) {
-    Job first = jobs.peek();
+    Job first = jobs.isEmpty() ? last : jobs.peek();
     boolean behind = first != null && (active == 0 || now - first.queuedNanos > OVERDUE_NANOS);
     return behind && active < cores ? callOne() : null;
   }
@@ -178,6 +190,7 @@ final class Workers {
   private final class Worker extends Thread {
     private boolean isActive;
     private long sinceNanos;
+    private long restNanos;
 
     Worker(String name) {
       super(name);
@@ -203,12 +216,23 @@ final class Workers {
     public void run() {
       while (!stopped) {
         Job job = take();
-        if (job == null) {
-          LockSupport.park();
-        } else {
+        if (job != null) {
           job.work.run();
+        } else if (restNanos > 0) {
+          LockSupport.parkNanos(restNanos);
+        } else {
+          LockSupport.park();
         }
       }
+    }
+
+    private @Nullable Job next() {
+      Job job = last;
+      if (job != null && (sinceNanos - job.dueNanos >= 0 || (jobs.isEmpty() && active == 1))) {
+        last = null;
+        return job;
+      }
+      return jobs.poll();
     }
 
     /** Returns null if this worker is not needed. */
@@ -218,7 +242,9 @@ final class Workers {
       synchronized (lock) {
         parked.remove(this); // A park may end for no reason.
         activate();
-        job = active > cores ? null : jobs.poll();
+        job = active > cores ? null : next();
+        // Those that the last job waits for may be stuck.
+        restNanos = last != null && active <= cores ? last.dueNanos - sinceNanos : 0;
         if (job == null) {
           setActive(false);
           parked.push(this);

@@ -41,10 +41,6 @@ final class Awaited {
     requests.values().removeIf(Request::isOver);
   }
 
-  boolean has(long id) {
-    return requests.containsKey(id);
-  }
-
   boolean isEmpty() {
     return requests.isEmpty();
   }

@@ -82,7 +82,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   /** It is a subscriber whose link has just broken, and so goes first. */
   private final boolean resumes;
 
-  private final Replies replies = new Replies(this::transmit);
   private Stage stage = Stage.GREETED;
   private long number;
 
@@ -115,17 +114,12 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     this.fetches = new Held(room);
     this.reading = new ReadAhead(link, loop, this::stopped);
     this.relay = new Relay(gateway, this::send);
-    this.heartbeats = new Heartbeats(loop, this::pulse, this::beat);
+    this.heartbeats = new Heartbeats(loop, this::pulse, relay::watch);
     this.resumes = hello.getHello().getResumes();
     long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
     // An overloaded node may read a hello seconds after it was written.
     this.beganAt =
         loop.nowMillis() - link.millisSinceHandshake() - Math.min(waited, MAX_EARLIER_WAIT_MILLIS);
-  }
-
-  private void beat() {
-    replies.flush();
-    relay.watch();
   }
 
   private void pulse(Pulse.Builder pulse) {
@@ -467,9 +461,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       // Nobody asked for it, so it has no room. The device fetches what a push only names.
       passed.setPush(withoutItems(push));
     }
-    replies.add(passed.setNode(node).build());
     relay.replied(node, frame);
-    replies.flushUnless(relay.awaits(frame.getRequest()));
+    send(passed.setNode(node));
     if (held.size() + fetches.size() > 0) {
       drain();
     }
@@ -505,8 +498,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   }
 
   private void send(Frame.Builder frame) {
-    replies.add(frame.build());
-    replies.flush();
+    transmit(frame.build());
   }
 
   private void transmit(Frame frame) {

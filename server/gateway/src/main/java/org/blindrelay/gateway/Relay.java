@@ -163,11 +163,6 @@ final class Relay {
     updateBusy();
   }
 
-  /** Whether a request still needs some node's reply. */
-  boolean awaits(long request) {
-    return awaited.has(request);
-  }
-
   /** Requests to the node may have been lost. */
   void lost(int node) {
     if (asked.remove(node)) {

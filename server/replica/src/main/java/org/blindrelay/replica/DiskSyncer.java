@@ -9,14 +9,10 @@ import org.blindrelay.store.Engine;
  * Waits for the disk on a loop of its own, so that no shard does. All who ask during one fsync
  * share the next. Thread-safe.
  *
- * <p>An fsync costs as much CPU as writing 500 KB, and a quick disk would take one for nearly every
- * write. So after a burst they are spaced out, and each covers more. See journal/paced-fsyncs.md.
+ * <p>An fsync costs as much CPU as writing 500 KB. Whoever runs the loop can space them out, by
+ * starting its tasks later.
  */
 final class DiskSyncer {
-  static final int PERIOD_MILLIS = 10;
-
-  /** So many may follow each other at once. A node that is not busy never waits. */
-  static final int BURST = 20;
 
   private static final long IDLE = Long.MIN_VALUE;
 
@@ -29,9 +25,6 @@ final class DiskSyncer {
   private final Engine engine;
   private final Loop loop;
   private final List<Waiter> asked = new ArrayList<>();
-
-  /** When the fsyncs so far would have ended, if each had taken a period. */
-  private long paidUntilMillis = Long.MIN_VALUE;
 
   private volatile long busySinceMillis = IDLE;
 
@@ -47,7 +40,7 @@ final class DiskSyncer {
       asked.add(waiter);
     }
     if (first) {
-      loop.execute(this::syncSoon);
+      loop.execute(this::syncNow);
     }
   }
 
@@ -55,17 +48,6 @@ final class DiskSyncer {
   long busyMillis() {
     long since = busySinceMillis;
     return since == IDLE ? 0 : loop.nowMillis() - since;
-  }
-
-  private void syncSoon() {
-    long now = loop.nowMillis();
-    paidUntilMillis = Math.max(paidUntilMillis, now) + PERIOD_MILLIS;
-    long waitMillis = paidUntilMillis - now - BURST * PERIOD_MILLIS;
-    if (waitMillis > 0) {
-      loop.after(waitMillis, this::syncNow);
-    } else {
-      syncNow();
-    }
   }
 
   private void syncNow() {

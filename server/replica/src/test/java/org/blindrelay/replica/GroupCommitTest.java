@@ -76,30 +76,6 @@ class GroupCommitTest {
     assertThat(events).containsSubsequence("first", "soon", "late");
   }
 
-  @Test
-  void aBusyNodeSharesFsyncsAndAQuietOneNeverWaits() {
-    int writes = 1000;
-    for (int i = 0; i < writes; i++) {
-      write(commit, "ack");
-      settle();
-      disk.advance(1);
-    }
-    disk.advance(DiskSyncer.PERIOD_MILLIS);
-    settle();
-    assertThat(events).filteredOn("ack"::equals).hasSize(writes);
-    assertThat(events)
-        .filteredOn("fsync"::equals)
-        .hasSizeLessThanOrEqualTo(DiskSyncer.BURST + writes / DiskSyncer.PERIOD_MILLIS + 1);
-
-    disk.advance(1000);
-    events.clear();
-    for (int i = 0; i < DiskSyncer.BURST; i++) {
-      write(commit, "ack");
-      settle();
-    }
-    assertThat(events).filteredOn("ack"::equals).hasSize(DiskSyncer.BURST);
-  }
-
   private void write(GroupCommit through, String reply) {
     through.write(new Batch().put(Engine.Table.INDEX, new byte[1], new byte[1]));
     through.whenDurable(() -> events.add(reply));
