@@ -55,13 +55,20 @@ public final class InFlight {
   }
 
   public void replied(int node, Frame reply) {
+    replied(node, new Key(reply.getSession(), reply.getRequest()), reply.hasObjects());
+  }
+
+  public void replied(int node, Reply reply) {
+    replied(node, new Key(reply.session(), reply.request()), reply.is(Frame.BodyCase.OBJECTS));
+  }
+
+  private void replied(int node, Key key, boolean hasObjects) {
     Account account = accounts.get(node);
     if (account == null) {
       return;
     }
-    Key key = new Key(reply.getSession(), reply.getRequest());
     Sent sent = account.open.remove(key);
-    if (sent != null || reply.hasObjects()) {
+    if (sent != null || hasObjects) {
       account.heardAt = loop.nowMillis();
     }
     if (sent != null) {

@@ -1,6 +1,7 @@
 package org.blindrelay.reconcile;
 
 import org.blindrelay.format.Build;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.wire.Frame;
 
@@ -31,12 +32,29 @@ public interface Link {
 
     void received(Link link, Frame frame);
 
+    /** A link that was dialled may hand over a reply without having parsed its body. */
+    default void received(Link link, Reply reply) {
+      received(link, reply.toFrame());
+    }
+
     /** The last call, also when the link never opened. */
     void closed(Link link, String reason);
   }
 
   /** Queues a frame, even before the link has opened. After it has closed, drops the frame. */
   void send(Frame frame);
+
+  /** The same. A malformed body ends the link, on this side or the other. */
+  default void send(Reply reply) {
+    Frame frame;
+    try {
+      frame = reply.toFrame();
+    } catch (FormatException e) {
+      abort();
+      return;
+    }
+    send(frame);
+  }
 
   /** Closes the link once the queued frames have left. */
   void finish();

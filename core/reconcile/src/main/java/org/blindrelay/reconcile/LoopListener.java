@@ -28,6 +28,13 @@ public final class LoopListener implements Link.Listener {
   }
 
   @Override
+  public void received(Link link, Reply reply) {
+    if (!mailbox.offer(reply.size(), () -> listener.received(link, reply))) {
+      link.abort();
+    }
+  }
+
+  @Override
   public void closed(Link link, String reason) {
     loop.execute(() -> listener.closed(link, reason));
   }

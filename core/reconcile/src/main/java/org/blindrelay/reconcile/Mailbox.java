@@ -22,7 +22,11 @@ public final class Mailbox {
 
   /** Queues the task that handles a frame, or returns false if there is no room. */
   public boolean offer(Frame frame, Runnable task) {
-    long bytes = (long) frame.getSerializedSize() + FRAME_OVERHEAD_BYTES;
+    return offer(frame.getSerializedSize(), task);
+  }
+
+  boolean offer(int frameBytes, Runnable task) {
+    long bytes = (long) frameBytes + FRAME_OVERHEAD_BYTES;
     if (queuedBytes.addAndGet(bytes) > maxBytes) {
       queuedBytes.addAndGet(-bytes);
       return false;

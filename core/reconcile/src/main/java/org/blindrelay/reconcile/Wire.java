@@ -1,7 +1,9 @@
 package org.blindrelay.reconcile;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -50,6 +52,25 @@ public final class Wire {
     Encoder out = new Encoder(ids.size() * Hash.BYTES);
     ids.forEach(out::id);
     return bytes(out.toBytes());
+  }
+
+  /** Parses a frame, whose byte strings are views of the array. */
+  public static Frame frame(byte[] bytes) {
+    CodedInputStream in = input(bytes(bytes));
+    try {
+      Frame frame = Frame.parseFrom(in);
+      in.checkLastTagWas(0);
+      return frame;
+    } catch (IOException e) {
+      throw new FormatException("a frame is malformed", e);
+    }
+  }
+
+  /** A stream whose byte strings are views, not copies. */
+  public static CodedInputStream input(ByteString bytes) {
+    CodedInputStream in = bytes.newCodedInput();
+    in.enableAliasing(true);
+    return in;
   }
 
   public static Hash hash(ByteString bytes) {

@@ -7,6 +7,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Outgoing;
+import org.blindrelay.reconcile.Reply;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +42,7 @@ public abstract class FramedLink implements Link {
   private volatile boolean unanswered;
 
   /** Guards the fields below. Nothing outside this class is called while it is held. */
-  private final Queue<Frame> queue = new ArrayDeque<>();
+  private final Queue<Outgoing> queue = new ArrayDeque<>();
 
   private long queuedBytes;
   private volatile long readLimit = Long.MAX_VALUE;
@@ -79,8 +82,13 @@ public abstract class FramedLink implements Link {
   /** Closes the socket, without blocking. May be called more than once, from any thread. */
   protected abstract void closeSocket();
 
-  /** Called after the listener has taken a frame that holds about this much memory. */
-  protected void delivered(Frame frame, int weight) {}
+  /** Whether replies go to the listener with their bodies unparsed. */
+  protected boolean relaysReplies() {
+    return false;
+  }
+
+  /** Called after the listener has taken a frame, or else a reply, of about this much memory. */
+  protected void delivered(@Nullable Frame frame, int weight) {}
 
   /** Called, on any thread, once more may be read after {@link #mayRead} has returned zero. */
   protected void resumeReading() {}
@@ -194,8 +202,8 @@ public abstract class FramedLink implements Link {
     Records records = new Records();
     owesSignOfLife = false;
     while (!records.isFull() && !queue.isEmpty()) {
-      Frame frame = queue.remove();
-      queuedBytes -= weight(frame);
+      Outgoing frame = queue.remove();
+      queuedBytes -= weight(frame.size());
       records.add(frame);
     }
     if (queue.isEmpty() && goodbye != null) {
@@ -207,7 +215,17 @@ public abstract class FramedLink implements Link {
 
   @Override
   public final void send(Frame frame) {
-    if (frame.getSerializedSize() > MAX_FRAME_BYTES) {
+    enqueue(Outgoing.of(frame));
+  }
+
+  @Override
+  public final void send(Reply reply) {
+    enqueue(reply);
+  }
+
+  private void enqueue(Outgoing frame) {
+    int size = frame.size();
+    if (size > MAX_FRAME_BYTES) {
       drop("a frame to send is over the limit of 1 MiB");
       return;
     }
@@ -217,7 +235,7 @@ public abstract class FramedLink implements Link {
         return;
       }
       queue.add(frame);
-      queuedBytes += weight(frame);
+      queuedBytes += weight(size);
       overflows = queuedBytes > MAX_QUEUED_BYTES;
     }
     if (overflows) {
@@ -296,8 +314,8 @@ public abstract class FramedLink implements Link {
   }
 
   /** About how much memory a frame holds, so that empty ones count too. */
-  private static int weight(Frame frame) {
-    return frame.getSerializedSize() + 128;
+  private static int weight(int frameBytes) {
+    return frameBytes + 128;
   }
 
   private void write() {
@@ -310,12 +328,14 @@ public abstract class FramedLink implements Link {
     startWriting();
   }
 
-  private void deliver(Frame frame) {
+  private void deliver(byte[] encoded) {
+    Reply reply = acceptor == null && relaysReplies() ? Reply.read(encoded) : null;
+    Frame frame = reply == null ? Wire.frame(encoded) : null;
     synchronized (calls) {
       if (closed || listener == null) {
         return;
       }
-      if (!spoken && acceptor != null) {
+      if (!spoken && acceptor != null && frame != null) {
         spoken = true;
         deadlines.hasSpoken();
         if (!acceptor.hasSpoken(this, frame)) {
@@ -324,12 +344,16 @@ public abstract class FramedLink implements Link {
         }
       }
       try {
-        listener.received(this, frame);
+        if (frame != null) {
+          listener.received(this, frame);
+        } else if (reply != null) {
+          listener.received(this, reply);
+        }
       } catch (RuntimeException e) {
         drop("the link's listener failed: " + e);
       }
     }
-    delivered(frame, weight(frame));
+    delivered(frame, weight(encoded.length));
   }
 
   private void hearGoodbye(String reason) {

@@ -3,16 +3,12 @@ package org.blindrelay.transport;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.blindrelay.format.FormatException.check;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.UnsafeByteOperations;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +23,7 @@ final class RecordReader {
   private static final int FIRST_PIECE_BYTES = 32 << 10;
 
   private final BooleanSupplier mayStop;
-  private final Consumer<Frame> frames;
+  private final Consumer<byte[]> frames;
   private final Consumer<String> goodbye;
   private boolean stranger;
   private boolean ended;
@@ -38,7 +34,10 @@ final class RecordReader {
   private volatile int arrivingBytes;
 
   RecordReader(
-      boolean stranger, BooleanSupplier mayStop, Consumer<Frame> frames, Consumer<String> goodbye) {
+      boolean stranger,
+      BooleanSupplier mayStop,
+      Consumer<byte[]> frames,
+      Consumer<String> goodbye) {
     this.stranger = stranger;
     this.mayStop = mayStop;
     this.frames = frames;
@@ -103,7 +102,7 @@ final class RecordReader {
   private void deliver(byte[] whole) {
     if (kind() == Records.FRAME) {
       stranger = false;
-      frames.accept(parse(whole));
+      frames.accept(whole);
     } else if (kind() == Records.GOODBYE) {
       ended = true;
       goodbye.accept(whole.length == 0 ? "" : printable(whole));
@@ -112,17 +111,5 @@ final class RecordReader {
 
   private static String printable(byte[] words) {
     return new String(words, US_ASCII).replaceAll("[^\\x20-\\x7e]", "?");
-  }
-
-  private static Frame parse(byte[] bytes) {
-    CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-    in.enableAliasing(true);
-    try {
-      Frame frame = Frame.parseFrom(in);
-      in.checkLastTagWas(0);
-      return frame;
-    } catch (IOException e) {
-      throw new FormatException("a frame is malformed", e);
-    }
   }
 }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Outgoing;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ public final class Records {
   public static final int MAX_BYTES =
       FULL_BYTES + Link.MAX_FRAME_BYTES + MAX_REASON_BYTES + 2 * HEADER_BYTES;
 
-  private final List<Frame> frames = new ArrayList<>();
+  private final List<Outgoing> frames = new ArrayList<>();
   private byte @Nullable [] goodbye;
   private int size;
 
@@ -48,9 +49,9 @@ public final class Records {
     return size >= FULL_BYTES;
   }
 
-  void add(Frame frame) {
+  void add(Outgoing frame) {
     frames.add(frame);
-    size += HEADER_BYTES + frame.getSerializedSize();
+    size += HEADER_BYTES + frame.size();
   }
 
   void addGoodbye(String reason) {
@@ -72,8 +73,8 @@ public final class Records {
   /** Appends {@link #size} bytes. */
   public void writeTo(ByteBuffer buffer) throws IOException {
     CodedOutputStream out = CodedOutputStream.newInstance(buffer);
-    for (Frame frame : frames) {
-      out.writeFixed32NoTag(FRAME << LENGTH_BITS | frame.getSerializedSize());
+    for (Outgoing frame : frames) {
+      out.writeFixed32NoTag(FRAME << LENGTH_BITS | frame.size());
       frame.writeTo(out);
     }
     if (goodbye != null) {

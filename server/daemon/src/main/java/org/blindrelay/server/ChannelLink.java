@@ -345,8 +345,13 @@ final class ChannelLink extends FramedLink {
   }
 
   @Override
-  protected void delivered(Frame frame, int weight) {
-    if (!frame.getDevice().isEmpty()) {
+  protected boolean relaysReplies() {
+    return true;
+  }
+
+  @Override
+  protected void delivered(@Nullable Frame frame, int weight) {
+    if (frame != null && !frame.getDevice().isEmpty()) {
       reactor.heardFrom(frame.getDevice().byteAt(0));
     }
     stranger = false;

@@ -4,6 +4,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.wire.Frame;
 
 /** Counts one link, and what arrives over it. */
@@ -27,11 +28,21 @@ final class MeteredListener implements Link.Listener {
 
   @Override
   public void received(Link link, Frame frame) {
+    count(link);
+    listener.received(link, frame);
+  }
+
+  @Override
+  public void received(Link link, Reply reply) {
+    count(link);
+    listener.received(link, reply);
+  }
+
+  private void count(Link link) {
     long bytes = link.bytesReceived();
     events.measured(Measure.FRAMES_RECEIVED, 1);
     events.measured(Measure.BYTES_RECEIVED, bytes - countedBytes);
     countedBytes = bytes;
-    listener.received(link, frame);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.wire.Frame;
 
 /** Keeps track of a node's links, so that those who wait on it hear at once when it stops. */
@@ -40,6 +41,11 @@ final class OpenLinks {
       @Override
       public void received(Link link, Frame frame) {
         listener.received(link, frame);
+      }
+
+      @Override
+      public void received(Link link, Reply reply) {
+        listener.received(link, reply);
       }
 
       @Override

@@ -12,6 +12,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.reconcile.InFlight;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.ReplySize;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
@@ -191,7 +192,7 @@ final class ByteBudget {
     replies.sent(node, request, ReplySize.of(request));
   }
 
-  void replied(int node, Frame reply) {
+  void replied(int node, Reply reply) {
     uploads.replied(node, reply);
     replies.replied(node, reply);
   }

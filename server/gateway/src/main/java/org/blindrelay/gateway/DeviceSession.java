@@ -14,12 +14,12 @@ import org.blindrelay.host.TokenBucket;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Pulse;
-import org.blindrelay.wire.Push;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Release;
 import org.jspecify.annotations.Nullable;
@@ -451,27 +451,25 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     send(refusal.setRequest(request.getRequest()).setNode(gateway.self));
   }
 
-  void replied(int node, Frame frame) {
-    Push push = frame.getPush();
-    if (frame.hasPush() && pushed.put(push.getId(), node) != null && push.getMoreCount() == 0) {
-      return; // After a hedged read, or one of all replicas, more than one of them pushes.
+  void replied(int node, Reply reply) {
+    Reply passed = reply.from(node);
+    if (reply.is(Frame.BodyCase.PUSH)) {
+      ReplyFields.Pushed push = ReplyFields.pushed(reply.body());
+      if (pushed.put(push.id(), node) != null && !push.hasMore()) {
+        return; // After a hedged read, or one of all replicas, more than one of them pushes.
+      } else if (link.queuedBytes() >= room.share()) {
+        // Nobody asked for it, so it has no room. The device fetches what a push only names.
+        passed = passed.with(ReplyFields.withoutItems(reply.body()));
+      }
+    } else {
+      relay.replied(node, reply);
     }
-    Frame.Builder passed = frame.toBuilder().clearSession().clearMapVersion().clearBehind();
-    if (frame.hasPush() && link.queuedBytes() >= room.share()) {
-      // Nobody asked for it, so it has no room. The device fetches what a push only names.
-      passed.setPush(withoutItems(push));
+    if (maySend(passed.size())) {
+      link.send(passed);
     }
-    relay.replied(node, frame);
-    send(passed.setNode(node));
     if (held.size() + fetches.size() > 0) {
       drain();
     }
-  }
-
-  private static Push withoutItems(Push push) {
-    Push.Builder bare = push.toBuilder().clearItem().clearMore();
-    push.getMoreList().forEach(more -> bare.addMore(more.toBuilder().clearItem()));
-    return bare.build();
   }
 
   /** Requests to the node may have been lost. */
@@ -497,16 +495,21 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
             : isAdmitted() ? Heartbeats.State.SYNCING : Heartbeats.State.IN_LINE);
   }
 
-  private void send(Frame.Builder frame) {
-    transmit(frame.build());
-  }
-
-  private void transmit(Frame frame) {
-    if (!leaveUnlessCurrent()) {
-      gateway.allowance(account).spend(RequestCost.ofBytes(frame), loop.nowMillis());
-      heartbeats.spoke();
-      room.grew(this, frame.getSerializedSize());
+  private void send(Frame.Builder builder) {
+    Frame frame = builder.build();
+    if (maySend(frame.getSerializedSize())) {
       link.send(frame);
     }
+  }
+
+  /** Counts a frame as sent, unless the device has been turned away. */
+  private boolean maySend(int bytes) {
+    if (leaveUnlessCurrent()) {
+      return false;
+    }
+    gateway.allowance(account).spend(RequestCost.ofBytes(bytes), loop.nowMillis());
+    heartbeats.spoke();
+    room.grew(this, bytes);
+    return true;
   }
 }

@@ -22,6 +22,7 @@ import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.UploadTokens;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
@@ -195,15 +196,18 @@ public final class Gateway {
   }
 
   /** Takes what a node has replied to a request, or has pushed. */
-  public void received(int node, Frame frame) {
-    if (revocations.gossip.received(frame)) {
-      return;
+  public void received(int node, Reply reply) {
+    if (!reply.is(Frame.BodyCase.PUSH)) {
+      room.replied(node, reply);
     }
-    room.replied(node, frame);
-    replyTimes.replied(node, frame, loop.nowMillis());
-    DeviceSession session = sessions.get(frame.getSession());
-    if (session != null) {
-      session.replied(node, frame);
+    replyTimes.replied(node, reply, loop.nowMillis());
+    DeviceSession session = sessions.get(reply.session());
+    try {
+      if (session != null) {
+        session.replied(node, reply);
+      }
+    } catch (FormatException e) {
+      events.log("dropped from node " + node + ": " + e.getMessage());
     }
   }
 

@@ -16,7 +16,6 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Read;
 
 /**
@@ -139,20 +138,18 @@ final class ReadFanOut {
         .thenComparing(slot -> (slot + turn) % ClusterMap.REPLICAS);
   }
 
-  /** Takes a node's reply, and returns what to send because of it. */
-  Map<Integer, Frame> replied(int node, Frame reply) {
-    if (reply.hasRefusal()) {
-      List<Integer> refused = reply.getRefusal().getAsksList();
-      return widen(
-          one -> one.awaits(node) && (refused.isEmpty() || refused.contains(one.ask.getIndex())));
-    }
-    for (Listing listing : reply.getAnswer().getListingsList()) {
-      int index = listing.getIndex();
+  /** What to send because a node has refused these asks or, given none, all. */
+  Map<Integer, Frame> refused(int node, List<Integer> refused) {
+    return widen(
+        one -> one.awaits(node) && (refused.isEmpty() || refused.contains(one.ask.getIndex())));
+  }
+
+  void answered(int node, List<Integer> indexes) {
+    for (int index : indexes) {
       if (index >= 0 && index < questions.size() && questions.get(index).awaits(node)) {
         questions.get(index).answered.set(questions.get(index).members.indexOf(node));
       }
     }
-    return Map.of();
   }
 
   /** What to send because a node is unreachable. */

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.host.Measure;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
@@ -151,15 +152,19 @@ final class Relay {
     updateBusy();
   }
 
-  void replied(int node, Frame reply) {
-    OpenRead read = reads.get(reply.getRequest());
-    if (read != null && !reply.hasObjects() && !reply.hasPush()) {
-      forward(read.fanOut.replied(node, reply), false);
+  void replied(int node, Reply reply) {
+    OpenRead read = reads.get(reply.request());
+    if (read != null && (reply.is(Frame.BodyCase.ANSWER) || reply.is(Frame.BodyCase.REFUSAL))) {
+      if (reply.is(Frame.BodyCase.ANSWER)) {
+        read.fanOut.answered(node, ReplyFields.answered(reply.body()));
+      } else {
+        forward(read.fanOut.refused(node, ReplyFields.refused(reply.body())), false);
+      }
       if (!read.fanOut.isOpen()) {
-        forget(reply.getRequest());
+        forget(reply.request());
       }
     }
-    awaited.replied(reply.getRequest(), node);
+    awaited.replied(reply.request(), node);
     updateBusy();
   }
 

@@ -2,6 +2,7 @@ package org.blindrelay.gateway;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -64,15 +65,13 @@ final class ReplyTimes {
     }
   }
 
-  void replied(int number, Frame reply, long now) {
+  void replied(int number, Reply reply, long now) {
     Node node = node(number);
-    if (reply.getBehind()) {
+    if (reply.behind()) {
       node.behindUntil = now + VERDICT_MILLIS;
     }
     Timed timed = node.timed;
-    if (timed == null
-        || timed.session != reply.getSession()
-        || timed.request != reply.getRequest()) {
+    if (timed == null || timed.session != reply.session() || timed.request != reply.request()) {
       return;
     }
     node.timed = null;

@@ -36,10 +36,10 @@ final class RequestCost {
         + frame.getRevocations().getEntriesCount()
         + frame.getDescend().getPathsCount()
         + idBytes / (Hash.BYTES * IDS_PER_OBJECT)
-        + ofBytes(frame);
+        + ofBytes(frame.getSerializedSize());
   }
 
-  static double ofBytes(Frame frame) {
-    return frame.getSerializedSize() / BYTES_PER_OBJECT;
+  static double ofBytes(int bytes) {
+    return bytes / BYTES_PER_OBJECT;
   }
 }

@@ -106,12 +106,10 @@ final class RevocationGossip {
     }
   }
 
-  /** Takes a reply, and returns whether it was for this. */
-  boolean received(Frame frame) {
+  void received(Frame frame) {
     if (frame.getSession() == SESSION) {
       calls.deliver(frame);
     }
-    return frame.getSession() == SESSION;
   }
 
   void lost(int node) {

@@ -234,4 +234,9 @@ public final class RevocationService implements RevocationSync.Holder {
           }
         });
   }
+
+  /** Takes another node's reply to a comparison of lists. */
+  public void received(Frame frame) {
+    gossip.received(frame);
+  }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.blindrelay.reconcile.Reply;
+import org.blindrelay.wire.Answer;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.junit.jupiter.api.Test;
@@ -12,6 +14,11 @@ class ReplyTimesTest {
   private final ReplyTimes times = new ReplyTimes();
   private long now;
   private long requests;
+
+  private static Reply reply(Frame request, boolean behind) {
+    return Reply.of(
+        request.toBuilder().setBehind(behind).setAnswer(Answer.getDefaultInstance()).build());
+  }
 
   private Frame request() {
     return Frame.newBuilder().setSession(1).setRequest(++requests).build();
@@ -22,10 +29,10 @@ class ReplyTimesTest {
     for (int i = 0; i < 30; i++) {
       Frame request = request();
       IntStream.range(0, 3).forEach(node -> times.sent(node, request, now));
-      times.replied(1, request, now + othersMillis);
-      times.replied(2, request, now + othersMillis);
+      times.replied(1, reply(request, false), now + othersMillis);
+      times.replied(2, reply(request, false), now + othersMillis);
       now += ownMillis;
-      times.replied(0, request, now);
+      times.replied(0, reply(request, false), now);
     }
   }
 
@@ -75,7 +82,7 @@ class ReplyTimesTest {
 
   @Test
   void aNodeThatSaysItIsBehindIsSparedForAWhile() {
-    times.replied(1, request().toBuilder().setBehind(true).build(), now);
+    times.replied(1, reply(request(), true), now);
     assertThat(slow()).containsExactly(1);
     now += 1000;
     assertThat(slow()).isEmpty();

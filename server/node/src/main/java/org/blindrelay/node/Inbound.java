@@ -115,9 +115,13 @@ final class Inbound implements Link.Listener {
     } else if (!map.isGone(node)) {
       revocations.heard(node, frame.getRevocationsHash());
       neighbours.news.heard(node, frame.getMapVersion());
-      shards.dispatch(
-          frame,
-          reply -> sendUnlessBehind(link, frame.hasNews() ? revocations.vouch(reply) : reply));
+      if (Shards.isForDevice(frame)) {
+        shards.serve(frame, link::send);
+      } else {
+        shards.dispatch(
+            frame,
+            reply -> sendUnlessBehind(link, frame.hasNews() ? revocations.vouch(reply) : reply));
+      }
     } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
       shards.dispatch(frame, link::send);
     } else {

@@ -14,6 +14,7 @@ import org.blindrelay.host.NodeEnvironment;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.ClusterDiscovery;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.Shards;
@@ -60,7 +61,7 @@ final class Neighbours implements Nodes {
     this.self = config.self();
     this.gateway =
         new Gateway(config, environment, maps, shards.revocations, shards.verifier, this);
-    this.peers = new Peers(config, environment, maps, this::received, this::lost);
+    this.peers = new Peers(config, environment, maps, this::received, this::replied, this::lost);
     this.news = new MapFollower(config, environment, maps, this::ask, this::adopted);
     this.farewells = new Farewells(config, environment, maps);
     this.random = environment.random();
@@ -125,7 +126,7 @@ final class Neighbours implements Nodes {
     if (node != self) {
       return peers.send(node, request);
     }
-    shards.dispatch(request, reply -> loop.execute(() -> gateway.received(self, reply)));
+    shards.serve(request, reply -> loop.execute(() -> gateway.received(self, reply)));
     return true;
   }
 
@@ -168,7 +169,11 @@ final class Neighbours implements Nodes {
   }
 
   private void received(int node, Frame frame) {
-    if (frame.hasMapUpdate()) {
+    Reply passed = frame.hasReplica() ? null : Reply.of(frame);
+    if (passed != null) {
+      replied(node, passed);
+      return;
+    } else if (frame.hasMapUpdate()) {
       news.updated(node, frame);
       return;
     }
@@ -183,8 +188,13 @@ final class Neighbours implements Nodes {
     } else if (frame.hasReplica()) {
       shards.dispatch(frame, reply -> {});
     } else {
-      gateway.received(node, frame);
+      gateway.revocations.received(frame);
     }
+  }
+
+  private void replied(int node, Reply reply) {
+    news.heard(node, reply.mapVersion());
+    gateway.received(node, reply);
   }
 
   private void adopted(ClusterMap map) {

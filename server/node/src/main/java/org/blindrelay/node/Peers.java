@@ -16,6 +16,7 @@ import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Ping;
 import org.blindrelay.wire.Refusal;
@@ -56,6 +57,7 @@ final class Peers {
   private final Maps maps;
   private final Loop loop;
   private final BiConsumer<Integer, Frame> received;
+  private final BiConsumer<Integer, Reply> replied;
   private final IntConsumer lost;
   private final Map<Integer, Peer> peers = new TreeMap<>();
 
@@ -67,12 +69,14 @@ final class Peers {
       NodeEnvironment environment,
       Maps maps,
       BiConsumer<Integer, Frame> received,
+      BiConsumer<Integer, Reply> replied,
       IntConsumer lost) {
     this.config = config;
     this.environment = environment;
     this.maps = maps;
     this.loop = environment.gateway();
     this.received = received;
+    this.replied = replied;
     this.lost = lost;
   }
 
@@ -221,13 +225,26 @@ final class Peers {
       heardAt = loop.nowMillis();
       if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
         turnedAwayBy = frame.getMapVersion();
-      } else if (suspect && from.equals(link)) {
-        suspect = false;
-        suspectSince.remove(node);
-        environment.events().log("node " + node + " is reachable");
+      } else {
+        noteAnswer(from);
       }
       if (!frame.hasPulse() || frame.hasKnownRevocations()) {
         received.accept(node, frame);
+      }
+    }
+
+    @Override
+    public void received(Link from, Reply reply) {
+      heardAt = loop.nowMillis();
+      noteAnswer(from);
+      replied.accept(node, reply);
+    }
+
+    private void noteAnswer(Link from) {
+      if (suspect && from.equals(link)) {
+        suspect = false;
+        suspectSince.remove(node);
+        environment.events().log("node " + node + " is reachable");
       }
     }
 

@@ -71,6 +71,7 @@ class PeersTest {
             environment,
             maps,
             (node, frame) -> {},
+            (node, reply) -> {},
             lost::add);
   }
 

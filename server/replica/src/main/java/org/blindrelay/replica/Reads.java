@@ -31,13 +31,13 @@ final class Reads {
   private final PublicKey device;
   private final Frame request;
   private final Read read;
-  private final Consumer<Frame.Builder> reply;
+  private final DeviceReplies reply;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Hash, Long> shown = new LinkedHashMap<>();
   private int idsLeft;
   private int streamBytesLeft = MAX_STREAM_BYTES;
 
-  Reads(Shard shard, PublicKey device, Frame request, int maxIds, Consumer<Frame.Builder> reply) {
+  Reads(Shard shard, PublicKey device, Frame request, int maxIds, DeviceReplies reply) {
     this.idsLeft = maxIds;
     this.shard = shard;
     this.device = device;
@@ -47,14 +47,14 @@ final class Reads {
   }
 
   /** Takes the leases now. {@code vouched} is called once, when all that is listed is durable. */
-  void answer(Consumer<List<JointAnswer.Entry>> vouched) {
+  void answer(List<Ask> asks, Consumer<List<JointAnswer.Entry>> vouched) {
     int lease = read.getLeaseMs();
     check(
         lease >= 0 && lease <= ReceiptDigests.LEASE_CAP_MILLIS, "the lease is longer than the cap");
     check(read.getNonce().size() <= MAX_NONCE_BYTES, "the nonce is too long");
     long leaseWait =
         lease > ReceiptDigests.TOKEN_LEASE_MILLIS ? shard.leases.waitMillis(device) : 0;
-    for (Ask ask : read.getAsksList()) {
+    for (Ask ask : asks) {
       if (leaseWait > 0) {
         refuse(ask, Wire.busy("this device's reads have held up too many writes", leaseWait));
       } else {

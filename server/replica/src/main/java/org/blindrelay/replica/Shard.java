@@ -25,6 +25,7 @@ import org.blindrelay.replica.scrub.Scrubber;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogTails;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.NodeStatus;
 import org.blindrelay.wire.Refusal;
@@ -101,8 +102,8 @@ final class Shard {
   }
 
   /** The same for its share of a Read. */
-  void offer(Frame read, Consumer<Frame.Builder> reply, JointAnswer answer) {
-    if (!lanes.offer(read, () -> read(read, reply, answer))) {
+  void offer(Frame read, List<Ask> asks, DeviceReplies reply, JointAnswer answer) {
+    if (!lanes.offer(read, () -> read(read, asks, reply, answer))) {
       refuseBusy(reply);
       answer.add(List.of());
     }
@@ -112,12 +113,12 @@ final class Shard {
     reply.accept(Wire.busy("the server is overloaded", BUSY_RETRY_MILLIS));
   }
 
-  private void read(Frame frame, Consumer<Frame.Builder> reply, JointAnswer answer) {
+  private void read(Frame frame, List<Ask> asks, DeviceReplies reply, JointAnswer answer) {
     deviceRequests++;
     refusing(
         () ->
             new Reads(this, standingDevice(frame), frame, answer.idsPerShard, reply)
-                .answer(answer::add),
+                .answer(asks, answer::add),
         refusal -> {
           reply.accept(refusal);
           answer.add(List.of());

@@ -28,6 +28,7 @@ import org.blindrelay.host.KnownRevocations;
 import org.blindrelay.host.Maps;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEnvironment;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.PartitionReport.Phase;
@@ -180,18 +181,57 @@ public final class Shards {
     return all.thenApply(Stream::toList);
   }
 
-  /** Takes a frame from an authenticated node, which may be this one. */
+  /** Whether a gateway has sent a frame on a device's behalf. */
+  public static boolean isForDevice(Frame frame) {
+    return !frame.hasReplica()
+        && (frame.hasRead() || frame.hasRelease() || frame.hasPut() || Responder.serves(frame));
+  }
+
+  /** Takes such a frame from an authenticated node, which may be this one. */
+  public void serve(Frame frame, Consumer<Reply> back) {
+    long request = frame.getRequest();
+    long session = frame.getSession();
+    DeviceReplies reply =
+        new DeviceReplies(
+            environment.events(),
+            environment.gateway(),
+            frame,
+            body ->
+                back.accept(
+                    new Reply(
+                        request,
+                        0,
+                        session,
+                        maps.current().version(),
+                        !standing.isCaughtUp(),
+                        body)));
+    try {
+      if (frame.hasRead()) {
+        Map<Shard, List<Ask>> shares = split(frame.getRead());
+        JointAnswer answer = new JointAnswer(config, frame, shares.size(), reply);
+        shares.forEach((shard, asks) -> shard.offer(frame, asks, reply, answer));
+      } else if (frame.hasRelease()) {
+        concerned(frame.getRelease()).forEach(shard -> shard.offer(frame, unused -> {}));
+      } else {
+        owner(Shard.spaceOf(frame)).offer(frame, reply);
+      }
+    } catch (FormatException e) {
+      reply.accept(malformed(e));
+    }
+  }
+
+  private static Frame.Builder malformed(FormatException e) {
+    return Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage()));
+  }
+
+  /** Takes any other frame from an authenticated node. */
   public void dispatch(Frame frame, Consumer<Frame> back) {
-    Consumer<Frame.Builder> stamped =
+    Consumer<Frame.Builder> reply =
         builder -> {
           builder.setRequest(frame.getRequest()).setSession(frame.getSession());
           builder.setBehind(!standing.isCaughtUp());
           back.accept(builder.setMapVersion(maps.current().version()).build());
         };
-    Consumer<Frame.Builder> reply =
-        frame.hasReplica()
-            ? stamped
-            : new MeasuredReplies(environment.events(), environment.gateway(), frame, stamped);
     try {
       if (frame.hasAskNotices()) {
         grants.answer(
@@ -205,43 +245,37 @@ public final class Shards {
           check(growth.hasReplica() && growth.hasGrowth(), "the news is malformed");
           owner(growth.getReplica().getPartition()).offer(growth, unused -> {});
         }
-        stamped.accept(Frame.newBuilder().setPulse(Pulse.getDefaultInstance()));
-      } else if (frame.hasRead()) {
-        Map<Shard, Read.Builder> reads = splitRead(frame.getRead());
-        JointAnswer answer = new JointAnswer(config, frame, reads.size(), reply);
-        reads.forEach(
-            (shard, read) -> shard.offer(frame.toBuilder().setRead(read).build(), reply, answer));
-      } else if (frame.hasRelease()) {
-        concerned(frame.getRelease()).forEach(shard -> shard.offer(frame, unused -> {}));
+        reply.accept(Frame.newBuilder().setPulse(Pulse.getDefaultInstance()));
       } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
         NodeStatus.Builder status =
             standing.status(frame.getInspect().getVotesInList()).toBuilder()
                 .setRevocationsFromBackup(revocations.doubt() == Revocations.Doubt.RESTORED);
         reply.accept(Frame.newBuilder().setNodeStatus(status));
-      } else if (frame.hasInspect()) {
+      } else {
+        check(frame.hasInspect(), "a node does not take this frame");
         owner(Shard.spaceOf(frame))
             .offer(frame, found -> reply.accept(found.mergeNodeStatus(standing.status(List.of()))));
-      } else {
-        check(frame.hasPut() || Responder.serves(frame), "a node does not take this frame");
-        owner(Shard.spaceOf(frame)).offer(frame, reply);
       }
     } catch (FormatException e) {
-      reply.accept(Wire.refusal(Refusal.Reason.MALFORMED, String.valueOf(e.getMessage())));
+      reply.accept(malformed(e));
     }
   }
 
   private List<Shard> concerned(Release release) {
     List<Hash> spaces = Wire.hashes(release.getSpaces());
-    return spaces.isEmpty() ? shards : spaces.stream().map(this::owner).distinct().toList();
+    return spaces.isEmpty() || shards.size() == 1
+        ? shards
+        : spaces.stream().map(this::owner).distinct().toList();
   }
 
-  private Map<Shard, Read.Builder> splitRead(Read read) {
-    Map<Shard, Read.Builder> reads = new LinkedHashMap<>();
+  private Map<Shard, List<Ask>> split(Read read) {
+    Map<Shard, List<Ask>> shares = new LinkedHashMap<>();
     for (Ask ask : read.getAsksList()) {
-      Shard owner = owner(Wire.hash(ask.getSpace()));
-      reads.computeIfAbsent(owner, unused -> read.toBuilder().clearAsks()).addAsks(ask);
+      shares
+          .computeIfAbsent(owner(Wire.hash(ask.getSpace())), unused -> new ArrayList<>())
+          .add(ask);
     }
-    return reads;
+    return shares;
   }
 
   private Shard owner(Hash space) {

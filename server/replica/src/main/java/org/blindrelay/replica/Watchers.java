@@ -2,12 +2,12 @@ package org.blindrelay.replica;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
@@ -15,6 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.ReplyBody;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
@@ -43,11 +44,12 @@ final class Watchers {
   private static final class Watcher {
     final PublicKey device;
     final Set<Hash> spaces = new LinkedHashSet<>();
-    Consumer<Frame.Builder> reply = frame -> {};
+    DeviceReplies reply;
     Loop.@Nullable Timer expiry;
     boolean takesBatches;
 
-    Watcher(PublicKey device) {
+    Watcher(PublicKey device, DeviceReplies reply) {
+      this.reply = reply;
       this.device = device;
     }
   }
@@ -67,14 +69,14 @@ final class Watchers {
   }
 
   /** {@code spaces} says of each whether this replica is to push it. */
-  void watch(
-      Frame request, PublicKey device, Map<Hash, Boolean> spaces, Consumer<Frame.Builder> reply) {
+  void watch(Frame request, PublicKey device, Map<Hash, Boolean> spaces, DeviceReplies reply) {
     Connection connection = Connection.of(request);
     Watcher earlier = byConnection.get(connection);
     if (earlier != null && !earlier.device.equals(device)) {
       remove(connection); // Its gateway has restarted, and numbers its sessions afresh.
     }
-    Watcher watcher = byConnection.computeIfAbsent(connection, unused -> new Watcher(device));
+    Watcher watcher =
+        byConnection.computeIfAbsent(connection, unused -> new Watcher(device, reply));
     watcher.reply = reply;
     watcher.takesBatches = request.getRead().getQuorumOnly();
     if (watcher.expiry != null) {
@@ -132,34 +134,48 @@ final class Watchers {
   }
 
   private void push(VerifiedStore verifiedStore, Hash space, List<Item> items) {
-    List<Push> pushes = items.stream().map(Watchers::pushOf).toList();
+    Set<PublicKey> authors = new HashSet<>();
+    items.forEach(item -> authors.add(authorOf(item)));
+    List<ReplyBody> usual = encode(items, MAX_BATCH);
     for (Watcher watcher : List.copyOf(bySpace.getOrDefault(space, Set.of()))) {
       if (new Responder(verifiedStore, watcher.device).mayRead(space)) {
-        List<Push> others = new ArrayList<>();
-        for (int i = 0; i < items.size(); i++) {
-          if (!isBy(watcher.device, items.get(i))) {
-            others.add(pushes.get(i));
-          }
-        }
-        for (List<Push> batch : Chunks.of(others, watcher.takesBatches ? MAX_BATCH : 1)) {
-          Push.Builder push = batch.get(0).toBuilder().addAllMore(batch.subList(1, batch.size()));
-          watcher.reply.accept(Frame.newBuilder().setPush(push));
+        boolean isUsual = watcher.takesBatches && !authors.contains(watcher.device);
+        for (ReplyBody push : isUsual ? usual : encodeFor(watcher, items)) {
+          watcher.reply.push(push);
         }
       }
     }
   }
 
-  private static boolean isBy(PublicKey device, Item item) {
-    return item instanceof Bundle bundle
-        ? bundle.context().author().equals(device)
-        : item instanceof AttachmentHeader header && header.author().equals(device);
+  private static List<ReplyBody> encodeFor(Watcher watcher, List<Item> items) {
+    List<Item> others = new ArrayList<>(items);
+    others.removeIf(item -> watcher.device.equals(authorOf(item)));
+    return encode(others, watcher.takesBatches ? MAX_BATCH : 1);
   }
 
-  private static Push pushOf(Item item) {
+  private static List<ReplyBody> encode(List<Item> items, int perFrame) {
+    List<ReplyBody> frames = new ArrayList<>();
+    for (List<Item> batch : Chunks.of(items, perFrame)) {
+      Push.Builder push = pushOf(batch.get(0));
+      for (Item more : batch.subList(1, batch.size())) {
+        push.addMore(pushOf(more));
+      }
+      frames.add(new ReplyBody.Encoded(Frame.BodyCase.PUSH, push.build().toByteString()));
+    }
+    return frames;
+  }
+
+  private static @Nullable PublicKey authorOf(Item item) {
+    return item instanceof Bundle bundle
+        ? bundle.context().author()
+        : item instanceof AttachmentHeader header ? header.author() : null;
+  }
+
+  private static Push.Builder pushOf(Item item) {
     Push.Builder push = Push.newBuilder().setSpace(Wire.bytes(item.space()));
     if (item.encoded().length <= MAX_PUSHED_BYTES && item.parts().isEmpty()) {
       push.setItem(Wire.bytes(item.encoded()));
     }
-    return push.setId(Wire.bytes(item.id())).build();
+    return push.setId(Wire.bytes(item.id()));
   }
 }

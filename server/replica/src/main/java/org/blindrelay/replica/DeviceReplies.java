@@ -1,21 +1,24 @@
 package org.blindrelay.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.ReplyBody;
 import org.blindrelay.wire.Frame;
 
 /** Counts and times the replies to one request of a device, and passes them on. */
-final class MeasuredReplies implements Consumer<Frame.Builder> {
+final class DeviceReplies implements Consumer<Frame.Builder> {
   private final NodeEvents events;
   private final Loop loop;
-  private final Consumer<Frame.Builder> reply;
+  private final Consumer<ReplyBody> reply;
   private final long arrivedAt;
   private final boolean leased;
 
-  MeasuredReplies(NodeEvents events, Loop loop, Frame request, Consumer<Frame.Builder> reply) {
+  DeviceReplies(NodeEvents events, Loop loop, Frame request, Consumer<ReplyBody> reply) {
     this.events = events;
     this.loop = loop;
     this.reply = reply;
@@ -34,6 +37,10 @@ final class MeasuredReplies implements Consumer<Frame.Builder> {
     } else if (frame.hasRefusal()) {
       events.measured(Measure.REFUSALS, 1);
     }
-    reply.accept(frame);
+    reply.accept(requireNonNull(ReplyBody.of(frame)));
+  }
+
+  void push(ReplyBody encoded) {
+    reply.accept(encoded);
   }
 }
