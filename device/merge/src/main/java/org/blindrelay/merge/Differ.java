@@ -34,18 +34,18 @@ public final class Differ {
   /** If there is one, it gets the differences, and only lists are edited, to keep their indexes. */
   private final @Nullable Listener listener;
 
-  /** Those of the wanted rows, if they come from a past version. */
-  private final Map<JsonElement, Lineage> lineages;
+  /** Those of the wanted rows, or null unless they come from a past version. */
+  private final @Nullable Map<JsonElement, Lineage> lineages;
 
   Differ(Editor editor) {
-    this(editor, Map.of());
+    this(editor, null);
   }
 
-  Differ(Editor editor, Map<JsonElement, Lineage> lineages) {
+  Differ(Editor editor, @Nullable Map<JsonElement, Lineage> lineages) {
     this(editor, null, lineages);
   }
 
-  private Differ(Editor editor, @Nullable Listener listener, Map<JsonElement, Lineage> lineages) {
+  private Differ(Editor editor, @Nullable Listener listener, @Nullable Map<JsonElement, Lineage> lineages) {
     this.lineages = lineages;
     this.editor = editor;
     this.listener = listener;
@@ -56,7 +56,7 @@ public final class Differ {
     document.edit(
         transaction -> {
           Editor editor = transaction.editor;
-          new Differ(editor, listener, Map.of()).update(editor.root(), wanted);
+          new Differ(editor, listener, null).update(editor.root(), wanted);
           editor.operations().clear();
         });
   }
@@ -71,12 +71,28 @@ public final class Differ {
       updateMap(location, pointer, object);
     } else if (location.is(ValueType.LIST) && wanted instanceof JsonArray array) {
       updateList(location, pointer, array);
-    } else if (location.is(ValueType.TEXT) && location.length() > 0 && Json.isString(wanted)) {
+    } else if (location.is(ValueType.TEXT) && location.length() > 0 && Json.isString(wanted) && !goesBackOverMix(location)) {
       // An empty string is overwritten instead: two people who fill in a blank field conflict.
       updateText(location, pointer, Json.checkText(wanted.getAsString()));
     } else if (!Json.equal(location.toJson(), wanted)) {
       set(location.path, pointer, wanted);
     }
+  }
+
+  /** Splices would leave parts of each rival text, and its conflict would offer mere fragments. */
+  private boolean goesBackOverMix(Location text) {
+    TextReview review = lineages == null ? null : text.slot().review(editor.history());
+    return review != null && !review.origins.isQuiet();
+  }
+
+  /** A past version's rows say which they were, so their likeness need not be trusted. */
+  private boolean areKnownToDiffer(Location list, int index, JsonElement wanted) {
+    Lineage then = lineages == null ? null : lineages.get(wanted);
+    if (then == null) {
+      return false;
+    }
+    Lineage now = Lineage.of(list.slot().list().itemAt(index), editor.history());
+    return now != null && now.tag() != then.tag();
   }
 
   private void set(Path path, String pointer, JsonElement value) {
@@ -116,7 +132,7 @@ public final class Differ {
   }
 
   private void updateList(Location list, String pointer, JsonArray wanted) {
-    RowPairing pairing = RowPairing.of(list.toJson().getAsJsonArray(), wanted);
+    RowPairing pairing = RowPairing.of(list.toJson().getAsJsonArray(), wanted, (old, row) -> areKnownToDiffer(list, old.index, wanted.get(row.index)));
     int[] oldIndexes = pairing.oldIndexes();
     List<Location> had = new ArrayList<>();
     BitSet kept = new BitSet();
@@ -126,7 +142,7 @@ public final class Differ {
     Arrays.stream(oldIndexes).filter(old -> old != RowPairing.NEW).forEach(kept::set);
     Map<Integer, Lineage> inherited =
         listener == null
-            ? new Heirs(list.slot().list(), pairing, editor.history()).among(wanted, lineages)
+            ? new Heirs(list.slot().list(), pairing, editor.history()).among(wanted, lineages == null ? Map.of() : lineages)
             : Map.of();
     for (int i = had.size() - 1; i >= 0; i--) {
       if (!kept.get(i)) {

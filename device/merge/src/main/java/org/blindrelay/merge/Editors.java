@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 
-/** The changes that last edited a list item or a text. None of them saw another. Immutable. */
+/** The changes that last edited a list item or a text. Immutable. */
 final class Editors {
   static final Editors NONE = new Editors(new int[0]);
 
@@ -55,6 +55,16 @@ final class Editors {
     int[] all = Arrays.copyOf(unseen, unseen.length + 1);
     all[unseen.length] = context.node;
     return new Editors(all);
+  }
+
+  /** The same, but those that pass the test stay even if the change saw them. */
+  Editors with(Context context, IntPredicate stays) {
+    Editors last = with(context);
+    if (!anyMatch(stays)) {
+      return last;
+    }
+    IntStream kept = Arrays.stream(nodes).filter(stays);
+    return new Editors(IntStream.concat(kept, Arrays.stream(last.nodes)).distinct().toArray());
   }
 
   /** These and others, without any that one of them saw. */

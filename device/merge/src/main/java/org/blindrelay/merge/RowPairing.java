@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.blindrelay.merge.Columns.Column;
@@ -72,6 +73,7 @@ final class RowPairing {
   private final Group all;
   private final Columns columns;
   private final boolean isLabelled;
+  private final BiPredicate<Row, Row> areDifferent;
 
   /** Rows that two equally telling columns would pair differently. */
   private final Set<Row> disputed = new HashSet<>();
@@ -79,14 +81,16 @@ final class RowPairing {
   /** The rows of the old list that found no partner. */
   private List<Row> gone = List.of();
 
-  private RowPairing(List<Row> before, List<Row> after) {
+  private RowPairing(List<Row> before, List<Row> after, BiPredicate<Row, Row> areDifferent) {
+    this.areDifferent = areDifferent;
     this.all = new Group(before, after);
     this.columns = new Columns(before, after);
     this.isLabelled = columns.areLabelled(before) && columns.areLabelled(after);
   }
 
-  static RowPairing of(JsonArray before, JsonArray after) {
-    RowPairing pairing = new RowPairing(Row.of(before), Row.of(after));
+  /** An old and a new row that the caller knows to be different are paired only if they are equal. */
+  static RowPairing of(JsonArray before, JsonArray after, BiPredicate<Row, Row> areDifferent) {
+    RowPairing pairing = new RowPairing(Row.of(before), Row.of(after), areDifferent);
     pairing.pairAll();
     pairing.gone = pairing.all.unpaired().before;
     return pairing;
@@ -143,11 +147,11 @@ final class RowPairing {
     for (Alignment.Gap gap : Alignment.gapsAround(oldIndexes(), all.before.size())) {
       pairByPlace(all.part(gap).unpaired());
     }
-    all.unpaired().split(row -> row.printed).forEach(RowPairing::joinInOrder);
+    all.unpaired().split(row -> row.printed).forEach(this::joinInOrder);
   }
 
   private void pairUnique(Function<Row, @Nullable String> value) {
-    all.split(value).stream().filter(Group::isPair).forEach(RowPairing::joinInOrder);
+    all.split(value).stream().filter(Group::isPair).forEach(this::joinInOrder);
   }
 
   /** Pairs the rows that have the same value in a column where no two rows do. */
@@ -272,15 +276,16 @@ final class RowPairing {
     }
   }
 
-  private static void joinInOrder(Group group) {
+  private void joinInOrder(Group group) {
     for (int i = 0; i < Math.min(group.before.size(), group.after.size()); i++) {
       join(group.before.get(i), group.after.get(i));
     }
   }
 
-  private static void join(Row old, Row wanted) {
+  private void join(Row old, Row wanted) {
     boolean idsDiffer = old.id != null && wanted.id != null && !old.id.equals(wanted.id);
-    if (!idsDiffer && old.partner == null && wanted.partner == null) {
+    boolean mayBeOne = old.printed.equals(wanted.printed) || !areDifferent.test(old, wanted);
+    if (!idsDiffer && mayBeOne && old.partner == null && wanted.partner == null) {
       old.partner = wanted;
       wanted.partner = old;
     }

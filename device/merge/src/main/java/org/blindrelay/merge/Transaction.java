@@ -6,6 +6,7 @@ import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Operation.Kind;
@@ -46,11 +47,11 @@ public final class Transaction {
 
   /** Makes the document equal to this object, writing only what differs, and undeletes it. */
   public void put(JsonObject wanted) {
-    put(wanted, Map.of());
+    put(wanted, null);
   }
 
   /** With the lineages of its rows, if it is a past version. */
-  void put(JsonObject wanted, Map<JsonElement, Lineage> lineages) {
+  void put(JsonObject wanted, @Nullable Map<JsonElement, Lineage> lineages) {
     editor.atomically(
         () -> {
           undelete();

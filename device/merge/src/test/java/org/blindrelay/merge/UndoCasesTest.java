@@ -348,6 +348,54 @@ class UndoCasesTest extends TwoDevices {
     assertThat(a.json()).isEqualTo(shown);
   }
 
+  @Test
+  void goingBackOverAMixOfRivalTextsSettlesTheirConflict() {
+    inEachOrder(
+        "{'t':'Plate 12 mm. Bow ok.'}",
+        () -> {
+          retype(b, "Plate 18 mm. Bow ok.");
+          a.edit(edit -> edit.set("/t", "Keel 30 mm."));
+          retype(a, "Keel 304 mm.");
+          assertOffers("Plate 18 mm. Bow ok.", "Keel 304 mm.");
+          a.goBackTo(first);
+          assertThat(a.view()).isEqualTo("{'t':'Plate 12 mm. Bow ok.'} []");
+        });
+  }
+
+  @Test
+  void goingBackTakesNoRowWithoutAnIdForAnother() {
+    inEachOrder(
+        "{'l':[{'tank':1,'mm':7,'note':'dry'}]}",
+        () -> {
+          a.edit(edit -> edit.remove("/l/0"));
+          a.patch("{'op':'add','path':'/l/0','value':{'tank':2,'mm':7,'note':'dry'}}");
+          merged();
+          a.goBackTo(first);
+          b.edit(edit -> edit.set("/l/0/mm", 15));
+          assertThat(merged()).isEqualTo("{'l':[{'mm':7,'note':'dry','tank':1}]}");
+          assertThat(a.view()).contains("{'mm':15,'note':'dry','tank':2}");
+        });
+  }
+
+  // note-11
+  @Test
+  void backspacesInAnOverwriteLeaveARivalErasureOnOffer() {
+    inEachOrder(
+        "{'t':'Crack 120 mm'}",
+        () -> {
+          a.edit(edit -> edit.set("/t", "Renewed."));
+          retype(b, "Crack 12 mm");
+          merged();
+          for (String text : List.of("Renewed", "Renewed!", "Renewed", "Renew")) {
+            retype(a, text);
+            assertOffers(text, "Crack 12 mm");
+            a.takeSnapshot();
+          }
+          a.resolve(a.conflicts().get(0), 0);
+          assertThat(a.view()).isEqualTo("{'t':'Renew'} []");
+        });
+  }
+
   /** Changes only the characters that differ, as the app does. */
   private static Hash retype(Device device, String text) {
     String old = device.string("/t");
