@@ -65,6 +65,7 @@ typed there. Keeping the transcript between listings was not tried.
 | 100,000 from 72,000,000 | 13 | 4 | 6 | 3 |
 | 100,000 from 73,000,000 | 7 | 1 | 1 | 5 |
 | 100,000 from 74,000,000 | 6 | 1 | 0 | 5 |
+| 100,000 from 75,000,000, before the fix for 74073889 | 1 | 0 | 0 | 1 |
 
 None of the reports was a garbled sentence without a conflict. Each fix has a test that failed without it.
 
@@ -82,12 +83,19 @@ None of the reports was a garbled sentence without a conflict. Each fix has a te
 The judge was wrong to demand a value that its user had typed over, undone or removed, or settled by restoring an author's wording. It also miscounted
 cells in a row that showed twice, and did not know that going back may write a row without an `id` anew, which overrules a removal as any write does.
 
+## Four faults that those runs left
+
+| Seed | Fault | Fix |
+| --- | --- | --- |
+| note-11 | A text remembers only its last erasers. So where an overwrite's only rival was an erasure, a backspace settled the conflict. | The backspace names its string's seed again, and erasers who lacked that string stay. |
+| 72035628, 72047571 | Going back over a mix of rival texts was written as splices, and left outcomes that were mere fragments. | It overwrites such a text whole. |
+| 73059624 | Going back took one row without an `id` for another, so a shipmate's reading showed in the wrong row. | Unequal rows of different lineages are not paired. |
+| 74073889 | An author's last clean version was left out as a mere step in their typing, since the next one, with a shipmate's stray digit, had only gained characters. | The last version before others' keys came is kept. |
+
+For note-11, two other rules failed on paper. Keeping erasers by the write that they were made in depends on the order of arrival, since the state forgets
+overwritten writes. Keeping each eraser who lacked the erased character adds one for every typo that is corrected. Only the editor knows cheaply which version it edits, so it says so.
+
 ## Still open
 
-- **note-11.** A text remembers only its last erasers. So where an overwrite's only rival is an erasure, a backspace by someone who has that conflict
-  settles it. Seed 72047571 shows it. Keeping erasers by the write that they were made in would depend on the order of arrival, since the state forgets overwritten writes. No fix was built.
-- Going back over a text that has a `value` conflict is written as splices, and can leave `text` conflicts with outcomes that are mere fragments (72035628).
-- Going back can take one row without an `id` for another. A shipmate's concurrent write is then offered, but as a member of the wrong row (73059624).
-- The judge takes a fragment that follows a sentence for a part of it (72082221, 73042091, 73066859, 73093402, 74003090, 74097881), and cannot tell two copies of a row apart
-  (73076986, 74036643). It also wants an undo to keep offering a sentence that the same user had overwritten (74096124).
-- 74073889 reports a lost sentence in a text whose conflict is still open. I did not trace it.
+The judge takes a fragment that follows a sentence for a part of it (72082221, 73042091, 73066859, 73093402, 74003090, 74097881, 75063704), and cannot tell two copies of a row apart
+(73076986, 74036643). It also wants an undo to keep offering a sentence that the same user had overwritten (74096124).

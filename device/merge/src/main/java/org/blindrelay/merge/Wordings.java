@@ -74,11 +74,27 @@ final class Wordings {
       sides.subList(Clash.MAX_SIDES / 2, sides.size() - Clash.MAX_SIDES / 2).clear();
     }
     List<Side> all = List.copyOf(sides);
-    sides.removeIf(
-        side ->
-            all.stream().anyMatch(earlier -> continues(side, earlier))
-                && all.stream().anyMatch(next -> continues(next, side)));
+    sides.removeIf(side -> isIntermediate(side, all));
     return sides;
+  }
+
+  /** Whether its author typed up to it and on, unless it was the last before others' keys came. */
+  private boolean isIntermediate(Side side, List<Side> all) {
+    List<Side> before = new ArrayList<>(all);
+    before.removeIf(earlier -> !continues(side, earlier));
+    if (before.isEmpty()) {
+      return false;
+    }
+    boolean isMixed = before.stream().anyMatch(earlier -> gainedOthersKeys(side, earlier));
+    return all.stream()
+        .anyMatch(next -> continues(next, side) && (isMixed || !gainedOthersKeys(next, side)));
+  }
+
+  private boolean gainedOthersKeys(Side later, Side earlier) {
+    BitSet gained = shownIn(later.version);
+    gained.andNot(shownIn(earlier.version));
+    int node = later.version.latest();
+    return gained.stream().anyMatch(i -> !history.haveOneAuthor(node, transcript.runAt(i).inserter()));
   }
 
   /** Whether one author only typed on from one side to the other, as between two live syncs. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,11 +14,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  * -Dfigures.first=SEED} choose them. A story that fails is shrunk and told.
  */
 class FiguresTest {
+  private static final int[] ONCE_FAILED = {72035628, 72047571, 73059624, 74073889};
+
   @ParameterizedTest
   @ValueSource(strings = {"id", "k"})
   void nothingIsLostGarbledOrDoubledWithoutAConflict(String rowKey) {
     Stories stories = new Stories((seed, account) -> new FigureStory(seed, rowKey, account));
     assertThat(stories.failures("figures", 400)).isEmpty();
+    assertThat(stories.failures(IntStream.of(ONCE_FAILED))).isEmpty();
   }
 
   /**
