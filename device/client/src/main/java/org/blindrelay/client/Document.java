@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.ConflictedVersionException;
@@ -198,6 +199,9 @@ public interface Document {
   /** The same one at a time, and not under the device's lock, for a history of any length. */
   void history(Consumer<Revision> reader);
 
+  /** The same, with what each change does to the result of all that are listed before it. */
+  void historyWithValues(BiConsumer<Revision, List<Difference>> reader);
+
   /** The value as it was with these changes and all before them, even if it was deleted. */
   JsonObject readAt(List<Hash> changes);
 
@@ -224,6 +228,15 @@ public interface Document {
    * file can read this document, its later changes under the same keys too, but no other.
    */
   void exportHistory(OutputStream out);
+
+  /** Signing it off, reading what was signed, and issuing that. */
+  SignOffs signOffs();
+
+  /** The form that its value names under {@link Form#KEY}. Throws if that is not on this device. */
+  Optional<Form> form();
+
+  /** Where it breaks that form. No edit or merge is refused for this, but a sign-off is. */
+  List<Form.Problem> problems();
 
   /** The latest published snapshots, newest first, with what this device's audits found. */
   List<SnapshotInfo> snapshots();

@@ -22,6 +22,9 @@ public final class ChangeSummary {
       distinct.add("undo");
     }
     for (Operation operation : operations(plaintext)) {
+      if (TextMark.isAny(operation)) {
+        distinct.add(TextMark.FORM.is(operation) ? "publish a form" : "sign off");
+      }
       if (operation.isMark()) {
         continue;
       }
@@ -48,9 +51,21 @@ public final class ChangeSummary {
     return new String(characters);
   }
 
+  /** Pointers to the top-level fields that a change writes in. */
+  public static Set<String> places(byte[] plaintext) {
+    Set<String> all = new LinkedHashSet<>();
+    for (Operation operation : operations(plaintext)) {
+      if (operation.kind().isInValue()) {
+        all.add(Pointer.child("", String.valueOf(operation.path().prefix(1).key)));
+      }
+    }
+    return all;
+  }
+
   /** Whether a change does nothing, as one that only joins heads. */
   public static boolean isEmpty(byte[] plaintext) {
-    return operations(plaintext).stream().allMatch(WriteMark::is);
+    return operations(plaintext).stream()
+        .allMatch(each -> WriteMark.is(each) || TextMark.isAny(each));
   }
 
   /** Whether a change attaches any file. */

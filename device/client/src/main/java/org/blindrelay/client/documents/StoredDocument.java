@@ -16,16 +16,20 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.client.Conflict;
+import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Form;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Revision;
+import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.Version;
 import org.blindrelay.client.lines.Pieces;
@@ -107,6 +111,26 @@ final class StoredDocument implements Document {
   @Override
   public List<HeldEdits> held() {
     return locked(() -> HeldWork.of(source()));
+  }
+
+  @Override
+  public SignOffs signOffs() {
+    return new StoredSignOffs(this, documents, host, space);
+  }
+
+  @Override
+  public Optional<Form> form() {
+    JsonObject naming = new JsonObject();
+    get("/" + Form.KEY).ifPresent(id -> naming.add(Form.KEY, id));
+    return new StoredForms(documents, host, space).of(naming);
+  }
+
+  @Override
+  public List<Form.Problem> problems() {
+    return viewExisting(
+            merged ->
+                new FixedVersion(merged.value(), merged.attachments(), documents, host, space))
+        .problems();
   }
 
   @Override
@@ -370,15 +394,18 @@ final class StoredDocument implements Document {
 
   @Override
   public void history(Consumer<Revision> reader) {
+    readHistory(entry -> reader.accept(entry.revision()));
+  }
+
+  @Override
+  public void historyWithValues(BiConsumer<Revision, List<Difference>> reader) {
+    ValueHistory values = new ValueHistory();
+    readHistory(entry -> reader.accept(entry.revision(), values.apply(entry.change())));
+  }
+
+  private void readHistory(Consumer<HistoryReader.Entry> reader) {
     try (HistoryReader changes = locked(() -> new HistoryReader(withHistory()))) {
-      Supplier<List<Revision>> next =
-          () ->
-              History.revisions(
-                  changes.next(),
-                  this::nameOf,
-                  device ->
-                      Optional.ofNullable(documents.shared.keyring().personOf(space, device)));
-      for (List<Revision> some = locked(next); !some.isEmpty(); some = locked(next)) {
+      for (var some = locked(changes::next); !some.isEmpty(); some = locked(changes::next)) {
         some.forEach(reader);
       }
     }
@@ -593,7 +620,7 @@ final class StoredDocument implements Document {
     return documents.locked(host, action);
   }
 
-  private DocumentSource withHistory() {
+  DocumentSource withHistory() {
     requireHistory();
     return source();
   }

@@ -1,9 +1,13 @@
 package org.blindrelay.client.documents;
 
 import java.util.function.Consumer;
+import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Past;
+import org.jspecify.annotations.Nullable;
 
 /** A document's history, read from the store one bundle at a time. It needs the lock. */
 record StoredPast(DocumentSource source, boolean isPreview) implements Past {
@@ -16,8 +20,26 @@ record StoredPast(DocumentSource source, boolean isPreview) implements Past {
     }
   }
 
+  /** Takes each change with its context, and its bundle if it is in one yet. */
+  interface Visitor {
+    void visit(Change change, ChangeContext context, @Nullable Hash bundle);
+  }
+
   @Override
   public void forEach(Consumer<Change> action) {
+    visit((change, context, bundle) -> action.accept(change));
+  }
+
+  Seals seals() {
+    Seals seals = new Seals(source.address.space(), source::isName);
+    Approvals approvals = source.shared.keyring().approvals();
+    visit(
+        (change, context, bundle) ->
+            seals.offer(change, () -> approvals.rightsOf(context, bundle)));
+    return seals;
+  }
+
+  void visit(Visitor visitor) {
     if (isPreview) {
       throw new Unavailable("that needs the document's history; sync to get it");
     }
@@ -27,13 +49,16 @@ record StoredPast(DocumentSource source, boolean isPreview) implements Past {
           if (slice != null) {
             source.keys.decryptKnown(slice.changes(), source.isHeld(slice)).stream()
                 .map(source.keys.marksOf(slice))
-                .forEach(action);
+                .forEach(change -> visitor.visit(change, slice.header().context(), bundle));
           } else if (!source.store().holds(bundle)) {
             throw new Unavailable(
                 "part of the document's history is damaged on this device; sync to repair it");
           }
           return true;
         });
-    source.decryptUnsealed(source.unsealed()).forEach(action);
+    var unsealed = source.unsealed();
+    source
+        .decryptUnsealed(unsealed)
+        .forEach(change -> visitor.visit(change, unsealed.get(0).context(), null));
   }
 }
