@@ -76,6 +76,7 @@ In `AtSeaTest`, each word is written once, so a judge that knows no merge rule c
 | | 1 doubled | The judge's mistake. A user had kept both copies of a row, and an undo then restored a word in one. |
 | 20,000 from 6,000,000 | 1 garbled | My first mending of the judge accepted only the very text that was chosen, and the user typed on. It now accepts the same broken words, and no others. |
 | 100,000 from 7,000,000 | None | Half of each run had rows without ids. |
+| 100,000 from 8,000,000 | 1 lost | In 8015942, B had gone back to A's word, so A dismissed its offer. Meanwhile B undid going back. Both had seen the word, so I take it for an ordinary overwrite, but left the judge as it is. |
 
 The reported bugs are in `UndoCasesTest`. Run against 0.3.0, without its checks of the reason for a refusal, each bug's test fails. Only the variant of note-3 in which the sentence is retyped passes there.
 
