@@ -1,6 +1,6 @@
 # Former replicas that came back with old disks said "up to date"
 
-Status: partly fixed. For three such nodes that the cluster cannot reach, the status is: no fix.
+Status: partly fixed. For three such disks under a day old that the cluster cannot reach, the status is: no fix.
 
 The project's own record had it ([forgotten moves](forgotten-moves.md)), and the tester of known bugs wrote the script. The three founders are replaced, and later started again from copies of their folders, beside the running cluster. A
 tablet with the old map was "up to date" without an acked edit, and its own edit was "saved" by the three. The script showed it again for me.
@@ -29,9 +29,18 @@ each other, so [a later fix](bug-ops-13-unstarted-folders-vouch-for-a-backup.md)
 The cost is one more command after all stores are lost, and up to three calls by each node at its first start. The test is
 `RestoredClusterTest.nodesThatLostTheirStoresVouchForNobodyAndWaitForTheOperator`. I saw it fail with the fix taken out.
 
+## A third fix: idle disks
+
+A running node notes the time in its folder every ten minutes. If all three replicas of a partition start from folders whose note is a day old, they [wait for the operator](two-lost-replicas.md).
+A replica that resumes is exempt, since its machine's memory proves its disk. The note is not renewed while the node waits, or a second start would end the wait.
+It is the file's text that counts, because copying a folder changes its dates. Folders of 0.3.0 have no note, and do not wait.
+
+The cost is one command after all machines were off for a day. A shorter time would catch more, and stop the fleet after an ordinary power cut.
+The test is `RestoredClusterTest.threeNodesThatWereOffForADayWaitForTheOperatorButTwoDoNot`.
+
 ## What is left
 
-- Three old disks that nobody can reach see the same frames whether the cluster lives or has burnt; that entry has the argument. Only a word from outside could settle it, and asking for one whenever no disk can be proved
+- Three disks under a day old that nobody can reach see the same frames whether the cluster lives or has burnt; that entry has the argument. Only a word from outside could settle it, and asking for one whenever no disk can be proved
   would stop the cluster after every power cut of three nodes.
 - Two or three never-started copies of the founders' folders are a new cluster, as far as they can tell, until the next call. A node with over eight departed ones to call takes longer to come round.
 

@@ -1,6 +1,6 @@
 # Restoring a whole cluster undid later revocations
 
-Status: partly fixed. What is left takes the loss of every node's folder, and a stolen administrator's tablet that comes first.
+Status: fixed.
 
 The manual had admitted this, and the tester of access showed it: back up, revoke, restore, and the revoked tablet reads again.
 
@@ -16,9 +16,12 @@ accident, in which only the stores are lost.
 My first version let an administrator do nothing but compare lists. A sync with work to upload begins with that work, and stalled for ever. My own test had nothing to upload;
 `OperationsTest` found it.
 
-**What remains.** Nodes that all come from backups cannot tell a standing administrator from one that was revoked since: both credentials were good when the backups were made.
-Only someone outside can. `backup confirm` could demand the name of the one to trust. I did not build that, since it would stop every restore that follows today's manual, and as an option it
-would not change the default. An administrator who has not heard of a revocation also opens the cluster, until an informed device syncs.
+**The second fix.** Nodes that all come from backups cannot tell a standing administrator from one that was revoked since: both credentials were good when the backups were made.
+Only someone outside can. 0.3.0 did not ask, since that would stop every restore that followed its manual. That left the cluster to whichever administrator came first, a thief included.
+Now only the device that `backup confirm --administrator` names is heard, and with no name nobody is. The name travels in the charter. It counts only on a node whose restore that confirmation covers, so a name in an old backup is void.
+`backup confirm` cannot refuse to run without it: before the nodes have met, nobody knows whether enough lists are left. It warns, and `cluster status` names the command.
+
+**What remains.** A named administrator who has not heard of a revocation also opens the cluster, until an informed device syncs.
 
 **Cost.** The whole list is written again at each change. After the loss of all folders, nobody syncs before an administrator.
 

@@ -12,6 +12,6 @@ backup is among the newest `--keep`, since deleting any backup starts that colle
 
 **Cost.** Up to `--keep` more backups stay for a while.
 
-**Left.** If a backup's `meta/N` itself is missing, nothing tells it from one that was interrupted. The restore prints the time of the one that it takes.
+**Later.** RocksDB cannot tell a backup whose `meta/N` is missing from one that was interrupted. So each finished backup now writes its id to the file `newest`, and one that is missing counts as damaged. A folder of 0.3.0 gets that file with its next backup.
 
 **Test.** `BackupsTest.aBackupThatLacksAFileIsNamedAndKeptAndNoOlderOnePassesForIt`.

@@ -11,6 +11,6 @@ All three served with no `backup confirm`, which then said that it was needless.
 
 **Cost.** If a node loses its store before a new cluster's nodes have all been up together for half a second, nobody vouches for it, and the status asks for `backup confirm`.
 
-**Left.** The two novices vote before the command is run, once they have copied what the restored node holds. That is part of [K4](bug-k4-former-replicas-vouch.md).
+**Later.** In 0.3.0 the two novices still voted before the command was run. [They now wait](two-lost-replicas.md), as `DoubleLossStoriesTest.twoEmptyStoresBesideABackupAreNoNewPartition` shows.
 
 **Test.** `ProbationTest`. I saw its three tests fail without the fix.

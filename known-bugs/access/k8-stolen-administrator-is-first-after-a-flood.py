@@ -21,6 +21,7 @@ with Rig() as rig:
     run("backup", "confirm", "--dir", nodes[0])
     run("cluster", "up", "--dir", rig.cluster)
     if CONTROL:
+        run("backup", "confirm", "--dir", nodes[0], "--administrator", json.loads(admin("status", "--json").stdout)["device_id"])
         admin.sync()
 
     done = stolen.try_sync(40)

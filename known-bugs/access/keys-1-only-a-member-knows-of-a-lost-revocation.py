@@ -8,6 +8,7 @@ from crew import *
 with Rig() as rig:
     admin, thief, mate = rig.admin, rig.device("thief"), rig.device("mate")
     nodes = sorted(rig.cluster.glob("node-*"))
+    recovery_id = json.loads(recovery(rig)("status", "--json").stdout)["device_id"]
     for node in nodes:
         run("backup", "create", "--dir", node, "--to", rig.dir / f"backup-{node.name}")
     admin("org", "revoke", "thief")
@@ -17,7 +18,7 @@ with Rig() as rig:
     for node in nodes:
         shutil.rmtree(node)
         run("backup", "restore", "--dir", node, "--from", rig.dir / f"backup-{node.name}")
-    run("backup", "confirm", "--dir", nodes[0])
+    run("backup", "confirm", "--dir", nodes[0], "--administrator", recovery_id)
     run("cluster", "up", "--dir", rig.cluster)
     safe = recovery(rig)
     if CONTROL:

@@ -7,7 +7,7 @@ with Lab() as rig:
     rig.back_up(0, 1, 2)
     rig.op("add", "--nodes", 2, "--timeout", 200)
     rig.burn(0, 1, 2, folders=True)
-    rig.confirm(0)
+    rig.confirm(0, "--administrator", json.loads(tablet("status", "--json").stdout)["device_id"])
     rig.launch(0, 1, 2)
     need(tablet.try_sync(60).returncode == 0, "the restore failed")
     rig.launch(*((3, 4) if CONTROL else (3,)))

@@ -17,6 +17,8 @@ with Lab() as rig:
     from_laptop("status")
     rig.burn(0, 1, folders=True)
     rig.launch(0, 1, 2)
+    if not until(lambda: not any((rig.node(n) / "restored").exists() for n in range(2)), 20):
+        rig.confirm(0)
     rig.op("set", "--replace-after", 888)
     need("888 s" in rig.shown(), "the second change was not made")
     shown = from_laptop("status")

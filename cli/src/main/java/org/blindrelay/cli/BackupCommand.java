@@ -2,6 +2,7 @@ package org.blindrelay.cli;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.server.Backups;
 import org.blindrelay.server.Backups.Backup;
 import org.blindrelay.server.Confirmation;
@@ -71,14 +72,14 @@ final class BackupCommand {
     Backup restored = new Backups(from).restore(new NodeDirectory(dir), id);
     report.print(
         restored,
-        ("Restored " + describe(restored) + ". Start the node to catch up. It votes once voters")
-            + " that were not restored vouch for it; if too few are left, see 'backup confirm'.");
+        ("Restored " + describe(restored) + ". Start the node to catch up. If other nodes")
+            + " have lost their stores too, 'cluster status' may ask for 'backup confirm'.");
   }
 
   @Command(
       description = {
-        "Say that the whole cluster was restored, so that its nodes may vote again.",
-        "Run it for any one restored node, and only if every node that is left runs and is in reach."
+        "Accept that acked changes may be lost, so that restored, empty or long idle nodes vote again.",
+        "Run it for any one of them, after the last restore, and only if every node that is left runs and is in reach."
       })
   void confirm(
       @Option(names = "--dir", required = true, paramLabel = "D", description = NODE_HELP) Path dir,
@@ -87,15 +88,28 @@ final class BackupCommand {
               paramLabel = "FILE",
               description =
                   "Needed if keys were rotated since the backups. Default: D/../operator.key.")
-          @Nullable Path key) {
-    String done = "This node may vote, and will vouch for the other restored nodes.";
+          @Nullable Path key,
+      @Option(
+              names = "--administrator",
+              paramLabel = "ID",
+              converter = Converters.DeviceId.class,
+              description =
+                  "Needed if the nodes' folders were lost: the one device that may bring back the revocations. ID is the device_id in its 'status --json'.")
+          @Nullable PublicKey administrator) {
+    String done = "The nodes that were restored before now may vote, once every node runs.";
+    Confirmation confirmation = new Confirmation(new NodeDirectory(dir)).naming(administrator);
     Output.note(
-        switch (new Confirmation(new NodeDirectory(dir)).give(key)) {
-          case NEEDLESS -> "This node was not waiting for that, or enough others vouch for it.";
+        switch (confirmation.give(key)) {
+          case NEEDLESS ->
+              "No running node waits for that. Start any others, and see 'cluster status'.";
           case SIGNED -> done;
           case UNSIGNED ->
               done + " If keys were rotated since the backups, run this with --operator-key too.";
         });
+    if (confirmation.lacksAdministrator()) {
+      Output.warn(
+          "this node has lost its list of revocations. If others have too, no device is served until you run this with --administrator ID");
+    }
   }
 
   private static void warnOfDamage(Backups backups) {

@@ -1,6 +1,8 @@
 package org.blindrelay.cli;
 
 import java.time.Duration;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.PublicKey;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -21,6 +23,18 @@ final class Converters {
             "'" + text + "' is not a number of seconds above 0 and up to " + MAX_SECONDS);
       }
       return Duration.ofNanos((long) Math.ceil(seconds * 1e9));
+    }
+  }
+
+  static final class DeviceId implements ITypeConverter<PublicKey> {
+    @Override
+    public PublicKey convert(String text) {
+      try {
+        return PublicKey.fromHex(text);
+      } catch (FormatException e) {
+        throw new TypeConversionException(
+            "'" + text + "' is not the device_id that 'status --json' shows on a device");
+      }
     }
   }
 

@@ -67,6 +67,8 @@ class RestoredNodesTest {
     try (Port port = new Port(dir)) {
       Device lost = port.writer("ship");
       Device honest = port.writer("ship");
+      port.admin.organization().promote(lost.name());
+      List.of(port.admin, lost).forEach(Port::sync);
       Path real = dir.resolve("cluster");
       Path folder = foldersSurvive ? real : dir.resolve("ghosts");
       LocalCluster ghosts = restoreElsewhere(real, dir.resolve("ghosts"));
@@ -77,13 +79,15 @@ class RestoredNodesTest {
         Disk.deleteTree(ClusterLayout.node(real, node).data());
         new Backups(dir.resolve("backups-" + node)).restore(ClusterLayout.node(real, node), null);
       }
-      new Confirmation(ClusterLayout.node(folder, 0)).give(null);
+      new Confirmation(ClusterLayout.node(folder, 0))
+          .naming(foldersSurvive ? null : port.admin.id())
+          .give(null);
       LocalCluster restored = foldersSurvive ? port.cluster : ghosts;
       try {
         restored.up();
         if (!foldersSurvive) {
           assertThat(lost.sync(Port.SYNC.withTimeout(TIME_TO_VOTE)).problems())
-              .anyMatch(each -> each.contains("until an administrator has synced"));
+              .anyMatch(each -> each.contains("until the administrator whom its operator names"));
           port.admin.space("ship").document("log").put("{}");
           sync(port.admin);
         }
@@ -99,6 +103,8 @@ class RestoredNodesTest {
   void aSurvivorThatMissedARevocationDoesNotOpenTwoRestoredNodes() throws IOException {
     try (Port port = new Port(dir)) {
       Device lost = port.writer("ship");
+      port.admin.organization().promote(lost.name());
+      List.of(port.admin, lost).forEach(Port::sync);
       Path real = dir.resolve("cluster");
       restoreElsewhere(real, dir.resolve("ghosts"));
       port.cluster.stop(2);
@@ -109,12 +115,15 @@ class RestoredNodesTest {
         Disk.deleteTree(ClusterLayout.node(real, node).data().getParent());
         new Backups(dir.resolve("backups-" + node)).restore(ClusterLayout.node(real, node), null);
       }
+      new Confirmation(ClusterLayout.node(real, 0)).give(null);
       port.cluster.up();
+
       assertThat(lost.sync(Port.SYNC.withTimeout(TIME_TO_VOTE)).upToDate()).isFalse();
       try (Operator operator = new Operator(real)) {
         assertThat(operator.status().troubles())
-            .anyMatch(each -> each.remedy().matches("have an administrator.*upgrade it.*"));
+            .anyMatch(each -> each.remedy().contains("backup confirm --dir D --administrator ID"));
       }
+      new Confirmation(ClusterLayout.node(real, 0)).naming(port.admin.id()).give(null);
       sync(port.admin);
       assertThat(lost.sync(Port.SYNC).problems()).anyMatch(each -> each.contains("revoked"));
     }

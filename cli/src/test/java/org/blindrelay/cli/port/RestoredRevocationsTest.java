@@ -60,7 +60,8 @@ class RestoredRevocationsTest {
     port.admin.files().write(dir.resolve("post"));
     shipmate.files().read(dir.resolve("post"));
     List.of(shipmate, mate).forEach(Port::sync);
-    restore();
+    restore(safe);
+
     sync(safe);
     safe.organization().revoke("admin", false);
     safe.organization().promote(mate.name());
@@ -94,7 +95,7 @@ class RestoredRevocationsTest {
     List.of(second, port.admin).forEach(Port::sync);
     port.admin.organization().revoke(second.name(), false);
     sync(port.admin);
-    restore();
+    restore(port.admin);
 
     sync(port.admin);
 
@@ -113,7 +114,7 @@ class RestoredRevocationsTest {
     safe.organization().reinstate(tablet.name());
     safe.space("aurora").add(tablet.name(), Role.WRITER);
     sync(safe);
-    restore();
+    restore(safe);
 
     assertThat(tablet.sync(BRIEFLY).problems()).noneMatch(each -> each.contains("was revoked"));
 
@@ -128,13 +129,13 @@ class RestoredRevocationsTest {
     NODES.forEach(node -> backups(node).create(folder(node), 1, 1 << 30));
   }
 
-  private void restore() throws IOException {
+  private void restore(Device administrator) throws IOException {
     port.cluster.down();
     for (int node : NODES) {
       Disk.deleteTree(folder(node).path());
       backups(node).restore(folder(node), null);
     }
-    new Confirmation(folder(0)).give(null);
+    new Confirmation(folder(0)).naming(administrator.id()).give(null);
     port.cluster.up();
   }
 

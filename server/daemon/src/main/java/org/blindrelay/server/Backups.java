@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
@@ -29,10 +31,16 @@ public final class Backups {
   public record Backup(int id, Instant time, long bytes, String of) {}
 
   private final Path dir;
+  private final Supplier<UserPrincipal> user;
   private final RocksBackups stores;
   private final BackedUpFiles files;
 
   public Backups(Path dir) {
+    this(dir, Disk::user);
+  }
+
+  Backups(Path dir, Supplier<UserPrincipal> user) {
+    this.user = user;
     this.dir = dir;
     this.stores = new RocksBackups(dir);
     this.files = new BackedUpFiles(dir.resolve("node"));
@@ -40,6 +48,7 @@ public final class Backups {
 
   /** Backs up a node, running or not, and then deletes all but the newest {@code keep} backups. */
   public Backup create(NodeDirectory node, int keep, long bytesPerSecond) {
+    node.requireUser(user.get());
     String name = nameOf(node);
     return new BackupMark(node.path()).around(() -> create(node, name, keep, bytesPerSecond));
   }
@@ -61,7 +70,9 @@ public final class Backups {
           try {
             Path checkpoint = request.make();
             files.copyFrom(node.path());
-            return describe(stores.add(checkpoint, name, keep, bytesPerSecond));
+            Backup made = describe(stores.add(checkpoint, name, keep, bytesPerSecond));
+            Disk.write(newest(), made.id + "\n");
+            return made;
           } finally {
             request.discard();
           }
@@ -71,7 +82,29 @@ public final class Backups {
 
   /** The ids of the backups that lack a file of their index, or cannot read one. */
   public List<Integer> damaged() {
-    return reading(stores::damaged);
+    return reading(
+        () ->
+            Stream.concat(stores.damaged().stream(), missing().stream())
+                .distinct()
+                .sorted()
+                .toList());
+  }
+
+  /**
+   * Holds the id of the last one that was finished. RocksDB takes one without its meta/ file for
+   * interrupted.
+   */
+  private Path newest() {
+    return dir.resolve("newest");
+  }
+
+  private Optional<Integer> missing() {
+    return Optional.of(newest())
+        .filter(Files::exists)
+        .map(file -> Disk.read(file).strip())
+        .filter(text -> text.matches("\\d{1,9}"))
+        .map(Integer::valueOf)
+        .filter(id -> stores.list().stream().allMatch(whole -> whole.id() < id));
   }
 
   /** The others, oldest first. */
@@ -87,6 +120,7 @@ public final class Backups {
    * directory that has no node gets its keys and settings too.
    */
   public Backup restore(NodeDirectory node, @Nullable Integer id) {
+    node.requireUser(user.get());
     List<Backup> whole = list();
     int newest = whole.isEmpty() ? 0 : whole.get(whole.size() - 1).id;
     for (int damaged : damaged()) {

@@ -6,12 +6,15 @@ import com.google.gson.JsonParseException;
 import com.google.gson.JsonParser;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.Confirmed;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.transport.JsonFiles;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,8 @@ final class CharterFile {
       long replaceAfterSeconds,
       @Nullable List<Integer> absent,
       @Nullable List<ClusterConfig.Departure> departures,
+      long confirmedAt,
+      @Nullable String administrator,
       JsonElement map) {}
 
   private CharterFile() {}
@@ -73,7 +78,10 @@ final class CharterFile {
           text.votersSince,
           text.replaceAfterSeconds,
           numbers(text.absent),
-          text.departures == null ? List.of() : numbers(text.departures));
+          text.departures == null ? List.of() : numbers(text.departures),
+          new Confirmed(
+              Instant.ofEpochMilli(text.confirmedAt),
+              text.administrator == null ? null : PublicKey.fromHex(text.administrator)));
     } catch (JsonParseException | FormatException e) {
       throw new BlindrelayException(file + " is damaged (" + e.getMessage() + ")" + remedy, e);
     }
@@ -97,6 +105,8 @@ final class CharterFile {
             clusterConfig.replaceAfterSeconds(),
             clusterConfig.absent(),
             clusterConfig.departures(),
+            clusterConfig.confirmed().at().toEpochMilli(),
+            Objects.toString(clusterConfig.confirmed().administrator(), null),
             map);
     Disk.write(dir.resolve(name), GSON.toJson(text) + "\n");
   }

@@ -2,14 +2,17 @@ package org.blindrelay.server;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.Confirmed;
 import org.blindrelay.membership.FailureDetector;
 import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.Vouchers;
@@ -20,19 +23,22 @@ import org.blindrelay.wire.control.Note;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator's word that the whole cluster was restored, or so much of it that too few are left
- * to vouch for this one. It begins a {@link Generation} from the newest charter that any running
- * node has. The node may be running or not, and will vouch for the others.
+ * The operator's word that the cluster may go on from the stores that its nodes have now. It begins
+ * a {@link Generation} from the newest charter that any running node has, and that carries the word
+ * to the other nodes. This node may be running or not.
  */
 public final class Confirmation {
   /** What came of it. */
   public enum Outcome {
-    /** The node was not restored, or enough others vouch for it. */
+    /** No running replica waits for it, and enough voters vouch for this node's map. */
     NEEDLESS,
     /** Without the operator's key, so keys that were rotated since the backups still count. */
     UNSIGNED,
     SIGNED
   }
+
+  /** For replicas that have only just started to hear of each other. */
+  private static final Duration PEERS_MEET_WITHIN = Duration.ofSeconds(5);
 
   private final NodeDirectory node;
   private final ConfigStore configStore;
@@ -41,7 +47,10 @@ public final class Confirmation {
   /** The cluster's folder, if the node's lies in it. */
   private final @Nullable Path cluster;
 
+  private @Nullable PublicKey administrator;
+
   public Confirmation(NodeDirectory node) {
+    node.requireUser(Disk.user());
     this.node = node;
     this.configStore = new ConfigStore(CharterFile.read(node.path()), next -> {}, this::meet);
     node.takeUpNextIdentity(configStore.map());
@@ -72,7 +81,21 @@ public final class Confirmation {
     return Integer.parseInt(noted);
   }
 
-  /** A key that is given is used even if the node no longer waits. */
+  /** Names the one device that may open a cluster which has lost its revocations. */
+  public Confirmation naming(@Nullable PublicKey device) {
+    administrator = device;
+    return this;
+  }
+
+  /**
+   * Whether, after {@link #give}, this node has lost its revocations and nobody is named to bring
+   * them back.
+   */
+  public boolean lacksAdministrator() {
+    return administrator == null && new RevocationFile(node).read() == null;
+  }
+
+  /** A key or an administrator that is given is used even if no replica waits. */
   public Outcome give(@Nullable Path keyFile) {
     RestoreMark mark = new RestoreMark(node);
     Path key = keyFile == null ? keyBeside() : keyFile;
@@ -96,19 +119,33 @@ public final class Confirmation {
           "the cluster lives on, and has rotated this node's keys since its backup. The other"
               + (" replicas hold its data; run 'cluster replace --node " + self + "' instead"));
     }
-    Map<Integer, Note> receiptDigests = new TreeMap<>(watch.replies());
-    receiptDigests.values().removeIf(reply -> !vouches(reply));
-    boolean vouched = Vouchers.suffice(newest, receiptDigests.keySet());
-    if (keyFile == null && !outdated && (vouched || !mark.isDue())) {
+    if (keyFile == null && administrator == null && !outdated && !isAwaited(mark, watch)) {
       return Outcome.NEEDLESS;
     }
     if (key == null && outdated) {
       throw new BlindrelayException(
           "this node's backup is from before its keys were rotated; give --operator-key FILE");
     }
-    begin(newest, key, watch);
-    mark.confirm();
+    if (!watch.failureDetector().answers(self)) {
+      mark.setIfDue();
+    }
+    if (administrator == null && newest.confirmed().covers(mark.time(), Instant.now())) {
+      administrator = newest.confirmed().administrator();
+    }
+    begin(configStore.clusterConfig(), key, watch);
     return key == null ? Outcome.UNSIGNED : Outcome.SIGNED;
+  }
+
+  private boolean isAwaited(RestoreMark mark, Watch watch) {
+    Map<Integer, Note> receiptDigests = new TreeMap<>(watch.replies());
+    receiptDigests.values().removeIf(reply -> !vouches(reply));
+    return (mark.isDue() && !Vouchers.suffice(configStore.clusterConfig(), receiptDigests.keySet()))
+        || watch.failureDetector().hasUnconfirmed()
+        || (watch.failureDetector().answers(self)
+            && !watch.failureDetector().isReady(self)
+            && Polling.until(
+                PEERS_MEET_WITHIN,
+                () -> survey(self, node.signer()).failureDetector().hasUnconfirmed()));
   }
 
   private Watch survey(int caller, Signer signer) {
@@ -152,18 +189,23 @@ public final class Confirmation {
   }
 
   private void begin(ClusterConfig newest, @Nullable Path key, Watch watch) {
-    Generation generation = new Generation(newest, self, Instant.now());
     Map<Integer, NodeDirectory> restored = new TreeMap<>(Map.of(self, node));
-    if (key != null) {
-      for (int number = 0; cluster != null && number < newest.map().nodes().size(); number++) {
-        NodeDirectory other = ClusterLayout.node(cluster, number);
-        if (new RestoreMark(other).isSet()
-            && !watch.failureDetector().answers(number)
-            && !newest.map().isGone(number)
-            && other.numberIn(newest.map()) < 0) {
+    for (int number = 0; cluster != null && number < newest.map().nodes().size(); number++) {
+      NodeDirectory other = ClusterLayout.node(cluster, number);
+      RestoreMark mark = new RestoreMark(other);
+      if (mark.isDue()
+          && !watch.failureDetector().answers(number)
+          && !newest.map().isGone(number)) {
+        mark.setIfDue(); // At its start, a lost store would seem to have been lost since.
+        if (key != null && other.numberIn(newest.map()) < 0) {
           restored.put(number, other);
         }
       }
+    }
+    Instant now = Instant.now();
+    Generation generation = new Generation(newest, self, now);
+    generation.confirm(new Confirmed(Instant.ofEpochMilli(now.toEpochMilli() + 1), administrator));
+    if (key != null) {
       restored.forEach(
           (number, each) ->
               generation.restoreKeys(number, each.withOwnKeys(newest.map().nodes().get(number))));

@@ -12,6 +12,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,21 @@ public final class Disk {
     } catch (IOException e) {
       throw new BlindrelayException(
           "cannot " + verb + " " + path + " (" + e + "); check its permissions and its disk", e);
+    }
+  }
+
+  static UserPrincipal owner(Path path) {
+    return attempt("find the owner of", path, () -> Files.getOwner(path));
+  }
+
+  /** The owner of the files that this process makes, who may have no name. */
+  static UserPrincipal user() {
+    Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+    Path probe = attempt("write in", folder, () -> Files.createTempFile(folder, "blindrelay", ""));
+    try {
+      return owner(probe);
+    } finally {
+      deleteTree(probe);
     }
   }
 

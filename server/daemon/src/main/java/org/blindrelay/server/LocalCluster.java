@@ -3,6 +3,7 @@ package org.blindrelay.server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class LocalCluster {
+  private static final String NOT_CAUGHT_UP = "has not caught up, which needs its peers";
   private static final Duration TWIN_LIMIT = Duration.ofSeconds(5);
   private static final Duration UP_LIMIT = Duration.ofMinutes(3);
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(3);
@@ -207,50 +209,78 @@ public final class LocalCluster {
   /** Starts the nodes that are down, and returns once all have caught up. */
   public void up() {
     List<Integer> nodes = present();
-    if (nodes.stream().allMatch(node -> new RestoreMark(directory(node)).isDue())) {
+    nodes.forEach(this::requireNoTwin);
+    boolean lacked = unvouched(nodes).isPresent();
+    if (lacked && nodes.stream().allMatch(node -> new RestoreMark(directory(node)).isDue())) {
       throw new BlindrelayException(
           "every node came from a backup or lost its store, so none can vouch for the others. If the whole cluster"
               + (" was lost, run 'blindrelay backup confirm --dir "
                   + directory(nodes.get(0)).path())
               + "' first");
     }
-    nodes.forEach(this::requireNoTwin);
-    boolean lacked = unvouched(nodes).isPresent();
+
     // Survivors start in any case: a confirmation goes on from the newest map of those that run.
     nodes.forEach(this::spawn);
     nodes.forEach(node -> process(node).awaitListening());
     Optional<NodeDirectory> waiting = lacked ? unvouched(nodes) : Optional.empty();
     if (waiting.isPresent()) {
-      throw new BlindrelayException(
-          "the nodes run, but too few voters have kept their stores to vouch for the others."
-              + (" Run 'blindrelay backup confirm --dir " + waiting.get().path())
-              + "', and then 'cluster up' again");
+      throw unconfirmed(
+          waiting.get(), "too few voters have kept their stores to vouch for the others");
     }
-    nodes.forEach(node -> awaitServing(node, UP_LIMIT));
+    for (int node : nodes) {
+      await(
+          node,
+          UP_LIMIT,
+          status -> {
+            if (status.getUnconfirmed() && !isConfirmed(node, newest(nodes))) {
+              throw unconfirmed(
+                  directory(node), "acked changes may be missing, as 'cluster status' explains");
+            }
+            return hasCaughtUp(status);
+          },
+          NOT_CAUGHT_UP);
+    }
+  }
+
+  private static BlindrelayException unconfirmed(NodeDirectory node, String why) {
+    return new BlindrelayException(
+        ("the nodes run, but " + why + ". Run 'blindrelay backup confirm --dir " + node.path())
+            + "', and then 'cluster up' again");
+  }
+
+  private ClusterConfig newest(List<Integer> nodes) {
+    return nodes.stream()
+        .map(node -> CharterFile.read(directory(node).path()))
+        .max(Comparator.comparingLong(ClusterConfig::version))
+        .orElseThrow();
+  }
+
+  /** Whether a charter confirms the node's store, though the node may have yet to hear of it. */
+  private boolean isConfirmed(int node, ClusterConfig clusterConfig) {
+    RestoreMark mark = new RestoreMark(directory(node));
+    Instant started = Instant.ofEpochMilli(directory(node).pid().toFile().lastModified());
+    return (mark.isSet() || isRunning(node))
+        && clusterConfig
+            .confirmed()
+            .covers(mark.isUnproven() ? mark.time() : started, Instant.now());
   }
 
   /** A restored node, if all such would wait for the operator though every node ran. */
   private Optional<NodeDirectory> unvouched(List<Integer> nodes) {
     List<Integer> sound =
         nodes.stream().filter(node -> !new RestoreMark(directory(node)).isDue()).toList();
-    List<RestoreMark> marks =
-        nodes.stream()
-            .filter(node -> !sound.contains(node))
-            .map(node -> new RestoreMark(directory(node)))
-            .toList();
-    if (marks.isEmpty()) {
+    if (sound.equals(nodes)) {
       return Optional.empty();
     }
-    ClusterConfig newest =
-        nodes.stream()
-            .map(node -> CharterFile.read(directory(node).path()))
-            .max(Comparator.comparingLong(ClusterConfig::version))
-            .orElseThrow();
-    boolean vouched =
-        Vouchers.suffice(newest, sound)
-            || marks.stream()
-                .anyMatch(mark -> Vouchers.isNewlyConfirmed(newest.map(), mark::generation));
-    return vouched ? Optional.empty() : Optional.of(marks.get(0).node());
+    ClusterConfig newest = newest(nodes);
+    List<Integer> receiptDigests =
+        nodes.stream().filter(node -> sound.contains(node) || isConfirmed(node, newest)).toList();
+    return Vouchers.suffice(newest, receiptDigests)
+        ? Optional.empty()
+        : nodes.stream()
+            .filter(node -> !receiptDigests.contains(node))
+            .findFirst()
+            .map(this::directory);
   }
 
   /** Starts a node unless it runs, and returns once it listens, caught up or not. */
@@ -276,8 +306,11 @@ public final class LocalCluster {
 
   /** The same, and until it holds all that was acked before it started. */
   public void awaitServing(int node, Duration limit) {
-    Predicate<NodeStatus> caughtUp = status -> votesEverywhere(status) && !status.getBehind();
-    await(node, limit, caughtUp, "has not caught up, which needs its peers");
+    await(node, limit, LocalCluster::hasCaughtUp, NOT_CAUGHT_UP);
+  }
+
+  private static boolean hasCaughtUp(NodeStatus status) {
+    return votesEverywhere(status) && !status.getBehind();
   }
 
   /** Whether, after {@link #up}, it serves no device until an administrator has synced. */

@@ -42,6 +42,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   private final Supervisor supervisor;
   private final ConfigStore configStore;
   private final RestoreMark mark;
+  private final RestoreState restore;
   private final Hindrances hindrances = new Hindrances();
   private volatile boolean outdated;
   private volatile @Nullable Run run;
@@ -53,7 +54,9 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
       ClusterConfig clusterConfig,
       NodeConfig config,
       Dialer dialer,
-      Supervisor supervisor) {
+      Supervisor supervisor,
+      RestoreState restore) {
+    this.restore = restore;
     this.directory = directory;
     this.config = config;
     this.dialer = dialer;
@@ -63,7 +66,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     if (mark.isSet()) {
       Log.warn(
           "this node came from a backup or lost its store, and votes only once others vouch for"
-              + " its map. If the whole cluster was lost, run 'blindrelay backup confirm'");
+              + " its map. 'cluster status' says whether it needs 'blindrelay backup confirm'");
     }
   }
 
@@ -110,6 +113,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   private void keep(ClusterConfig clusterConfig) {
     CharterFile.write(directory.path(), clusterConfig);
     Log.line("learnt version " + clusterConfig.version() + " of the map");
+    restore.learn(clusterConfig);
     supervisor.adopt(clusterConfig.map());
     ClusterMap.Node before = config.map().nodes().get(config.self());
     ClusterMap.Node after = clusterConfig.map().nodes().get(config.self());
@@ -133,11 +137,15 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         .setLagMillis(withLag ? supervisor.node().map(Membership::lagMillis).orElse(0L) : 0)
         .setHindrance(supervisor.node().map(hindrances::of).orElse(Condition.Hindrance.UNHINDERED))
         .addAllUnreachable(supervisor.node().map(Node::unreachable).orElse(List.of()))
-        .setAwaitsAdministrator(supervisor.node().map(Node::awaitsAdministrator).orElse(false))
+        .setAwaitsAdministrator(awaitsAdministrator())
         .setUnready(!supervisor.isServing())
         .setRelease(Build.VERSION)
         .setDiskFreeBytes(disk.getUsableSpace())
         .setDiskTotalBytes(disk.getTotalSpace());
+  }
+
+  private boolean awaitsAdministrator() {
+    return supervisor.node().map(Node::awaitsAdministrator).orElse(false);
   }
 
   /** A shard that does not answer in time lags by at least that long. */
@@ -157,9 +165,10 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     boolean serving =
         !reports.isEmpty()
             && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
-    if (serving && supervisor.isServing()) {
-      supervisor.proven();
+    if (serving && supervisor.isServing() && !awaitsAdministrator()) {
+      restore.recovered();
     }
+    restore.noteRun();
     return serving;
   }
 
@@ -170,16 +179,13 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
 
   @Override
   public boolean isRestored() {
-    if (mark.isSet()) {
-      return true;
-    }
-    takeConfirmed();
-    return false;
+    return mark.isSet();
   }
 
   @Override
-  public long restoredGeneration() {
-    return mark.generation();
+  public boolean isConfirmed() {
+    takeConfirmed();
+    return restore.isConfirmed();
   }
 
   @Override
@@ -194,8 +200,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
 
   @Override
   public void vouchedFor(long version) {
-    mark.clear();
-    supervisor.vouchedFor(version);
+    restore.vouchedFor(version);
   }
 
   @Override

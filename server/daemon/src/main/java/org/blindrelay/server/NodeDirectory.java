@@ -7,6 +7,7 @@ import com.google.gson.JsonParseException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -52,6 +53,11 @@ public record NodeDirectory(Path path) {
   /** Holds the node's number, from when it first had a store. */
   Path started() {
     return path.resolve("started");
+  }
+
+  /** Holds the time at which a node last ran from this folder, to within minutes. */
+  Path lastRun() {
+    return path.resolve("last-run");
   }
 
   StoreFolder store() {
@@ -148,6 +154,24 @@ public record NodeDirectory(Path path) {
         hex.formatHex(Signer.generate(new SecureRandom()).exportSeed()),
         hex.formatHex(tls.key().getEncoded()),
         hex.formatHex(tls.encodedCertificate()));
+  }
+
+  /**
+   * Refuses a user whose files the node could not use. A folder of root's in which no node has run
+   * is anyone's who may write there.
+   */
+  void requireUser(UserPrincipal user) {
+    boolean hasRun = Files.exists(lock());
+    UserPrincipal owner = Files.exists(path) ? Disk.owner(hasRun ? lock() : path) : user;
+    if (!owner.equals(user) && (hasRun || !owner.getName().equals("root"))) {
+      throw new BlindrelayException(
+          ("the node in "
+                  + path
+                  + " belongs to the user "
+                  + owner.getName()
+                  + ", who could not use the files that this makes;")
+              + " run it as that user, as with 'sudo -u'");
+    }
   }
 
   /** Takes the lock that a running node holds, if it is free. Closing the result releases it. */

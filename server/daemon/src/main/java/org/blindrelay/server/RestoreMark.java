@@ -3,6 +3,7 @@ package org.blindrelay.server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -14,28 +15,35 @@ import java.util.regex.Pattern;
 record RestoreMark(NodeDirectory node) {
   private static final String TEXT =
       "This node was restored from a backup, or lost its store. See docs/backup.md.\n";
-  private static final Pattern GENERATION = Pattern.compile("generation (\\d{1,18})\n");
+  private static final Pattern TIME = Pattern.compile("at (\\d{1,15}) ms");
 
   private Path file() {
     return node.path().resolve("restored");
   }
 
   void set() {
-    Disk.write(file(), TEXT);
+    set(Instant.now());
   }
 
-  /** That of the node's map at its first start with this mark. It may have learnt a later one. */
-  long generation() {
-    Matcher noted = GENERATION.matcher(text());
+  private void set(Instant time) {
+    Disk.write(file(), TEXT + "That was at " + time.toEpochMilli() + " ms since 1970.\n");
+  }
+
+  /**
+   * When an {@link #isUnproven unproven} store was restored or found missing. Now at the latest.
+   */
+  Instant time() {
+    Instant now = Instant.now();
+    Matcher noted = TIME.matcher(text(isSet() ? file() : unproven()));
     return noted.find()
-        ? Long.parseLong(noted.group(1))
-        : CharterFile.readDecided(node.path()).map().generation();
+        ? Instant.ofEpochMilli(Math.min(Long.parseLong(noted.group(1)), now.toEpochMilli()))
+        : now;
   }
 
-  /** Empty if there is no mark. The operator may clear it at any moment. */
-  private String text() {
+  /** Empty if there is no such file. A running node may delete it at any moment. */
+  private static String text(Path file) {
     try {
-      return Files.readString(file());
+      return Files.readString(file);
     } catch (IOException absent) {
       return "";
     }
@@ -47,14 +55,20 @@ record RestoreMark(NodeDirectory node) {
 
   /** Whether it is set, or will be when the node starts. */
   boolean isDue() {
-    return isSet() || (node.store().isEmpty() && Files.exists(node.started()));
+    return isSet() || (node.store().isEmpty() && (Files.exists(node.started()) || isUnproven()));
+  }
+
+  /** Sets it if it is due, and gives one that an earlier release has left a time. */
+  void setIfDue() {
+    if (isDue()) {
+      set(isSet() ? time() : Instant.now());
+    }
   }
 
   /** Call it before the store is opened, which makes an empty one if there is none. */
   void beforeStart() {
-    if (isDue()) {
-      Disk.write(file(), TEXT + "It came back in generation " + generation() + "\n");
-    } else if (node.store().isEmpty() && !isUnproven()) {
+    setIfDue();
+    if (node.store().isEmpty() && !isUnproven()) {
       Disk.write(novice(), "This node began empty, and has yet to meet the cluster.\n");
     }
   }
@@ -78,22 +92,10 @@ record RestoreMark(NodeDirectory node) {
     return node.path().resolve("novice");
   }
 
-  /** The operator vouches for the map, and accepts a store that is lost. */
-  void confirm() {
-    if (isDue()) {
-      set();
-      if (node.store().isEmpty()) {
-        delete(node.started());
-      }
-    }
-    clear();
-    settledIn();
-  }
-
   /** The map is vouched for. The store stays {@link #isUnproven unproven}. */
   void clear() {
     if (isSet()) {
-      Disk.write(unproven(), "This node has yet to catch up after a restore.\n");
+      Disk.write(unproven(), text(file()));
       delete(file());
     }
   }

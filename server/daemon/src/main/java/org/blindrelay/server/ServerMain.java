@@ -82,17 +82,19 @@ public final class ServerMain {
         MarkFile mark = MarkFile.open(directory, config.signer().publicKey());
         Network network = new Network()) {
       new RestoreMark(directory).beforeStart();
+      RestoreState restore = new RestoreState(directory, clusterConfig);
       Dialer dialer = dialer(network);
       Supervisor supervisor =
           new Supervisor(
               config,
               directory,
               mark == null ? FsyncWatermark.NONE : mark,
+              restore,
               dialer,
               network::newLoop);
       stopWithThisProcess(supervisor, stopped);
       try (Membership membership =
-          new Membership(directory, clusterConfig, config, dialer, supervisor)) {
+          new Membership(directory, clusterConfig, config, dialer, supervisor, restore)) {
         serve(directory, config, supervisor, membership, network);
         Log.line("stopped");
         return membership.isOutdated() || supervisor.hasLostStore();

@@ -5,12 +5,16 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -50,11 +54,23 @@ record StoreFolder(Path path) {
 
   private boolean isApart() {
     return Files.isSymbolicLink(path)
-        || (Files.exists(path)
-            && Disk.attempt(
-                "find",
-                path,
-                () -> !Files.getFileStore(path).equals(Files.getFileStore(path.resolve("..")))));
+        || (Files.exists(path) && Disk.attempt("find", path, this::isMount));
+  }
+
+  /**
+   * A bind mount from the same disk has its parent's file store. But Linux refuses to rename across
+   * any mount before it looks for the file, so renaming one that does not exist tells.
+   */
+  private boolean isMount() throws IOException {
+    String absent = UUID.randomUUID().toString();
+    try {
+      Files.move(path.resolve(absent), path.resolveSibling(absent), ATOMIC_MOVE);
+      return false;
+    } catch (AtomicMoveNotSupportedException acrossMounts) {
+      return true;
+    } catch (FileSystemException noSuchFile) {
+      return !Files.getFileStore(path).equals(Files.getFileStore(path.resolve("..")));
+    }
   }
 
   /** Not if it cannot be read, or is a link to a disk that is absent. */

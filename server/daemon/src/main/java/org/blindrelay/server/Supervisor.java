@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEvents;
@@ -37,6 +38,7 @@ final class Supervisor implements Runnable, NodeEvents {
   private final NodeConfig config;
   private final NodeDirectory directory;
   private final FsyncWatermark fsyncWatermark;
+  private final RestoreState restore;
   private final NodeSettings settings;
   private final Meters meters = new Meters();
   private final Dialer dialer;
@@ -45,8 +47,7 @@ final class Supervisor implements Runnable, NodeEvents {
   private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
   private volatile @Nullable NodeRun current;
   private volatile ClusterMap newestMap;
-  private volatile long votesFromVersion;
-  private volatile boolean unproven;
+
   private volatile boolean leaving;
   private volatile boolean stopping;
   private volatile boolean superseded;
@@ -57,6 +58,7 @@ final class Supervisor implements Runnable, NodeEvents {
       NodeConfig config,
       NodeDirectory directory,
       FsyncWatermark fsyncWatermark,
+      RestoreState restore,
       Dialer dialer,
       Supplier<Loop> newLoop) {
     this.config = config;
@@ -66,8 +68,7 @@ final class Supervisor implements Runnable, NodeEvents {
     this.settings = directory.settings();
     this.dialer = dialer;
     this.newLoop = newLoop;
-    this.votesFromVersion = new RestoreMark(directory).isSet() ? Long.MAX_VALUE : 0;
-    this.unproven = new RestoreMark(directory).isUnproven();
+    this.restore = restore;
   }
 
   NodeSettings settings() {
@@ -158,30 +159,32 @@ final class Supervisor implements Runnable, NodeEvents {
 
   @Override
   public long votesFromVersion() {
-    return votesFromVersion;
+    return restore.votesFromVersion();
   }
 
   @Override
   public boolean cameFromBackup() {
-    return unproven;
+    return restore.isUnproven();
+  }
+
+  @Override
+  public long confirmedGeneration() {
+    return restore.confirmedGeneration();
+  }
+
+  @Override
+  public boolean wasIdle() {
+    return restore.wasIdle();
+  }
+
+  @Override
+  public boolean isNamedAdministrator(PublicKey device) {
+    return restore.isNamedAdministrator(device);
   }
 
   @Override
   public RevocationCopy revocationCopy() {
     return new RevocationFile(directory);
-  }
-
-  /** The node votes in all that it holds. */
-  void proven() {
-    if (unproven) {
-      new RestoreMark(directory).proven();
-      unproven = false;
-    }
-  }
-
-  /** Lets a node that was restored from a backup vote, once it has this version of the map. */
-  void vouchedFor(long version) {
-    votesFromVersion = Math.min(votesFromVersion, version);
   }
 
   /** Gives a decided map to the node, and to any that starts later. */

@@ -212,6 +212,32 @@ class BackupsTest {
   }
 
   @Test
+  void aBackupThatLacksItsListOfFilesIsNamedAndNoOlderOnePassesForIt() throws IOException {
+    backUp(2);
+    backUp(2);
+    Files.move(folder.resolve("meta/2"), dir.resolve("aside"));
+
+    assertThatThrownBy(() -> restoredRows(null)).hasMessageContaining("backup 2", "damaged");
+    assertThat(backups.damaged()).containsExactly(2);
+    assertThat(restoredRows(1)).isEqualTo(1);
+
+    Files.move(dir.resolve("aside"), folder.resolve("meta/2"));
+    assertThat(restoredRows(null)).isEqualTo(2);
+  }
+
+  @Test
+  void anotherUserThanTheNodesIsRefusedBeforeAnythingIsWritten() {
+    backUp(2);
+    List<Path> before = Disk.tree(dir);
+    Backups asAnother = new Backups(folder, () -> () -> "another");
+
+    assertThatThrownBy(() -> asAnother.create(node, 2, 0)).hasMessageContaining("as that user");
+    assertThatThrownBy(() -> asAnother.restore(node, null)).hasMessageContaining("as that user");
+
+    assertThat(Disk.tree(dir)).isEqualTo(before);
+  }
+
+  @Test
   void aBackupOfARottenIndexFailsAndTheNodeShowsThatUntilOneSucceeds() throws IOException {
     backUp(2);
     Path table =

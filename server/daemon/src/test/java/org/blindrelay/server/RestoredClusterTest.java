@@ -223,15 +223,48 @@ class RestoredClusterTest {
   }
 
   @Test
-  void upNeedsNoOperatorBesideOneVoterOfThree() {
+  void twoRestoredNodesOfThreeWaitForTheOperatorEachTime() {
     assertThat(Polling.until(PATIENCE, () -> !new RestoreMark(node(2)).isNovice())).isTrue();
     List.of(0, 1).forEach(node -> backups(node).create(node(node), 1, 0));
-    cluster.down();
-    List.of(0, 1).forEach(this::restore);
+    for (int time = 0; time < 2; time++) {
+      cluster.down();
+      List.of(0, 1).forEach(this::restore);
 
+      assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
+      ClusterStatus status =
+          await(
+              dir,
+              now ->
+                  now.troubles().size() == 1
+                      && now.troubles().get(0).reason().startsWith("nodes 0, 1 may lack"));
+      assertThat(status.troubles().get(0).remedy()).contains("backup confirm");
+      assertThat(status.canChangeMap()).isFalse();
+
+      assertThat(new Confirmation(node(1)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
+      cluster.up();
+    }
+  }
+
+  @Test
+  void threeNodesThatWereOffForADayWaitForTheOperatorButTwoDoNot() throws IOException {
+    assertThat(Polling.until(PATIENCE, () -> Files.exists(node(2).lastRun()))).isTrue();
+    switchOffForADay(List.of(0, 1));
     cluster.up();
 
-    await(dir, now -> now.serving() == 3);
+    switchOffForADay(FOUNDERS);
+    assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
+    await(dir, now -> now.serving() == 0 && hasTrouble(now, "backup confirm"));
+
+    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
+    cluster.up();
+  }
+
+  private void switchOffForADay(List<Integer> nodes) throws IOException {
+    cluster.down();
+    for (int number : nodes) {
+      Disk.write(node(number).lastRun(), Instant.now().minus(RestoreState.IDLE_AFTER).toString());
+      Files.deleteIfExists(MarkFile.path(node(number), node(number).signer().publicKey()));
+    }
   }
 
   @Test
@@ -351,9 +384,13 @@ class RestoredClusterTest {
     cluster.wipe(2); // All that it has now are its keys.
 
     FOUNDERS.forEach(cluster::start);
-    ClusterStatus status = await(dir, now -> now.node(2).state() == State.SERVING);
-
-    assertThat(status.nodes().subList(0, 2)).extracting(Member::voting).containsOnly(0);
+    ClusterStatus status =
+        await(
+            dir,
+            now ->
+                now.troubles().size() == 1
+                    && now.troubles().get(0).reason().startsWith("nodes 0, 1, 2 may lack"));
+    assertThat(status.nodes()).extracting(Member::voting).containsOnly(0);
     assertThat(status.waiting()).isEqualTo(founded.partitions().size());
     assertThat(status.troubles()).allMatch(each -> each.remedy().contains("backup confirm"));
     new Confirmation(node(1)).give(null);

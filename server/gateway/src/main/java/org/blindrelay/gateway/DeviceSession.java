@@ -137,7 +137,7 @@ final class DeviceSession implements Link.Listener, ByteBudget.Tenant {
   }
 
   private boolean mayEndRestore() {
-    return revocations.lease.awaitsAdministrator()
+    return revocations.awaits(device)
         && credential.isAdministrator()
         && account.equals(device)
         && revocations.list().shutOutBy(credential) == null;

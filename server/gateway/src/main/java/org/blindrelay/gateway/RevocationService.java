@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes and hands out entries of the revocation list, on the gateway's loop. */
 public final class RevocationService implements RevocationSync.Holder {
   private static final String AWAITS_ADMINISTRATOR =
-      "the cluster was restored, and serves nobody until an administrator has synced";
+      "the cluster was restored, and serves nobody until the administrator whom its operator names has synced";
   private static final int MAX_FSYNC_MILLIS = 5000;
   private static final int MAX_AWAITING_MILLIS = 2000;
 
@@ -114,6 +114,14 @@ public final class RevocationService implements RevocationSync.Holder {
   /** Whether it serves no device until an administrator has synced. Any thread may call. */
   public boolean awaitsAdministrator() {
     return lease.awaitsAdministrator();
+  }
+
+  /**
+   * Whether it waits for this very device. One that was revoked since the backups looks as good as
+   * any.
+   */
+  boolean awaits(PublicKey device) {
+    return lease.awaitsAdministrator() && events.isNamedAdministrator(device);
   }
 
   /** Why this node serves no device now, or null if it does. */

@@ -13,6 +13,7 @@ import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.Store;
 import org.blindrelay.wire.Revocations;
 import org.blindrelay.wire.Revocations.Doubt;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,9 @@ public final class KnownRevocations {
     } else if (intact && before == Doubt.SURE_VALUE) {
       doubt = Doubt.SURE;
     } else {
-      doubt = kept == null ? Doubt.UNKEPT : Doubt.KEPT;
+      // A store of 0.1.0 never had a list, and so has lost none.
+      boolean neverListed = row == null && !Store.namespaces(engine).isEmpty();
+      doubt = kept == null && !neverListed ? Doubt.UNKEPT : Doubt.KEPT;
     }
     fromCopy = kept == null ? List.of() : kept;
     list = list.with(fromCopy);
@@ -58,7 +61,7 @@ public final class KnownRevocations {
   /** Call it before anything else is written, so that no later run can take the store for sure. */
   public void start() {
     engine.write(batch(fromCopy, doubt));
-    if (doubt == Doubt.SURE) {
+    if (doubt == Doubt.SURE || doubt == Doubt.KEPT) {
       copy.write(encoded(list));
     }
   }

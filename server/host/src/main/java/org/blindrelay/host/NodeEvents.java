@@ -2,6 +2,7 @@ package org.blindrelay.host;
 
 import java.util.Map;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.PublicKey;
 
 /** What a node tells its owner, from any loop. */
 public interface NodeEvents {
@@ -23,6 +24,21 @@ public interface NodeEvents {
 
   /** Whether the store was restored from a backup, and has not voted everywhere since. */
   default boolean cameFromBackup() {
+    return false;
+  }
+
+  /** The generation of the map from which the operator has confirmed this store, if any. */
+  default long confirmedGeneration() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Whether no node had run from this store for a day, and it has not voted everywhere since. */
+  default boolean wasIdle() {
+    return false;
+  }
+
+  /** Whether the operator has named this device as the one to bring back lost revocations. */
+  default boolean isNamedAdministrator(PublicKey device) {
     return false;
   }
 

@@ -102,7 +102,13 @@ public final class AdminCommands {
     return same
         ? clusterConfig
         : new ClusterConfig(
-            next, clusterConfig.voters(), clusterConfig.votersSince(), after, absent, departures);
+            next,
+            clusterConfig.voters(),
+            clusterConfig.votersSince(),
+            after,
+            absent,
+            departures,
+            clusterConfig.confirmed());
   }
 
   private static void put(ClusterMap map, MapEdit edit, Order.Entry entry) {

@@ -2,12 +2,15 @@ package org.blindrelay.membership;
 
 import static org.blindrelay.format.FormatException.check;
 
+import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.MapCodec;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.control.CharterUpdate;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaceAfterSeconds how long a node may be silent and keep its partitions; zero for ever
  * @param absent the nodes that are draining because of their silence, and not by order
  * @param departures the draining nodes that are to be retired
+ * @param confirmed changes only with the map's generation
  */
 public record ClusterConfig(
     ClusterMap map,
@@ -28,7 +32,8 @@ public record ClusterConfig(
     long votersSince,
     long replaceAfterSeconds,
     List<Integer> absent,
-    List<Departure> departures) {
+    List<Departure> departures,
+    Confirmed confirmed) {
   /** A node that leaves once it is empty, and its successor, if it has one, has come. */
   public record Departure(int node, @Nullable Integer successor) {
     static Departure of(org.blindrelay.wire.control.Departure sent) {
@@ -74,14 +79,14 @@ public record ClusterConfig(
     departures = departures.stream().filter(each -> !map.isGone(each.node)).toList();
   }
 
-  /** One in which no node is to depart. */
+  /** One in which no node is to depart, and no restore was confirmed. */
   public ClusterConfig(
       ClusterMap map,
       List<Integer> voters,
       long votersSince,
       long replaceAfterSeconds,
       List<Integer> absent) {
-    this(map, voters, votersSince, replaceAfterSeconds, absent, List.of());
+    this(map, voters, votersSince, replaceAfterSeconds, absent, List.of(), Confirmed.NEVER);
   }
 
   /** What every node of a cluster derives from the map that the cluster was made with. */
@@ -99,7 +104,12 @@ public record ClusterConfig(
         update.getVotersSince(),
         update.getReplaceAfterSeconds(),
         update.getAbsentList(),
-        update.getDeparturesList().stream().map(Departure::of).toList());
+        update.getDeparturesList().stream().map(Departure::of).toList(),
+        new Confirmed(
+            Instant.ofEpochMilli(update.getConfirmedAt()),
+            update.getAdministrator().isEmpty()
+                ? null
+                : PublicKey.fromBytes(update.getAdministrator().toByteArray())));
   }
 
   public static ClusterConfig of(CharterUpdate whole) {
@@ -112,6 +122,7 @@ public record ClusterConfig(
 
   /** What the holder of an older version lacks. */
   public CharterUpdate since(long older) {
+    PublicKey administrator = confirmed.administrator();
     return CharterUpdate.newBuilder()
         .setMap(Wire.bytes(MapCodec.update(map, older)))
         .addAllVoters(voters)
@@ -119,6 +130,8 @@ public record ClusterConfig(
         .setReplaceAfterSeconds(replaceAfterSeconds)
         .addAllAbsent(absent)
         .addAllDepartures(departures.stream().map(Departure::toWire).toList())
+        .setConfirmedAt(confirmed.at().toEpochMilli())
+        .setAdministrator(administrator == null ? ByteString.EMPTY : Wire.bytes(administrator))
         .build();
   }
 

@@ -134,7 +134,8 @@ public final class Controller {
         next.version(),
         clusterConfig.replaceAfterSeconds(),
         clusterConfig.absent(),
-        clusterConfig.departures());
+        clusterConfig.departures(),
+        clusterConfig.confirmed());
   }
 
   /** A node first hands over its copies if it can, and goes only if the replicas need none. */
@@ -283,7 +284,8 @@ public final class Controller {
         clusterConfig.votersSince(),
         clusterConfig.replaceAfterSeconds(),
         absent,
-        clusterConfig.departures());
+        clusterConfig.departures(),
+        clusterConfig.confirmed());
   }
 
   /** Counts the moves that each node has a part in. */

@@ -133,6 +133,19 @@ public final class FailureDetector {
     return report != null && report.lacking();
   }
 
+  /** Whether the node says that it votes there only after the operator's confirmation. */
+  boolean isUnconfirmed(int node, int partition) {
+    PartitionReport report = report(node, partition);
+    return report != null && report.phase() == PartitionReport.Phase.UNCONFIRMED;
+  }
+
+  /** Whether any node says so of any partition. */
+  public boolean hasUnconfirmed() {
+    return reports.values().stream()
+        .flatMap(each -> each.values().stream())
+        .anyMatch(report -> report.phase() == PartitionReport.Phase.UNCONFIRMED);
+  }
+
   /** How many partitions the node says that it has a copy of. */
   public int holds(int node) {
     return reports.getOrDefault(node, Map.of()).size();

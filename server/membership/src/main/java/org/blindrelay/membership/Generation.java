@@ -33,12 +33,14 @@ public final class Generation {
   private final ClusterConfig base;
   private final List<Node> nodes;
   private final long version;
+  private Confirmed confirmed;
 
   /** Follows the newest charter that node {@code self} could find. */
   public Generation(ClusterConfig base, int self, Instant now) {
     long ticks = Duration.between(ORIGIN, now).dividedBy(TICK);
     check(ticks > 0 && ticks < ClusterMap.MAX_VERSION / 2, "this machine's clock is wrong; set it");
     this.base = base;
+    this.confirmed = base.confirmed();
     this.nodes = new ArrayList<>(base.map().nodes());
     int lanes = Math.max(MIN_LANES, 2 * Integer.highestOneBit(Math.max(self, nodes.size() - 1)));
     this.version = (Math.max(ticks, base.version() + HEAD_START) / lanes + 1) * lanes + self;
@@ -53,15 +55,17 @@ public final class Generation {
       return newer;
     }
     boolean complete = merged(newer.map(), own).equals(newer.map().nodes());
-    return complete ? newer : join(newer, own, self, now);
+    return complete ? newer : join(newer, own, newer.confirmed(), self, now);
   }
 
   /**
    * Begins one that follows a charter, and has the nodes and later keys of another map too. That
    * also unites two that began together, once the earlier has overtaken the other's version.
    */
-  public static ClusterConfig join(ClusterConfig base, ClusterMap other, int self, Instant now) {
+  public static ClusterConfig join(
+      ClusterConfig base, ClusterMap other, Confirmed confirmed, int self, Instant now) {
     Generation next = new Generation(base, self, now);
+    next.confirm(confirmed);
     next.nodes.clear();
     next.nodes.addAll(merged(base.map(), other));
     return next.build();
@@ -78,6 +82,11 @@ public final class Generation {
       }
     }
     return merged;
+  }
+
+  /** Without this, it only carries on the operator's earlier word. */
+  public void confirm(Confirmed word) {
+    confirmed = word;
   }
 
   /** Gives a node the keys that it was restored with. They count once they are endorsed. */
@@ -110,6 +119,12 @@ public final class Generation {
             version);
     old.checkVouchesFor(map);
     return new ClusterConfig(
-        map, base.voters(), version, base.replaceAfterSeconds(), base.absent(), base.departures());
+        map,
+        base.voters(),
+        version,
+        base.replaceAfterSeconds(),
+        base.absent(),
+        base.departures(),
+        confirmed);
   }
 }

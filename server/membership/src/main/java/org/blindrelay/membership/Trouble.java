@@ -3,6 +3,7 @@ package org.blindrelay.membership;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,8 +32,7 @@ public record Trouble(
         true,
         IntStream.range(0, map.partitions().size()).boxed().toList(),
         "the cluster was restored, and cannot know which devices were revoked since its backups",
-        "have an administrator of the organization sync, best the one who last revoked a device;"
-            + " upgrade it first if it has 0.1.0",
+        "name the administrator who last revoked a device, unless you have, with 'blindrelay backup confirm --dir D --administrator ID' on a node's host, and have that device sync. ID is the device_id in its 'status --json'",
         "");
   }
 
@@ -89,6 +89,7 @@ public record Trouble(
     private final List<Integer> silent = new ArrayList<>();
     private final List<Integer> behind = new ArrayList<>();
     private final List<Integer> restored = new ArrayList<>();
+    private final List<Integer> unconfirmed = new ArrayList<>();
     private final List<Integer> incompatible = new ArrayList<>();
     private final List<Integer> otherKeys = new ArrayList<>();
     private final List<Integer> full = new ArrayList<>();
@@ -111,6 +112,8 @@ public record Trouble(
           (failureDetector.hindrance(node) == Hindrance.DISK_FULL ? full : stuck).add(node);
         } else if (failureDetector.votes(node, partition, map)) {
           cutOff.add(node);
+        } else if (!map.isGone(node) && failureDetector.isUnconfirmed(node, partition)) {
+          unconfirmed.add(node);
         } else if (!map.isGone(node) && failureDetector.isRestored(node)) {
           restored.add(node);
         } else if (!map.isGone(node) && failureDetector.isIncompatible(node)) {
@@ -150,6 +153,15 @@ public record Trouble(
             "for a node that was restored from before a rotation, run 'blindrelay backup confirm"
                 + " --operator-key FILE' on its host. If it is not the node that answers, start"
                 + " the node at that address, or replace it",
+            "");
+      }
+      if (!unconfirmed.isEmpty()) {
+        return of(
+            name(unconfirmed)
+                + " may lack acked changes, since two replicas came from backups or lost their stores, or all three were off for a day",
+            "put back a newer disk if there is one. Otherwise start every node, and accept the loss with 'blindrelay backup confirm --dir D' on the host of node "
+                + Collections.min(unconfirmed)
+                + ". Never do so if the cluster lives on elsewhere",
             "");
       }
       if (!restored.isEmpty()) {

@@ -389,6 +389,9 @@ final class Follower {
     if (!behind && reply.getReplica().getVoting()) {
       copiedVote = new Vote(slot, Incarnations.numbers(reply.getReplica().getIncarnationsList()));
     }
+    if (!behind && !reply.getReplica().hasOutsider()) {
+      replica.restoreRule.copied(reply.getReplica());
+    }
     feedPosition = feed.getPosition();
     refreshAt = loop.nowMillis() + refreshMillis;
     replica.progressed();

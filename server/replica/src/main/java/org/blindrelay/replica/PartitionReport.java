@@ -26,7 +26,9 @@ public record PartitionReport(
     SETTLING,
     VOTING,
     /** It is no member any more, and keeps its copy until all the replicas have taken it in. */
-    LEAVING
+    LEAVING,
+    /** It votes only after the operator's confirmation, by the {@link RestoreRule}. */
+    UNCONFIRMED
   }
 
   /** Whether this report, from that node, allows the partition's move in that map to finish. */

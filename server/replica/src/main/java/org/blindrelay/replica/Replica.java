@@ -55,6 +55,7 @@ final class Replica {
   final Scrub scrub;
   final Cutoffs cutoffs;
   final Sheets sheets;
+  final RestoreRule restoreRule;
   final HandoffReceiver handoffReceiver = new HandoffReceiver(this);
   final int partition;
   private final long process;
@@ -105,6 +106,7 @@ final class Replica {
     if (resumed) {
       incarnations.resume();
     }
+    this.restoreRule = new RestoreRule(this, restored, store.meta(INCARNATIONS) == null);
     this.feed = new FeedServer(store, shard.loop, process);
     peers.forEach(peer -> followers.add(new Follower(this, peer)));
     this.startup = new Startup(this, List.copyOf(followers), this::vote);
@@ -191,7 +193,7 @@ final class Replica {
 
   private void noteUnproven(boolean is) {
     byte[] note = {(byte) (is ? 1 : 0)};
-    shard.disk.write(verifiedStore.store().putMeta(new Batch(), UNPROVEN, note));
+    shard.disk.write(verifiedStore.store().putMeta(restoreRule.note(new Batch()), UNPROVEN, note));
   }
 
   private byte[] generationNote() {
@@ -296,6 +298,7 @@ final class Replica {
         .setProcess(process)
         .setVoting(voting)
         .setResumed(resumed)
+        .setHistory(restoreRule.own())
         .addAllIncarnations(incarnations.known());
   }
 
@@ -316,7 +319,12 @@ final class Replica {
         || !quorums.arePeers(slot, from)) {
       return;
     }
+    restoreRule.heard(header);
+    long claimed = incarnations.own();
     if (incarnations.merge(header.getIncarnationsList())) {
+      if (incarnations.own() > claimed) {
+        restoreRule.hadPredecessor();
+      }
       incarnationsChanged();
     }
     if (incarnations.isSuperseded()) {

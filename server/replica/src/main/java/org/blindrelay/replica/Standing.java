@@ -92,6 +92,7 @@ public final class Standing {
         .setPartitions(seats.size())
         .setVoting((int) seats.stream().filter(this::votesIn).count())
         .setBehind(!behind.isEmpty())
+        .setUnconfirmed(reports.values().stream().anyMatch(one -> one.phase() == Phase.UNCONFIRMED))
         .addAllVotesIn(asked.stream().filter(this::votesIn).toList())
         .build();
   }

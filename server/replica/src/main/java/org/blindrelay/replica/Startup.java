@@ -25,7 +25,8 @@ import org.blindrelay.replica.PartitionReport.Phase;
  * of the old replicas, so nothing more can be acked or read in an earlier epoch, and the move may
  * finish.
  *
- * <p>A node that was restored from a backup also waits until its map is vouched for.
+ * <p>A node that was restored from a backup also waits until its map is vouched for, and the {@link
+ * RestoreRule} may have it wait for the operator.
  *
  * <p>A store that is restored or began empty may lack what only a former replica still has, and so
  * may its peers'. Unless they all vote, it first takes in what every other node holds of the
@@ -110,14 +111,14 @@ final class Startup {
   }
 
   private void onceProven(Runnable then) {
-    boolean vouchedFor = isVouchedFor();
+    boolean allowed = isVouchedFor() && replica.restoreRule.allowsVote();
     outsiders = List.of();
-    if (vouchedFor && mayLackLeftovers()) {
+    if (allowed && mayLackLeftovers()) {
       outsiders = replica.handoffReceiver.readAll();
       List<Integer> unheard = replica.quorums().generation() > 0 ? notices.askAll() : List.of();
       outsiders = outsiders.isEmpty() ? unheard : outsiders;
     }
-    if (vouchedFor && outsiders.isEmpty()) {
+    if (allowed && outsiders.isEmpty()) {
       then.run();
     } else {
       replica.report();
@@ -137,6 +138,9 @@ final class Startup {
   }
 
   Phase phase() {
+    if (replica.restoreRule.awaitsOperator()) {
+      return Phase.UNCONFIRMED;
+    }
     if (!replica.incarnations.isEstablished() || !isVouchedFor()) {
       return Phase.ANNOUNCING;
     }

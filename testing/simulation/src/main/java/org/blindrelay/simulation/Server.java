@@ -10,6 +10,7 @@ import java.util.Set;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEnvironment;
@@ -47,6 +48,8 @@ final class Server implements Durability.Replica {
   private boolean recovering;
   private boolean dead;
   private boolean restored;
+  private boolean hasVoted;
+  private @Nullable Disk confirmed;
 
   /** The newest version of the map when it last lost a disk. */
   private long versionAtLoss;
@@ -259,6 +262,20 @@ final class Server implements Durability.Replica {
     restored = true;
   }
 
+  /** The operator accepts its present disk, whatever that lacks. */
+  void confirm() {
+    confirmed = disk();
+  }
+
+  boolean isConfirmed() {
+    return disk().equals(confirmed);
+  }
+
+  /** Whether its disk is a lost one's successor or a first one, and it has yet to vote from it. */
+  boolean isBlank() {
+    return recovering || !hasVoted;
+  }
+
   /** Kills the process, and starts the next at once. */
   void restartNow() {
     current.exit();
@@ -392,6 +409,7 @@ final class Server implements Durability.Replica {
     @Override
     public void log(String line) {
       world.scheduler.log(() -> Server.this + " logs: " + line);
+      hasVoted |= line.contains("voting in all");
       if (line.startsWith("a request failed") || line.startsWith("refused version")) {
         throw new Violation("crash: " + Server.this + " logs: " + line);
       } else if (line.contains("voting in all") && !world.scenario.moves()) {
@@ -426,6 +444,16 @@ final class Server implements Durability.Replica {
     @Override
     public boolean cameFromBackup() {
       return restored;
+    }
+
+    @Override
+    public long confirmedGeneration() {
+      return disk.equals(confirmed) ? 0 : Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isNamedAdministrator(PublicKey device) {
+      return device.equals(world.tablets.get(0).id);
     }
 
     @Override

@@ -21,11 +21,16 @@ final class Storm {
     List<Runnable> mix = new ArrayList<>(List.of(dice.pick(all)));
     all.stream().filter(fault -> dice.chance(share)).forEach(mix::add);
     strikeLater(world, mix);
+    DoubleLoss doubleLoss = new DoubleLoss(world);
+    doubleLoss.confirmWhenDue();
     if (world.scenario.host().lies()) {
       world.network.tap(new Liar(world, world.scenario.host() == Scenario.Host.LYING_CLUSTER));
     } else if (world.scenario.host() == Scenario.Host.FORGETFUL) {
       long storm = world.scenario.storm();
       dice.at(dice.span(storm / 3, storm), serverFaults::restoreAll);
+      if (!world.scenario.moves() && dice.chance(0.5)) {
+        dice.at(dice.span(storm / 10, storm / 3), doubleLoss::strike);
+      }
     }
   }
 

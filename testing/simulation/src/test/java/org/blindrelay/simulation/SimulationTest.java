@@ -50,6 +50,8 @@ class SimulationTest {
             "replica rebuilt",
             "whole cluster loses power",
             "whole cluster rolled back",
+            "two replicas wiped",
+            "operator confirms a restore",
             "device crashes",
             "device sleeps",
             "device cloned",

@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.Confirmed;
 import org.blindrelay.membership.Generation;
 import org.blindrelay.wire.control.Note;
 
@@ -61,8 +62,12 @@ public final class ConfigStore {
   public ClusterConfig meet(ClusterConfig later, int self, Instant now) {
     boolean overtaken =
         map.generation() < later.map().generation() && map.version() >= later.version();
+    Confirmed last =
+        later.confirmed().at().isAfter(clusterConfig.confirmed().at())
+            ? later.confirmed()
+            : clusterConfig.confirmed();
     return overtaken || clusterConfig.version() >= later.version()
-        ? Generation.join(clusterConfig, later.map(), self, now)
+        ? Generation.join(clusterConfig, later.map(), last, self, now)
         : Generation.meet(map, later, self, now);
   }
 

@@ -39,8 +39,8 @@ public final class MembershipAgent implements Callee.Service {
     /** Whether the node came from a backup or lost its store, and nobody has vouched for it. */
     boolean isRestored();
 
-    /** The generation of the map that a restored node came back with. */
-    long restoredGeneration();
+    /** Whether the operator has confirmed a restore since this node got its store. */
+    boolean isConfirmed();
 
     /** Whether the node has never had a store before, and so may be an old one's bare keys. */
     boolean isNovice();

@@ -52,7 +52,11 @@ final class Probation {
    * once.
    */
   void ask() {
-    if (!host.isRestored()) {
+    boolean confirmed = host.isConfirmed();
+    if (confirmed) {
+      host.settledIn();
+    }
+    if (confirmed || !host.isRestored()) {
       pass();
     }
     if (over && !host.isNovice()) {
@@ -104,8 +108,7 @@ final class Probation {
     if (!reply.getCondition().getNovice()) {
       host.settledIn();
       receiptDigests.add(node);
-      if (Vouchers.isNewlyConfirmed(known, host::restoredGeneration)
-          || Vouchers.suffice(world.configStore().clusterConfig(), receiptDigests)) {
+      if (Vouchers.suffice(world.configStore().clusterConfig(), receiptDigests)) {
         pass();
       }
     } else {

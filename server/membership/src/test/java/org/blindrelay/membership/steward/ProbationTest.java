@@ -19,8 +19,6 @@ import org.blindrelay.wire.control.Condition;
 import org.blindrelay.wire.control.Keys;
 import org.blindrelay.wire.control.Note;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that was restored or never had a store, among others that answer as they are told to. */
 class ProbationTest implements MembershipAgent.Host {
@@ -33,7 +31,7 @@ class ProbationTest implements MembershipAgent.Host {
   private final List<Integer> asked = new ArrayList<>();
   private boolean novice = true;
   private boolean restored;
-  private long restoredGeneration;
+  private boolean confirmed;
 
   @Test
   void anotherNoviceDoesNotMakeItFitToVouchForABackup() {
@@ -92,8 +90,9 @@ class ProbationTest implements MembershipAgent.Host {
   }
 
   @Test
-  void oneOfThreeVotersIsEnoughButNoOtherNodeIs() {
+  void oneOfThreeVotersIsNotEnoughAndNoOtherNodeCounts() {
     restored = true;
+    running.put(1, SETTLED);
     running.put(3, SETTLED);
     start(Maps.ring(4, 4), 0);
     loop.run(10_000);
@@ -104,17 +103,20 @@ class ProbationTest implements MembershipAgent.Host {
     assertThat(restored).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anyNodeVouchesForAGenerationThatBeganSinceTheBackup(boolean since) {
+  @Test
+  void aNewGenerationEndsTheWaitOnlyIfItConfirmsThisRestore() {
     ClusterConfig first =
         new Generation(Maps.ring(7, 7), 6, Instant.parse("2026-01-01T00:00:00Z")).build();
     restored = true;
-    restoredGeneration = since ? 0 : first.version();
+
     running.put(6, SETTLED);
     start(first, 0);
     loop.run(10_000);
-    assertThat(restored).isEqualTo(!since);
+    assertThat(restored).isTrue();
+
+    confirmed = true;
+    loop.run(1000);
+    assertThat(restored).isFalse();
   }
 
   private void start(ClusterConfig clusterConfig, int self) {
@@ -148,8 +150,8 @@ class ProbationTest implements MembershipAgent.Host {
   }
 
   @Override
-  public long restoredGeneration() {
-    return restoredGeneration;
+  public boolean isConfirmed() {
+    return confirmed;
   }
 
   @Override

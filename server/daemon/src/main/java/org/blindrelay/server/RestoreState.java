@@ -1,0 +1,109 @@
+package org.blindrelay.server;
+
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.membership.ClusterConfig;
+
+/** What a running node knows of its store's past, and of the operator's word on it. Thread-safe. */
+final class RestoreState {
+  static final Duration IDLE_AFTER = Duration.ofDays(1);
+  private static final Duration NOTE_RUN_EVERY = Duration.ofMinutes(10);
+
+  private final NodeDirectory node;
+  private final RestoreMark mark;
+  private volatile ClusterConfig clusterConfig;
+  private volatile long votesFromVersion;
+  private volatile boolean unproven;
+  private volatile boolean idle;
+
+  /** An earlier confirmation was not about this store. */
+  private volatile Instant since;
+
+  private Instant notedRun = Instant.EPOCH;
+
+  RestoreState(NodeDirectory node, ClusterConfig clusterConfig) {
+    this.node = node;
+    this.mark = new RestoreMark(node);
+    this.clusterConfig = clusterConfig;
+    this.votesFromVersion = mark.isSet() ? Long.MAX_VALUE : 0;
+    this.unproven = mark.isUnproven();
+    this.since = mark.time();
+    this.idle = Files.exists(node.lastRun()) && lastRun().isBefore(Instant.now().minus(IDLE_AFTER));
+  }
+
+  private Instant lastRun() {
+    try {
+      return Instant.parse(Disk.read(node.lastRun()).strip());
+    } catch (DateTimeParseException | BlindrelayException damaged) {
+      return Instant.EPOCH;
+    }
+  }
+
+  void learn(ClusterConfig newer) {
+    clusterConfig = newer;
+  }
+
+  /** Lets a node that was restored from a backup vote, once it has this version of the map. */
+  void vouchedFor(long version) {
+    mark.clear();
+    votesFromVersion = Math.min(votesFromVersion, version);
+  }
+
+  long votesFromVersion() {
+    return votesFromVersion;
+  }
+
+  boolean isUnproven() {
+    return unproven;
+  }
+
+  boolean wasIdle() {
+    return idle;
+  }
+
+  boolean isConfirmed() {
+    return confirms(clusterConfig);
+  }
+
+  long confirmedGeneration() {
+    ClusterConfig known = clusterConfig;
+    return confirms(known) ? known.map().generation() : Long.MAX_VALUE;
+  }
+
+  boolean isNamedAdministrator(PublicKey device) {
+    ClusterConfig known = clusterConfig;
+    return confirms(known) && device.equals(known.confirmed().administrator());
+  }
+
+  private boolean confirms(ClusterConfig known) {
+    return known.confirmed().covers(since, Instant.now());
+  }
+
+  /** The node votes in all that it holds, and knows who is revoked. */
+  void recovered() {
+    if (unproven) {
+      mark.proven();
+    }
+    unproven = false;
+    idle = false;
+  }
+
+  /**
+   * Call it every few seconds. A store that still counts as idle must do so after a restart too.
+   */
+  synchronized void noteRun() {
+    Instant now = Instant.now();
+    if (!idle && Duration.between(notedRun, now).abs().compareTo(NOTE_RUN_EVERY) > 0) {
+      notedRun = now;
+      try {
+        Disk.write(node.lastRun(), now + "\n");
+      } catch (BlindrelayException e) {
+        Log.warn(String.valueOf(e.getMessage()));
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package org.blindrelay.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.List;
+import org.blindrelay.format.Hash;
+import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Of a space's three replicas, the third is down while the other two ack one of Anna's edits. */
+class DoubleLossStoriesTest {
+  private Quay quay;
+  private Hash space = Hash.ZERO;
+  private List<Server> replicas = List.of();
+  private List<Disk> backups = List.of();
+
+  private void sail(int nodes) {
+    quay =
+        new Quay(
+            1, new Scenario(Scenario.Host.FORGETFUL, nodes, nodes, 1, 3, 0, 0, 0), Quay.ROUND_TRIP);
+    space = quay.found(quay.anna, quay.ben);
+    List.of(quay.admin, quay.anna, quay.ben).forEach(quay::upToDate);
+    quay.scheduler.sleep(5 * SECOND);
+    replicas = quay.world.replicasOf(space);
+    backups = replicas.stream().map(one -> one.disk().backUp()).toList();
+    replicas.get(2).kill(Long.MAX_VALUE / 2);
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,0", "3,1", "3,2", "5,0", "5,1", "5,2", "12,0", "12,1", "12,2"})
+  void neitherOfTwoRestoredOrEmptyReplicasVotesUntilTheOperatorConfirms(int nodes, int restored) {
+    sail(nodes);
+    lose(0, restored > 0);
+    lose(1, restored > 1);
+    replicas.get(2).restartNow();
+
+    assertWaiting(0, 1);
+    replicas.forEach(one -> one.cutPower(quay.scheduler.now()));
+    assertWaiting(0, 1);
+
+    replicas.forEach(Server::confirm);
+    quay.awaitVoting();
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,true", "3,false", "12,true", "12,false"})
+  void oneComesBackByItselfThoughItsPeersRebootMeanwhile(int nodes, boolean restored) {
+    sail(nodes);
+    lose(0, restored);
+    replicas.forEach(Server::loseMark);
+    replicas.forEach(Server::restartNow);
+
+    quay.awaitVoting();
+    quay.upToDate(quay.admin);
+
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isOne();
+  }
+
+  @Test
+  void oneThatIsStillCopyingWaitsIfItsSourceIsRestored() {
+    sail(5);
+    quay.loses = (from, frame) -> frame.hasReplica() && NetworkFaults.carriesItems(frame);
+    lose(0, false);
+    replicas.get(2).restartNow();
+    quay.scheduler.sleep(20 * SECOND);
+    assertThat(phaseOf(0)).isEqualTo(Phase.COPYING);
+
+    lose(1, true);
+    quay.loses = (from, frame) -> false;
+
+    assertWaiting(0, 1);
+  }
+
+  @Test
+  void twoEmptyStoresBesideABackupAreNoNewPartition() {
+    sail(5);
+    lose(0, true);
+    lose(1, false);
+    lose(2, false);
+
+    assertWaiting(0, 1, 2);
+  }
+
+  @Test
+  void oneThatIsRestoredWhileItsPeersAreUpgradedFromTheFirstReleaseAwaitsNoAdministrator() {
+    sail(3);
+    for (Server peer : replicas.subList(1, 3)) {
+      peer.cutPower(quay.scheduler.now() + SECOND);
+      peer.loseMark();
+      // 0.1.0 kept no revocations, and so no note of how sure it was of them.
+      Engine engine = peer.disk().open(new Program(quay.scheduler, "bench", 1));
+      engine.write(new Batch().delete(Engine.Table.PRIVATE, new byte[] {'V', 'd'}));
+      engine.sync();
+    }
+    lose(0, true);
+
+    quay.awaitVoting();
+
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isOne();
+  }
+
+  private void lose(int slot, boolean restored) {
+    if (restored) {
+      replicas.get(slot).restore(backups.get(slot), quay.scheduler.now());
+    } else {
+      replicas.get(slot).replaceDisk(quay.world.newDisk(), quay.scheduler.now());
+    }
+  }
+
+  private void assertWaiting(Integer... slots) {
+    quay.scheduler.sleep(20 * SECOND);
+    quay.sync(quay.admin);
+    assertThat(quay.sync(quay.ben).upToDate()).isFalse();
+    assertThat(List.of(slots)).map(this::phaseOf).containsOnly(Phase.UNCONFIRMED);
+  }
+
+  private Phase phaseOf(int slot) {
+    return requireNonNull(replicas.get(slot).report()).stream()
+        .filter(report -> report.partition() == quay.world.map.partitionNumber(space))
+        .findAny()
+        .orElseThrow()
+        .phase();
+  }
+}
