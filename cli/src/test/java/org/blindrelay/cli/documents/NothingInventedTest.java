@@ -13,6 +13,7 @@ import org.blindrelay.client.Filter;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,13 +102,13 @@ class NothingInventedTest extends WithPort {
   }
 
   @Test
-  void undoingTheRemovalBringsTheEditBackAndEndsTheConflict() {
+  void undoingTheRemovalIsLeftToTheConflictWhichBringsTheEditBack() {
     share("{'findings':[{'severity':1}]}");
     ada.edit(edit -> edit.remove("/findings/0"));
     bo.edit(edit -> edit.set("/findings/0/severity", 4));
     agreed();
-    only();
-    ada.undo();
+    assertThatThrownBy(ada::undo).isInstanceOf(UndoRefusedException.class);
+    ada.resolve(only().id(), 1);
     assertThat(agreed()).isEqualTo(json("{'findings':[{'severity':4}]}"));
     assertThat(bo.conflicts()).isEmpty();
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.FormatException;
@@ -59,6 +60,8 @@ public final class SpaceAccess {
       ChangeContext context = bundle.context();
       requireGrant(context.grant(), context.author(), Role.WRITER);
       requireEpoch(context.epoch());
+    } else if (item instanceof AttachmentHeader header) {
+      requireGrant(header.grant(), header.author(), Role.WRITER);
     } else if (item instanceof Statement statement && statement.isAccessRecord()) {
       checkRecord(new AccessRecord(statement), verifier);
     } else if (item instanceof Statement snapshot) {

@@ -23,6 +23,7 @@ public enum Domain {
   SNAPSHOT(19),
   ACCESS_VERSION(20),
   EXPORT(21),
+  ATTACHMENT(22),
   REVOCATION(30),
   REVOCATION_LIST(31),
   REVOCATION_TERM(32),
@@ -36,7 +37,11 @@ public enum Domain {
   CONTROL(50),
   CALLSIGN(60),
   CONSIGNMENT(61),
-  COURIER(62);
+  COURIER(62),
+  SEAL(70),
+  SEALED_CONTENT(71),
+  FORM(72),
+  APPOINTMENT(73);
 
   final int tag;
 

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.app.http.Call;
+import org.blindrelay.client.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -74,7 +75,7 @@ class LocalApiTest {
     String id = column(view, "conflicts", "id").get(0);
     api.ok("POST", DOCS + "race/resolve", "{'conflict': '" + id + "', 'choice': 1}");
     JsonObject settled = api.get(DOCS + "race");
-    assertThat(settled.getAsJsonArray("conflicts")).isEmpty();
+    assertThat(column(settled, "conflicts", "pointer")).containsExactly("/notes");
     assertThat(settled.get("value")).isNotEqualTo(view.get("value"));
   }
 
@@ -146,6 +147,26 @@ class LocalApiTest {
     api.fails(410, "GET", DOCS + "bin", "", "restore");
     api.ok("POST", DOCS + "bin/restore", "");
     assertThat(ship.ours("bin").json()).isEqualTo("{\"n\":1}");
+  }
+
+  @Test
+  void aRefusedUndoAndAnUnconfirmedGoingBackSayWhy() {
+    Document ours = ship.ours("plate");
+    ours.put("{\"notes\": \"Plate 12 mm.\"}");
+    ship.meet();
+    ours.edit(edit -> edit.splice("/notes", 6, 2, "8"));
+    ship.theirs("plate").edit(edit -> edit.splice("/notes", 6, 2, "9"));
+    ship.meet();
+    String mixed = ours.json();
+    assertThat(api.send("POST", DOCS + "plate/undo", "").body())
+        .contains("\"undo_refused\"", "has a conflict");
+    String back = "{'back_to': " + api.get(DOCS + "plate").get("heads");
+    ours.resolve(ours.conflicts().get(0).id(), 1);
+    assertThat(api.send("POST", DOCS + "plate/edits", back + "}").body())
+        .contains("\"unconfirmed\"");
+    assertThat(ours.json()).isNotEqualTo(mixed);
+    api.ok("POST", DOCS + "plate/edits", back + ", 'confirmed': true}");
+    assertThat(ours.json()).isEqualTo(mixed);
   }
 
   @Test

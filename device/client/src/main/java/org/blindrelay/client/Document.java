@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.ConflictedVersionException;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.secrets.ChangeCipher;
 
 /**
@@ -143,12 +146,12 @@ public interface Document {
   DocumentStatus status();
 
   /**
-   * Takes back this device's latest edit of the document that is not yet undone, with a new change.
-   * It works for every kind of edit, across restarts, and after the edit has been synced. What
-   * others have done meanwhile stays: if they overwrote all of the edit, nothing shows.
+   * Takes back this device's latest edit of the document that is not yet undone. It is an ordinary
+   * edit, which puts back what that edit's fields, rows, sentences and attachments held. It works
+   * across restarts, and after the edit has been synced.
    *
-   * <p>This and the next two methods may read the whole history. {@link #canUndo} and {@link
-   * #canRedo} need not just after an edit.
+   * @throws UndoRefusedException if one of those places has been changed since, or has or had a
+   *     conflict. The document stays as it is, and the next call goes on to the edit before.
    */
   Hash undo();
 
@@ -161,6 +164,7 @@ public interface Document {
   /** Takes back the latest undo. Any other edit by this device ends the chance to. */
   Hash redo();
 
+  /** Whether an edit is left to undo. Its undo may still be refused. */
   boolean canUndo();
 
   boolean canRedo();
@@ -195,6 +199,9 @@ public interface Document {
   /** The same one at a time, and not under the device's lock, for a history of any length. */
   void history(Consumer<Revision> reader);
 
+  /** The same, with what each change does to the result of all that are listed before it. */
+  void historyWithValues(BiConsumer<Revision, List<Difference>> reader);
+
   /** The value as it was with these changes and all before them, even if it was deleted. */
   JsonObject readAt(List<Hash> changes);
 
@@ -207,14 +214,29 @@ public interface Document {
   /**
    * An edit, for {@link #edit} or {@link #editAt}, that makes the value and the attachments what
    * they were with these changes. Like {@link #put}, it writes only what differs.
+   *
+   * <p>If it would write text that was in conflict then, and so may be a mix that nobody wrote, it
+   * is refused with {@link ConflictedVersionException}.
    */
   Consumer<Transaction> backTo(List<Hash> changes);
+
+  /** The same once the user has confirmed it. Such text is written as it read, with no conflict. */
+  Consumer<Transaction> backToDespiteConflicts(List<Hash> changes);
 
   /**
    * Writes the whole history with its signatures, for {@link VerifiedHistory#read}. Whoever has the
    * file can read this document, its later changes under the same keys too, but no other.
    */
   void exportHistory(OutputStream out);
+
+  /** Signing it off, reading what was signed, and issuing that. */
+  SignOffs signOffs();
+
+  /** The form that its value names under {@link Form#KEY}. Throws if that is not on this device. */
+  Optional<Form> form();
+
+  /** Where it breaks that form. No edit or merge is refused for this, but a sign-off is. */
+  List<Form.Problem> problems();
 
   /** The latest published snapshots, newest first, with what this device's audits found. */
   List<SnapshotInfo> snapshots();

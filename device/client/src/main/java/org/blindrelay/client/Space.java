@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.documents.StoredForms;
+import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Membership;
 import org.blindrelay.client.internal.SpaceEviction;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Documents shared by the same devices. Every call works offline, and is durable on this device
  * when it returns; other devices learn of it through syncs. Thread-safe.
  */
-public final class Space {
+public final class Space implements Searchable {
   private final Core core;
   private final Queries queries;
   private final Hash id;
@@ -67,6 +69,16 @@ public final class Space {
     return core.documents().document(core, id, documentName);
   }
 
+  /** The forms that its admins have published. */
+  public Forms forms() {
+    return new StoredForms(core.documents(), core, id);
+  }
+
+  /** Imports and exports CSV. */
+  public Spreadsheets spreadsheets() {
+    return new Spreadsheets(core, this);
+  }
+
   /** The names of the documents, in order of code point. Throws if they do not fit the heap. */
   public List<String> documents() {
     return queries.names(id);
@@ -100,47 +112,40 @@ public final class Space {
     return queries.withHeldEdits(id);
   }
 
-  /** Why {@link #documents} and their values may lack some edits. */
+  @Override
   public List<String> warnings() {
     List<String> warnings = new ArrayList<>(queries.warnings(id));
     warnings.addAll(queries.hiddenEdits(id));
     return warnings;
   }
 
-  /**
-   * Adds an index on this device, or changes the one of that name. Declaring the same again costs
-   * nothing, so an application can at every start. The index is built in the background, and a
-   * query that comes sooner waits for it.
-   */
+  @Override
   public void declare(Index index) {
     queries.declare(id, index);
     queries.indexSoon();
   }
 
-  /** Drops a declared index, or throws if there is none. The documents stay. */
+  @Override
   public void dropIndex(String indexName) {
     queries.drop(id, indexName);
   }
 
-  /** The declared indexes, oldest first. */
+  @Override
   public List<Index> indexes() {
     return queries.indexes(id);
   }
 
-  /** Answers from all that the device holds now, after indexing whatever is new. */
+  @Override
   public QueryResult query(Query query) {
     return queries.query(id, query);
   }
 
-  /**
-   * Counts the documents that pass a filter by their values in a field index, in ascending order. A
-   * document with several values counts once under each.
-   */
+  @Override
   public List<Group> countBy(String indexName, Filter filter) {
     return queries.countBy(id, indexName, filter);
   }
 
-  /** Tells the listener a query's result at once, and again whenever it changes. */
+  @Override
   public Watch watch(Query query, Listener<QueryResult> listener) {
     return queries.watch(id, query, listener);
   }
@@ -212,6 +217,26 @@ public final class Space {
    */
   public void remove(Collection<String> deviceNames, boolean erase) {
     core.run(() -> membership().remove(deviceNames, erase));
+  }
+
+  /** Lets a writer {@linkplain SignOffs sign reports off}, as admins may. The host is not told. */
+  public void appointApprover(String deviceName) {
+    core.run(() -> Approvals.set(core.workspace(), id, deviceName, true));
+  }
+
+  /** Ends that. Sync first: its sign-offs that this device has not seen stop counting. */
+  public void withdrawApprover(String deviceName) {
+    core.run(() -> Approvals.set(core.workspace(), id, deviceName, false));
+  }
+
+  /** The names of the appointed approvers, in order. */
+  public List<String> approvers() {
+    return core.transact(
+        () ->
+            core.keyring().approvals().appointed(id).stream()
+                .map(device -> core.keyring().deviceName(id, device))
+                .sorted()
+                .collect(toList()));
   }
 
   /** The current members, in order of name. The recovery key is not listed. */

@@ -107,7 +107,7 @@ class RemovalConflictTest extends TwoDevices {
     a.edit(later -> {});
     a.resolve(only(), 1);
     merged();
-    Reversal.correcting(a.history(), Change.MAX_PLAINTEXT_BYTES).commit(a::commit);
+
     assertThat(a.document.length("/l")).isEqualTo(4);
   }
 
@@ -128,7 +128,6 @@ class RemovalConflictTest extends TwoDevices {
         List.of(
             () -> b.edit(edit -> edit.move("/l", 1, 0)),
             () -> b.edit(edit -> edit.set("/l/0", 7)),
-            () -> List.of(RAISED, FINDINGS).forEach(b::put),
             () -> List.of(RAISED, "{'l':[1,3]}").forEach(b::put),
             () -> a.receive(b.put(RAISED)));
     for (Runnable edit : harmless) {
@@ -138,6 +137,46 @@ class RemovalConflictTest extends TwoDevices {
       merged();
       assertThat(a.conflicts()).isEmpty();
     }
+  }
+
+  /** The remover may have restored a copy of the row with the edit in it. */
+  @Test
+  void anEditOfARemovedRowThatWasTakenBackOffersTheRow() {
+    start(FINDINGS);
+    List.of(RAISED, FINDINGS).forEach(b::put);
+    a.edit(edit -> edit.remove("/l/1"));
+    merged();
+    a.resolve(only(), 1);
+    assertThat(merged()).isEqualTo(FINDINGS);
+  }
+
+  @Test
+  void soItDoesWhenAnotherEditorChangedNothingLater() {
+    start("{'l':[{'mm':7}]}");
+    Device confirmer = new Device("confirmer");
+    confirmer.pull(a);
+    List.of(1, 2).forEach(depth -> confirmer.edit(deeper -> {}));
+    confirmer.edit(edit -> edit.set("/l/0/mm", 7));
+    b.undo(b.edit(edit -> edit.set("/l/0/mm", 8)));
+    a.edit(edit -> edit.remove("/l/0"));
+    a.pull(confirmer);
+    merged();
+    assertThat(a.view()).contains("/l/- {'mm':7}");
+  }
+
+  @Test
+  void aMemberThatWasPutBackInARemovedRowIsOfferedBesideItsRival() {
+    start("{'l':[{'id':1,'mm':7}]}");
+    Device rival = new Device("rival");
+    a.edit(edit -> edit.remove("/l/0"));
+    Change removal = b.edit(edit -> edit.remove("/l/0/mm"));
+    rival.pull(b);
+    b.undo(removal);
+    rival.edit(deeper -> {});
+    rival.edit(edit -> edit.set("/l/0/mm", 9));
+    a.pull(rival);
+    merged();
+    assertThat(a.view()).contains("/l/- {'id':1,'mm':7}", "/l/- {'id':1,'mm':9}");
   }
 
   @Test

@@ -323,7 +323,7 @@ final class Writes {
     noteIfUnreadable(item.id());
     List<Hash> needs = verifiedStore.missingNeeds(item);
     // A damaged bundle is mended even so, for what builds on it. It gets no receipt until whole.
-    boolean mends = item instanceof Bundle && space.knows(item.id());
+    boolean mends = item.isContent() && space.knows(item.id());
     boolean lacksParts = lacksParts(item);
     if ((lacksParts && !mends) || !needs.isEmpty()) {
       missingItems.add(item.id());
@@ -340,8 +340,8 @@ final class Writes {
           }
           verifiedStore.admit(verified, new Batch());
         });
-    if (item instanceof Bundle bundle && !mends) {
-      quota.passOn(verifiedStore, bundle);
+    if (item.isContent() && !mends) {
+      quota.passOn(verifiedStore, item);
     }
     noteArrival(item);
     stored.addAdded(index);

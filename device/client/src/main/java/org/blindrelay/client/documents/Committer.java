@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.blindrelay.access.Role;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
@@ -16,7 +17,6 @@ import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Draft;
 import org.blindrelay.merge.PieceMark;
 import org.blindrelay.merge.SeenMark;
-import org.blindrelay.merge.SettledMark;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
@@ -43,10 +43,12 @@ final class Committer {
   private final DocumentSource.Shared shared;
   private final DocumentCache cache;
   private final PublicKey self;
+  private final AuthorClock clock;
   private boolean roomChecked;
   private long written;
 
-  Committer(DocumentSource.Shared shared, DocumentCache cache, PublicKey self) {
+  Committer(DocumentSource.Shared shared, DocumentCache cache, PublicKey self, AuthorClock clock) {
+    this.clock = clock;
     this.shared = shared;
     this.cache = cache;
     this.self = self;
@@ -111,7 +113,7 @@ final class Committer {
     Set<Hash> held = seen == null ? document.replay().held() : seen.held;
     Draft draft =
         (seen == null ? document.replay().merged() : seen.merged)
-            .edit(request.edit().andThen(edit -> mark(edit, tag, held, document)));
+            .edit(request.edit().andThen(edit -> mark(edit, tag, held)));
     if (base != null && base.held() != null) {
       Hash made =
           Tries.made(draft, self, seen == null ? document.replay().heldTips() : seen.later());
@@ -140,6 +142,26 @@ final class Committer {
     return edit.id();
   }
 
+  /** Commits a change that has effect only if it is made under a grant of that role. */
+  Hash commitAs(Role role, Address address, Consumer<Transaction> edit) {
+    checkWritable(address.space());
+    ChangeContext context = shared.keyring().writeContext(address.space(), role);
+    narrowFrontier(address);
+    List<Request> request = List.of(new Request(address, edit, List.of(), true, null));
+    return cache.with(address, document -> prepare(request, context, document)).get(0).get();
+  }
+
+  /** Makes an edit that is too large for one change, split on a copy. Returns its last change. */
+  Hash commitInPieces(Address address, Function<Document, List<Consumer<Transaction>>> split) {
+    List<Request> pieces =
+        cache.withCopy(address, copy -> split.apply(copy.replay().merged())).stream()
+            .map(piece -> new Request(address, piece, List.of(), true, null))
+            .toList();
+    List<Hash> changes = new ArrayList<>();
+    together(address.space(), () -> prepare(pieces).forEach(write -> changes.add(write.get())));
+    return changes.get(changes.size() - 1);
+  }
+
   /**
    * Makes edits of one document's present version into one, in as many changes. Nothing is written
    * until the results are called, which must be done in order and in this transaction.
@@ -158,8 +180,7 @@ final class Committer {
     List<Supplier<Hash>> writes = new ArrayList<>();
     for (Request request : requests) {
       boolean isLast = writes.size() == requests.size() - 1;
-      Consumer<Transaction> steps =
-          request.edit().andThen(edit -> mark(edit, null, held, document));
+      Consumer<Transaction> steps = request.edit().andThen(edit -> mark(edit, null, held));
       Draft draft = merged.edit(isLast ? steps : steps.andThen(PieceMark::add));
       Edit edit = encrypt(draft, context, document);
       if (!isLast) {
@@ -172,7 +193,9 @@ final class Committer {
 
   private Edit encrypt(Draft draft, ChangeContext context, LoadedDocument document) {
     DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
-    return Edit.of(draft, shared.cipher(), key, context, document.source.address.topic());
+    Address address = document.source.address;
+    return clock.stamp(
+        address, draft, timed -> Edit.of(timed, shared.cipher(), key, context, address.topic()));
   }
 
   private Hash store(
@@ -207,18 +230,12 @@ final class Committer {
     return edit.id();
   }
 
-  private static void mark(
-      Transaction edit, @Nullable String tag, Set<Hash> held, LoadedDocument document) {
+  private static void mark(Transaction edit, @Nullable String tag, Set<Hash> held) {
     if (tag != null) {
       WriteMark.add(edit, tag);
     }
     if (!held.isEmpty()) {
       SeenMark.add(edit, held);
-    }
-    try {
-      SettledMark.add(edit, new StoredPast(document.source, false));
-    } catch (StoredPast.Unavailable | TooLargeException e) {
-      // The mark only saves time, so the edit goes without it.
     }
   }
 

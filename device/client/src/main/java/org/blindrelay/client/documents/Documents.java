@@ -2,6 +2,7 @@ package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -41,10 +42,10 @@ public final class Documents {
   final DocumentSource.Shared shared;
   final DocumentCache cache;
   final Committer committer;
+  final AuthorClock clock;
   final Upkeep upkeep;
   final Previews previews;
   final Uploads uploads;
-  final CrossedUndos crossedUndos;
 
   /** Told of a space when its first record arrives, ahead of its bundles. Thread-safe. */
   final List<Consumer<Hash>> newSpaceListeners = new CopyOnWriteArrayList<>();
@@ -61,6 +62,7 @@ public final class Documents {
       Keyring keyring,
       Signer signer,
       Random random,
+      Supplier<@Nullable Instant> time,
       int bundleLimit) {
     Engine engine = verifiedStore.store().engine();
     UnsignedChanges backlog = new UnsignedChanges(engine, outbox, signer, bundleLimit);
@@ -68,11 +70,11 @@ public final class Documents {
         new DocumentSource.Shared(
             verifiedStore, outbox, keyring, new ChangeCipher(random), new BundleReader(), backlog);
     cache = new DocumentCache(shared);
-    committer = new Committer(shared, cache, signer.publicKey());
+    clock = new AuthorClock(time);
+    committer = new Committer(shared, cache, signer.publicKey(), clock);
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
     uploads = new Uploads(verifiedStore, signer.publicKey());
-    crossedUndos = new CrossedUndos(this, engine, signer.publicKey());
     verifiedStore.observe(this::arrived);
   }
 
@@ -106,7 +108,6 @@ public final class Documents {
 
   /** Does one step of upkeep, and returns whether more is left. */
   public boolean afterSync() {
-    crossedUndos.due().forEach(crossedUndos::complete);
     return upkeep.step(false);
   }
 
@@ -148,9 +149,13 @@ public final class Documents {
     erase(space, EnumSet.allOf(Rows.class));
   }
 
-  /** The same, but for what no sync would bring back: leftovers, and the names of versions. */
+  /**
+   * The same, but for what no sync would bring back: leftovers, the names of versions, and which
+   * edits are undone.
+   */
   public void free(Hash space) {
-    erase(space, EnumSet.complementOf(EnumSet.of(Rows.LEFTOVERS, Rows.VERSION_NAME)));
+    erase(
+        space, EnumSet.complementOf(EnumSet.of(Rows.LEFTOVERS, Rows.VERSION_NAME, Rows.REVERSAL)));
   }
 
   private void erase(Hash space, Set<Rows> kinds) {
@@ -158,6 +163,7 @@ public final class Documents {
     for (Rows rows : kinds) {
       Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
     }
+    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
     upkeep.forget(space);
     reload();
   }
@@ -172,6 +178,7 @@ public final class Documents {
       batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
     }
     engine.write(batch);
+    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
     upkeep.forget(space);
     upkeep.takeUpDue();
   }
@@ -182,7 +189,6 @@ public final class Documents {
     cache.clear();
     upkeep.reload();
     previews.reload();
-    crossedUndos.reload();
     shared.backlog().reload();
     shared.bundles().reload();
   }
@@ -197,7 +203,7 @@ public final class Documents {
     return editing;
   }
 
-  void checkNotEditing() {
+  public void checkNotEditing() {
     if (editing) {
       throw new BlindrelayException(
           "an edit function called a document; use only the transaction that it is given");
@@ -248,7 +254,6 @@ public final class Documents {
     if (item instanceof Bundle bundle) {
       shared.backlog().arrived(bundle);
       shared.bundles().arrived(bundle);
-      crossedUndos.arrived(bundle);
     } else if (item.id().equals(item.space()) && shared.keyring().whyBehind(item.space()) != null) {
       newSpaceListeners.forEach(listener -> listener.accept(item.space()));
     }

@@ -1,12 +1,16 @@
 package org.blindrelay.client.documents;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
@@ -34,10 +38,16 @@ final class ShortDocument {
   private final ChangeCipher cipher;
   private final Function<String, Topic> topics;
   private final Map<Hash, ContentKey> epochKeys = new HashMap<>();
+  private final Hash space;
+
+  /** For each change, the records by right of which it may sign the document off. */
+  private final List<Set<Hash>> rights = new ArrayList<>();
+
   private final List<Change> changes = new ArrayList<>();
 
   private ShortDocument(DocumentSource source) {
     topic = source.address.topic();
+    space = source.address.space();
     cipher = source.shared.cipher();
     topics = source.shared.keyring().topics(source.address.space());
   }
@@ -66,6 +76,9 @@ final class ShortDocument {
       }
       document.epochKeys.put(slice.epoch(), key);
       document.changes.addAll(slice.changes());
+      Set<Hash> rights =
+          source.shared.keyring().approvals().rightsOf(slice.header().context(), slice.bundle());
+      document.rights.addAll(Collections.nCopies(slice.changes().size(), rights));
       if (document.bytes() > MAX_BYTES) {
         return null;
       }
@@ -77,18 +90,29 @@ final class ShortDocument {
     return changes.stream().mapToInt(change -> change.ciphertext().length).sum();
   }
 
+  interface Reader<T> {
+    T read(Document merged, Past past, Supplier<Seals> seals);
+  }
+
   /** Merges it, and hands the result and its history to the reader. */
-  <T> T merge(BiFunction<Document, Past, T> reader) {
+  <T> T merge(Reader<T> reader) {
     Map<Hash, DocumentKey> own = new HashMap<>();
     epochKeys.forEach((epoch, key) -> own.put(epoch, DocumentKey.of(key, topic)));
     DocumentKeys keys = new DocumentKeys(cipher.fork(), own::get);
-    Document merged = new Document(name -> DocumentNames.isOf(topic, name, topics));
+    Predicate<String> isName = name -> DocumentNames.isOf(topic, name, topics);
+    Document merged = new Document(isName);
     List<org.blindrelay.merge.Change> opened = new ArrayList<>();
     for (Change change : changes) {
       DocumentKey key = Objects.requireNonNull(own.get(change.context().epoch()));
       opened.add(keys.decrypt(key, change, false));
     }
     PieceMark.finished(opened).forEach(merged::apply);
-    return reader.apply(merged, opened::forEach);
+    return reader.read(merged, opened::forEach, () -> seals(opened, isName));
+  }
+
+  private Seals seals(List<org.blindrelay.merge.Change> opened, Predicate<String> isName) {
+    Seals seals = new Seals(space, isName);
+    IntStream.range(0, opened.size()).forEach(i -> seals.offer(opened.get(i), () -> rights.get(i)));
+    return seals;
   }
 }

@@ -1,8 +1,12 @@
 package org.blindrelay.client.documents;
 
+import static java.util.stream.Collectors.toList;
+
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,12 +15,15 @@ import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SignOff;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Conflict;
@@ -26,7 +33,7 @@ import org.blindrelay.merge.Past;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.SnapshotIndex;
-import org.blindrelay.store.Batch;
+import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
@@ -50,6 +57,7 @@ public final class SpaceReader {
       DocumentStatus status,
       boolean hasConflicts,
       boolean isTooLarge,
+      SignOff.State signOff,
       Hash digest) {
     public boolean exists() {
       return value != null || isTooLarge;
@@ -58,12 +66,12 @@ public final class SpaceReader {
     /** The same document with so many held bundles, which show in nothing else but are news. */
     Shown holding(long bundles) {
       Hash withHeld = new Encoder().id(digest).varint(bundles).hash();
-      return new Shown(name, value, json, status, hasConflicts, isTooLarge, withHeld);
+      return new Shown(name, value, json, status, hasConflicts, isTooLarge, signOff, withHeld);
     }
 
     /** The same document without its value, as when that is too large to index. */
     public Shown tooLarge() {
-      return new Shown(name, null, "", status, false, true, digest);
+      return new Shown(name, null, "", status, false, true, signOff, digest);
     }
   }
 
@@ -74,6 +82,9 @@ public final class SpaceReader {
    * @param shown needs no lock, and may run on any thread
    */
   public record Reading(int size, Supplier<Shown> shown) {}
+
+  /** Stands for a space's id in the keys of the catalog of all spaces. */
+  public static final Hash ALL_SPACES = Hash.ZERO;
 
   private final Documents documents;
   private final DocumentSource.Shared shared;
@@ -99,17 +110,19 @@ public final class SpaceReader {
     return new Encoder().u8('q').u8('i');
   }
 
+  public static boolean isCatalogKey(byte[] key) {
+    return Rows.CATALOG.isKindOf(key);
+  }
+
   /** If a row belongs to a catalog, deletes all of that catalog. */
   public static void dropCatalogOf(byte[] key, Engine engine) {
-    if (Rows.CATALOG.isKindOf(key)) {
+    if (isCatalogKey(key)) {
       dropCatalog(Rows.parse(key).hash(), engine);
     }
   }
 
   public static void dropCatalog(Hash space, Engine engine) {
-    Batch batch = new Batch();
-    batch.deleteAll(engine, Engine.Table.PRIVATE, catalogKey(space).toBytes());
-    engine.write(batch);
+    Deletion.inPages(engine, Engine.Table.PRIVATE, catalogKey(space).toBytes());
   }
 
   /** The present view. Its cost follows the outbox and the held bundles, not the log. */
@@ -126,7 +139,15 @@ public final class SpaceReader {
     List<Change> unsealed = shared.backlog().changes(space);
     Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
     int end = Math.toIntExact(store().end().position());
-    return new LogView(end, unsaved, held, damaged(), lacked, last, previews());
+    return new LogView(
+        end,
+        unsaved,
+        held,
+        damaged(),
+        lacked,
+        last,
+        previews(),
+        shared.keyring().approvals().version(space));
   }
 
   /** The one part of a view that reading documents can change. */
@@ -158,7 +179,10 @@ public final class SpaceReader {
     List<Change> unsealed = shared.backlog().changes(space);
     Hash seen = earlier.lastUnsealed();
     boolean keyCame = !now.lackedKeys().containsAll(earlier.lackedKeys());
-    int known = seen == null || keyCame ? 0 : Slice.indexOf(unsealed, seen) + 1;
+    int known =
+        seen == null || keyCame || !now.approvals().equals(earlier.approvals())
+            ? 0
+            : Slice.indexOf(unsealed, seen) + 1;
     unsealed.subList(known, unsealed.size()).forEach(change -> changed.add(change.document()));
     if (!earlier.previews().equals(now.previews())) {
       changed.addAll(earlier.previews().keySet());
@@ -209,7 +233,9 @@ public final class SpaceReader {
     if (brief != null) {
       return new Reading(
           brief.bytes(),
-          () -> brief.merge((merged, past) -> show(merged, past, status, false, false)));
+          () ->
+              brief.merge(
+                  (merged, past, seals) -> show(merged, past, seals, status, false, false)));
     }
     Shown shown = show(address, status, isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
@@ -217,19 +243,31 @@ public final class SpaceReader {
 
   private Shown show(Address address, DocumentStatus status, boolean isPreview, LogView view) {
     try {
-      Past past = new StoredPast(new DocumentSource(shared, address), isPreview);
+      StoredPast past = new StoredPast(new DocumentSource(shared, address), isPreview);
       boolean isForked = documents.fork(address) != null;
       return documents.show(
-          address, false, merged -> show(merged, past, status, isPreview, isForked));
+          address, false, merged -> show(merged, past, past::seals, status, isPreview, isForked));
     } catch (TooLargeException e) {
       String name = new DocumentSource(shared, address).firstName().orElse(null);
       return new Shown(
-          name, null, "", status, false, true, new Encoder().varint(view.end()).hash());
+          name,
+          null,
+          "",
+          status,
+          false,
+          true,
+          SignOff.State.UNKNOWN,
+          new Encoder().varint(view.end()).hash());
     }
   }
 
   private static Shown show(
-      Document merged, Past past, DocumentStatus status, boolean isPreview, boolean isForked) {
+      Document merged,
+      Past past,
+      Supplier<Seals> seals,
+      DocumentStatus status,
+      boolean isPreview,
+      boolean isForked) {
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
@@ -239,9 +277,20 @@ public final class SpaceReader {
     Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
     seen.string(status.name()).string(conflicts.toString());
     merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
+    SignOff.State signOff = Seals.stateOf(merged, json, !conflicts.isEmpty(), seals);
+    if (signOff != SignOff.State.UNSIGNED) {
+      seen.string(signOff.name());
+    }
     boolean isTooLarge = exists && value == null;
     return new Shown(
-        name, value, json, status, isForked || !conflicts.isEmpty(), isTooLarge, seen.hash());
+        name,
+        value,
+        json,
+        status,
+        isForked || !conflicts.isEmpty(),
+        isTooLarge,
+        signOff,
+        seen.hash());
   }
 
   static List<Conflict> conflicts(Document merged, StoredPast past) {
@@ -263,6 +312,28 @@ public final class SpaceReader {
   /** The value of a document that exists. */
   public JsonObject valueOf(Topic document) {
     return documents.show(new Address(space, document), false, merged -> merged.value());
+  }
+
+  /** The devices whose changes to a document are not held, in order of name. It decrypts none. */
+  public List<AllSpaces.Author> authors(Topic document) {
+    DocumentSource source = new DocumentSource(shared, new Address(space, document));
+    Set<PublicKey> devices = new HashSet<>();
+    source.unsealed().forEach(change -> devices.add(change.context().author()));
+    source.visit(
+        0,
+        (bundle, slice) -> {
+          if (slice != null && !source.isHeld(slice)) {
+            devices.add(slice.header().context().author());
+          }
+          return true;
+        });
+    return devices.stream()
+        .map(
+            device ->
+                new AllSpaces.Author(
+                    source.nameOf(device), device, shared.keyring().personOf(space, device)))
+        .sorted(Comparator.comparing(AllSpaces.Author::name))
+        .collect(toList());
   }
 
   /** Why the space's documents may lack some edits, or be other than their history has them. */

@@ -16,16 +16,20 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.client.Conflict;
+import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Form;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Revision;
+import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.Version;
 import org.blindrelay.client.lines.Pieces;
@@ -42,6 +46,7 @@ import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.merge.WriteMark;
 import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 /** The public handle. It takes the device's lock for each call, but never while streaming. */
 final class StoredDocument implements Document {
   private static final int REVISION_BYTES = 256;
+  private static final String NONE_NAMED = "no edit was named; take some from the history";
 
   private final Documents documents;
   private final SyncHost host;
@@ -105,6 +111,26 @@ final class StoredDocument implements Document {
   @Override
   public List<HeldEdits> held() {
     return locked(() -> HeldWork.of(source()));
+  }
+
+  @Override
+  public SignOffs signOffs() {
+    return new StoredSignOffs(this, documents, host, space);
+  }
+
+  @Override
+  public Optional<Form> form() {
+    JsonObject naming = new JsonObject();
+    get("/" + Form.KEY).ifPresent(id -> naming.add(Form.KEY, id));
+    return new StoredForms(documents, host, space).of(naming);
+  }
+
+  @Override
+  public List<Form.Problem> problems() {
+    return viewExisting(
+            merged ->
+                new FixedVersion(merged.value(), merged.attachments(), documents, host, space))
+        .problems();
   }
 
   @Override
@@ -226,67 +252,59 @@ final class StoredDocument implements Document {
 
   @Override
   public boolean canUndo() {
-    return locked(() -> endsWithEdit() || has(UndoLog::nextUndo));
+    return locked(() -> !new UndoLog(source()).nextUndo().isEmpty());
   }
 
   @Override
   public boolean canRedo() {
-    return locked(() -> !endsWithEdit() && has(UndoLog::nextRedo));
+    return locked(() -> !new UndoLog(source()).nextRedo().isEmpty());
   }
 
   @Override
   public Hash undo() {
-    return reverse(UndoLog::nextUndo, "this device has made no edit of " + quoted() + " to undo");
+    return reverse(
+        UndoLog::nextUndo, null, "this device has no edit of " + quoted() + " left to undo");
   }
 
   @Override
   public Hash undo(Collection<Hash> changes) {
-    return reverse(log -> changes, "no edit was named; take some from the history");
+    return reverse(log -> log.named(changes), null, NONE_NAMED);
   }
 
   @Override
   public Hash undo(Collection<Hash> changes, String id) {
     Encoder request = new Encoder().string(id).string("undo").ids(changes);
-    return locked(() -> Tries.once(source(), request, () -> undo(changes)));
+    return reverse(log -> log.named(changes), request, NONE_NAMED);
   }
 
   @Override
   public Hash redo() {
-    return reverse(UndoLog::nextRedo, quoted() + " has no undo since its last edit here to redo");
+    return reverse(
+        UndoLog::nextRedo, null, quoted() + " has no undo since its last edit here to redo");
   }
 
-  private Hash reverse(Function<UndoLog, Collection<Hash>> choice, String ifNone) {
-    return locked(
+  /** A refusal is thrown outside the transaction, which must commit the dropping of its step. */
+  private Hash reverse(
+      Function<UndoLog, List<Hash>> choice, @Nullable Encoder request, String ifNone) {
+    Supplier<Hash> write =
         () -> {
           requireHistory();
           viewWhole(merged -> merged);
-          UndoLog.Step step =
-              askUndoLog(
-                  choice,
-                  log -> {
-                    Collection<Hash> changes = choice.apply(log);
-                    if (changes.isEmpty()) {
-                      throw new BlindrelayException(ifNone);
-                    }
-                    return log.reverse(changes);
-                  });
-          Hash reversal = documents.crossedUndos.commit(address(), step.edit());
-          step.record(source(), reversal);
-          return reversal;
-        });
-  }
-
-  private boolean has(Function<UndoLog, Collection<Hash>> choice) {
-    return askUndoLog(choice, log -> !choice.apply(log).isEmpty());
-  }
-
-  private boolean endsWithEdit() {
-    return UndoLog.endsWithEdit(source(), host.signer().publicKey(), latest());
-  }
-
-  private <T> T askUndoLog(
-      Function<UndoLog, Collection<Hash>> choice, Function<UndoLog, T> question) {
-    return UndoLog.ask(source(), host.signer().publicKey(), latest(), choice, question);
+          return new Undoer(documents, source()).takeBack(choice, ifNone);
+        };
+    Supplier<Hash> outcome =
+        locked(
+            () -> {
+              try {
+                Hash change = request == null ? write.get() : Tries.once(source(), request, write);
+                return () -> change;
+              } catch (UndoRefusedException refusal) {
+                return () -> {
+                  throw refusal;
+                };
+              }
+            });
+    return outcome.get();
   }
 
   @Override
@@ -316,12 +334,7 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash resolve(String conflict, int choice) {
-    return locked(
-        () -> {
-          Hash change = choose(new Resolution(conflict, choice, past()));
-          documents.crossedUndos.chose(address());
-          return change;
-        });
+    return locked(() -> choose(new Resolution(conflict, choice, past())));
   }
 
   @Override
@@ -335,13 +348,7 @@ final class StoredDocument implements Document {
     try {
       return commit(choice, List.of(), true);
     } catch (Edit.TooLong | Draft.Full e) {
-      List<Committer.Request> pieces = new ArrayList<>();
-      withCopy(copy -> Pieces.of(choice, copy)).forEach(piece -> pieces.add(request(piece)));
-      List<Hash> changes = new ArrayList<>();
-      documents.committer.together(
-          space,
-          () -> documents.committer.prepare(pieces).forEach(write -> changes.add(write.get())));
-      return changes.get(changes.size() - 1);
+      return documents.committer.commitInPieces(address(), copy -> Pieces.of(choice, copy));
     }
   }
 
@@ -387,9 +394,18 @@ final class StoredDocument implements Document {
 
   @Override
   public void history(Consumer<Revision> reader) {
+    readHistory(entry -> reader.accept(entry.revision()));
+  }
+
+  @Override
+  public void historyWithValues(BiConsumer<Revision, List<Difference>> reader) {
+    ValueHistory values = new ValueHistory();
+    readHistory(entry -> reader.accept(entry.revision(), values.apply(entry.change())));
+  }
+
+  private void readHistory(Consumer<HistoryReader.Entry> reader) {
     try (HistoryReader changes = locked(() -> new HistoryReader(withHistory()))) {
-      Supplier<List<Revision>> next = () -> History.revisions(changes.next(), this::nameOf);
-      for (List<Revision> some = locked(next); !some.isEmpty(); some = locked(next)) {
+      for (var some = locked(changes::next); !some.isEmpty(); some = locked(changes::next)) {
         some.forEach(reader);
       }
     }
@@ -421,11 +437,21 @@ final class StoredDocument implements Document {
 
   @Override
   public Consumer<Transaction> backTo(List<Hash> changes) {
-    if (changes.isEmpty()) {
+    History history = historyFor(changes);
+    List<Hash> heads = headsOf(changes);
+    return new Rollback(history.at(heads, spelling()::equals), history.upTo(heads)::forEach);
+  }
+
+  @Override
+  public Consumer<Transaction> backToDespiteConflicts(List<Hash> changes) {
+    return Rollback.confirmed(historyFor(changes).at(headsOf(changes), spelling()::equals));
+  }
+
+  private History historyFor(List<Hash> version) {
+    if (version.isEmpty()) {
       throw new BlindrelayException("no version was named; take a change from the history");
     }
-    return new Rollback(
-        locked(() -> History.of(withHistory())).at(headsOf(changes), spelling()::equals));
+    return locked(() -> History.of(withHistory()));
   }
 
   @Override
@@ -524,9 +550,7 @@ final class StoredDocument implements Document {
   }
 
   private Hash commit(Committer.Request request) {
-    Hash change = documents.committer.commit(request);
-    documents.crossedUndos.edited(address());
-    return change;
+    return documents.committer.commit(request);
   }
 
   Committer.Request request(Consumer<Transaction> edit) {
@@ -596,7 +620,7 @@ final class StoredDocument implements Document {
     return documents.locked(host, action);
   }
 
-  private DocumentSource withHistory() {
+  DocumentSource withHistory() {
     requireHistory();
     return source();
   }

@@ -13,6 +13,7 @@ import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
@@ -40,7 +41,10 @@ public final class DeviceKeyring implements Keyring {
   private final Trust trust;
   private final Quarantine quarantine;
   private final MemberNames names;
+  private final Approvals approvals;
   private final Map<Hash, Choice> choices = new LruMap<>(MAX_CACHED_SPACES);
+
+  private final Map<Hash, Facts> people = new LruMap<>(MAX_CACHED_SPACES);
 
   DeviceKeyring(
       VerifiedStore verifiedStore,
@@ -58,6 +62,7 @@ public final class DeviceKeyring implements Keyring {
     this.recorder = recorder;
     this.quarantine = quarantine;
     this.names = new MemberNames(keys);
+    this.approvals = new Approvals(verifiedStore, keys, quarantine);
   }
 
   @Override
@@ -105,6 +110,17 @@ public final class DeviceKeyring implements Keyring {
       choices.put(space, choice);
     }
     return choice.context;
+  }
+
+  @Override
+  public ChangeContext writeContext(Hash space, Role role) {
+    Hash grant = recorder.authority(verifiedStore.access(space), role);
+    return ChangeContext.of(space, self, grant, writeContext(space).epoch());
+  }
+
+  @Override
+  public Approvals approvals() {
+    return approvals;
   }
 
   /** The context in which another writer, knowing what this device knows, would write. */
@@ -197,6 +213,20 @@ public final class DeviceKeyring implements Keyring {
   }
 
   @Override
+  public @Nullable String personOf(Hash space, PublicKey device) {
+    String person = people(space).get(Fact.owner(device));
+    return person.isEmpty() ? null : person;
+  }
+
+  Facts people(Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    byte[] grounds = new Encoder().varint(access.rights().removals().size()).toBytes();
+    return people
+        .computeIfAbsent(space, unused -> new Facts(keys))
+        .catchUp(access, grounds, note -> access.rights().stands(note.id()));
+  }
+
+  @Override
   public @Nullable String whyBehind(Hash space) {
     return coverage.whyBehind(space);
   }
@@ -217,6 +247,7 @@ public final class DeviceKeyring implements Keyring {
 
   void reload() {
     choices.clear();
+    people.clear();
     keys.reload();
     quarantine.reload();
   }

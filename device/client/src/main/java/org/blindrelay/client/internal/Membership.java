@@ -57,7 +57,12 @@ public final class Membership {
       if (role != null && !isRecoveryKey(device) && !workspace.trust.list().isRevoked(device)) {
         Hash grant = requireNonNull(Recorder.grantOf(access, device, role));
         members.add(
-            new Member(nameOf(device), device, role, nameOf(access.record(grant).author())));
+            new Member(
+                nameOf(device),
+                device,
+                role,
+                nameOf(access.record(grant).author()),
+                workspace.keyring.personOf(space, device)));
       }
     }
     members.sort(Comparator.comparing(Member::name).thenComparing(Member::id));
@@ -92,6 +97,8 @@ public final class Membership {
     requireRemovable(demoted);
     grantees.forEach(each -> Demotions.carryOver(workspace, access, each.keys().id()));
     recordGrants(grantees);
+    workspace.staffing.name(
+        space, grantees.stream().map(each -> each.keys().id()).collect(toList()));
     Demotions.noteSeen(workspace, access(), demoted);
   }
 
@@ -384,9 +391,16 @@ public final class Membership {
             "Bundle " + bundle.brief() + " is not held. 'space held' lists those that are.");
       }
     }
-    for (List<Hash> some : Chunks.of(new ArrayList<>(new TreeSet<>(bundles)), MAX_LISTED_IDS)) {
+    recordAdmissions(bundles);
+  }
+
+  /** Gives effect to held bundles, or to records that a removal undercuts. */
+  void recordAdmissions(Collection<Hash> items) {
+    Hash authority = workspace.recorder.authority(access(), Role.ADMIN);
+    for (List<Hash> some : Chunks.of(new ArrayList<>(new TreeSet<>(items)), MAX_LISTED_IDS)) {
       Hash admission =
-          workspace.recorder.record(space, new Action.Admit(some), Wrapping.NONE, new Batch());
+          workspace.recorder.record(
+              space, authority, new Action.Admit(some), Wrapping.NONE, new Batch());
       Recalls.publish(admission, some, access(), workspace);
     }
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -43,12 +44,14 @@ public final class Workspace {
   final Coverage coverage;
   final Directory directory;
   final Administration administration;
+  final Staffing staffing;
 
   Workspace(
       Engine engine,
       Identity identity,
       Organization organization,
       Random random,
+      Supplier<@Nullable Instant> clock,
       int bundleLimit,
       Supplier<@Nullable ClusterMap> cluster) {
     this.engine = engine;
@@ -70,9 +73,11 @@ public final class Workspace {
     keyring =
         new DeviceKeyring(verifiedStore, holds, identity.id(), keys, recorder, coverage, trust);
     documents =
-        new Documents(verifiedStore, outbox, keyring, identity.signer(), random, bundleLimit);
+        new Documents(
+            verifiedStore, outbox, keyring, identity.signer(), random, clock, bundleLimit);
     directory = new Directory(this);
     administration = new Administration(this);
+    staffing = new Staffing(this);
   }
 
   /** Makes good what damage has left, as far as this device can by itself. */
@@ -91,6 +96,10 @@ public final class Workspace {
 
   public Administration administration() {
     return administration;
+  }
+
+  public Staffing staffing() {
+    return staffing;
   }
 
   public Revoker revoker() {
@@ -133,5 +142,6 @@ public final class Workspace {
     revocations.reload();
     keyring.reload();
     documents.reload();
+    staffing.reload();
   }
 }

@@ -2,6 +2,7 @@ package org.blindrelay.client.documents;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
@@ -18,6 +19,7 @@ import org.blindrelay.client.lines.Importer;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -154,20 +156,20 @@ class LargeImportTest {
   }
 
   @Test
-  void onceItsLastChangeIsUndoneItsOthersJoinNoLaterEdit() {
+  void namingItsLastChangeUndoesAllOfIt() {
+    laptop.report().put("{\"title\": \"old\"}");
     load(laptop, report(300, "x".repeat(1000)));
     laptop.report().undo(laptop.report().heads());
-    String rest = laptop.report().json();
     laptop.report().edit(edit -> edit.set("/title", "new"));
     laptop.report().undo();
-    assertThat(laptop.report().json()).isEqualTo(rest);
+    assertThat(laptop.report().json()).isEqualTo("{\"title\":\"old\"}");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRemovedSectionOfAnySizeIsBroughtBackOnce(boolean isChosenTwice) {
     JsonObject value = new JsonObject();
-    value.add("hull", report(300, "x".repeat(1000)));
+    value.add("hull", report(30, "x".repeat(10_000)));
     load(laptop, value);
     tablet.pullFrom(laptop);
     laptop.report().edit(edit -> edit.remove("/hull"));
@@ -185,12 +187,15 @@ class LargeImportTest {
       tablet.pullFrom(laptop);
       tablet.keepUp();
     }
+    // Two choices bring back each row twice, as a conflict.
+    assertThat(laptop.report().conflicts().isEmpty()).isEqualTo(!isChosenTwice);
+    for (int row = 0; isChosenTwice && row < 30; row++) {
+      laptop.report().resolve(laptop.report().conflicts().get(0).id(), 1);
+    }
     assertThat(laptop.report().json()).isEqualTo(edited);
     assertThat(laptop.report().conflicts()).isEmpty();
     if (!isChosenTwice) {
-      tablet.report().undo();
-      assertThat(tablet.report().json()).isEqualTo("{}");
-      assertThat(tablet.report().conflicts()).hasSize(1);
+      assertThatThrownBy(tablet.report()::undo).isInstanceOf(UndoRefusedException.class);
     }
   }
 
