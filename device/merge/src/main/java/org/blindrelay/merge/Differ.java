@@ -45,7 +45,8 @@ public final class Differ {
     this(editor, null, lineages);
   }
 
-  private Differ(Editor editor, @Nullable Listener listener, @Nullable Map<JsonElement, Lineage> lineages) {
+  private Differ(
+      Editor editor, @Nullable Listener listener, @Nullable Map<JsonElement, Lineage> lineages) {
     this.lineages = lineages;
     this.editor = editor;
     this.listener = listener;
@@ -71,7 +72,10 @@ public final class Differ {
       updateMap(location, pointer, object);
     } else if (location.is(ValueType.LIST) && wanted instanceof JsonArray array) {
       updateList(location, pointer, array);
-    } else if (location.is(ValueType.TEXT) && location.length() > 0 && Json.isString(wanted) && !goesBackOverMix(location)) {
+    } else if (location.is(ValueType.TEXT)
+        && location.length() > 0
+        && Json.isString(wanted)
+        && !goesBackOverMix(location)) {
       // An empty string is overwritten instead: two people who fill in a blank field conflict.
       updateText(location, pointer, Json.checkText(wanted.getAsString()));
     } else if (!Json.equal(location.toJson(), wanted)) {
@@ -132,7 +136,11 @@ public final class Differ {
   }
 
   private void updateList(Location list, String pointer, JsonArray wanted) {
-    RowPairing pairing = RowPairing.of(list.toJson().getAsJsonArray(), wanted, (old, row) -> areKnownToDiffer(list, old.index, wanted.get(row.index)));
+    RowPairing pairing =
+        RowPairing.of(
+            list.toJson().getAsJsonArray(),
+            wanted,
+            (old, row) -> areKnownToDiffer(list, old.index, wanted.get(row.index)));
     int[] oldIndexes = pairing.oldIndexes();
     List<Location> had = new ArrayList<>();
     BitSet kept = new BitSet();
@@ -142,7 +150,8 @@ public final class Differ {
     Arrays.stream(oldIndexes).filter(old -> old != RowPairing.NEW).forEach(kept::set);
     Map<Integer, Lineage> inherited =
         listener == null
-            ? new Heirs(list.slot().list(), pairing, editor.history()).among(wanted, lineages == null ? Map.of() : lineages)
+            ? new Heirs(list.slot().list(), pairing, editor.history())
+                .among(wanted, lineages == null ? Map.of() : lineages)
             : Map.of();
     for (int i = had.size() - 1; i >= 0; i--) {
       if (!kept.get(i)) {

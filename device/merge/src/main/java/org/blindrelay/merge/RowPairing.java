@@ -88,7 +88,9 @@ final class RowPairing {
     this.isLabelled = columns.areLabelled(before) && columns.areLabelled(after);
   }
 
-  /** An old and a new row that the caller knows to be different are paired only if they are equal. */
+  /**
+   * An old and a new row that the caller knows to be different are paired only if they are equal.
+   */
   static RowPairing of(JsonArray before, JsonArray after, BiPredicate<Row, Row> areDifferent) {
     RowPairing pairing = new RowPairing(Row.of(before), Row.of(after), areDifferent);
     pairing.pairAll();

@@ -6,10 +6,10 @@ import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edits that make up one change. Places are JSON Pointers, and reads see earlier edits. A call

@@ -94,7 +94,8 @@ final class Wordings {
     BitSet gained = shownIn(later.version);
     gained.andNot(shownIn(earlier.version));
     int node = later.version.latest();
-    return gained.stream().anyMatch(i -> !history.haveOneAuthor(node, transcript.runAt(i).inserter()));
+    return gained.stream()
+        .anyMatch(i -> !history.haveOneAuthor(node, transcript.runAt(i).inserter()));
   }
 
   /** Whether one author only typed on from one side to the other, as between two live syncs. */
