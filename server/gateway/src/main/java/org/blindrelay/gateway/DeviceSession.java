@@ -152,7 +152,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   }
 
   private boolean mayEndRestore() {
-    return revocations.lease.awaitsAdministrator()
+    return revocations.awaits(device)
         && credential.isAdministrator()
         && account.equals(device)
         && revocations.list().shutOutBy(credential) == null;
