@@ -58,7 +58,7 @@ class CompactionsTest {
   private void rush(int seconds) throws RocksDBException {
     for (int second = 0; second < seconds; second++) {
       IndexBatch batch = new IndexBatch(1);
-      batch.put(index.id(Family.INDEX), new byte[1], new byte[1]);
+      batch.add(index.id(Family.INDEX), new byte[1], new byte[1]);
       index.write(batch.finish(index.id(Family.POSITION)));
       index.flush();
       written += Compactions.RUSH_BYTES_PER_SECOND;
