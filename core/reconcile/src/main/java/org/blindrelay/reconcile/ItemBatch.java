@@ -136,7 +136,7 @@ final class ItemBatch {
       return;
     }
     for (Hash id : verifiedStore.reachableParts(space.id(), roots)) {
-      byte[] body = space.partToSend(id);
+      byte[] body = space.part(id);
       if (body == null || totalBytes + body.length > budget) {
         return;
       }
@@ -160,7 +160,7 @@ final class ItemBatch {
     byte[] encoded = left >= 0 && weight(entry) > room ? space.bodyToSend(entry.position()) : null;
     List<Hash> parts = encoded == null ? List.of() : ridingParts(encoded);
     for (int i = 0; i < parts.size() && left >= 0; i++) {
-      byte[] body = space.partToSend(parts.get(i));
+      byte[] body = space.part(parts.get(i));
       left -= body == null ? 0 : body.length;
     }
     return left >= 0;
@@ -193,7 +193,7 @@ final class ItemBatch {
     byte[] encoded = space.bodyToSend(position);
     if (encoded != null && partsToo) {
       for (Hash part : ridingParts(encoded)) {
-        byte[] body = space.partToSend(part);
+        byte[] body = space.part(part);
         if (body != null) {
           makeRoom(body.length);
           frame.addParts(Wire.bytes(body));
@@ -215,7 +215,7 @@ final class ItemBatch {
   }
 
   private byte @Nullable [] part(Hash id) {
-    byte[] body = recheck ? space.part(id) : space.partToSend(id);
+    byte[] body = space.part(id);
     if (body != null && recheck && !Part.isEncodingOf(id, body)) {
       space.markPartDamaged(id);
       return null;

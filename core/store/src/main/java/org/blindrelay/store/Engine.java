@@ -40,14 +40,6 @@ public interface Engine extends AutoCloseable {
     }
   }
 
-  /**
-   * As {@link #getUnlessDamaged}, for a body that is about to be sent on. It may be a copy of what
-   * an earlier call read, so it says nothing about the disk.
-   */
-  default byte @Nullable [] bodyToSend(byte[] key) {
-    return getUnlessDamaged(Table.BODIES, key);
-  }
-
   /** Visits the rows from {@code from} up to but not including {@code to}. */
   void scan(Table table, byte[] from, byte[] to, Visitor visitor);
 

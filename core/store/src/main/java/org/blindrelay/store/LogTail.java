@@ -1,13 +1,17 @@
 package org.blindrelay.store;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last entries of one space's log, with no gaps and up to its end, or none. They are packed in
- * two arrays, so that keeping many costs the collector little.
+ * arrays, so that keeping many costs the collector little. With them go the handles of their
+ * bodies, and what the index said of ids that were not among them.
  */
 final class LogTail {
   static final int MAX_ENTRIES = 1024;
@@ -16,12 +20,18 @@ final class LogTail {
   private static final int OVERHEAD_BYTES = 128;
   private static final byte[] NO_ROWS = {};
   private static final int[] NO_TAGS = {};
+  private static final long[] NO_BODIES = {};
+  private static final int LOOKUP_BYTES = 128;
 
   private byte[] rows = NO_ROWS;
 
   /** Each id's hash code, to search by. */
   private int[] tags = NO_TAGS;
 
+  /** Handles in the {@link BodyRing}. */
+  private long[] bodies = NO_BODIES;
+
+  private Map<Hash, Long> idRows = new HashMap<>();
   private int count;
 
   int count() {
@@ -29,12 +39,17 @@ final class LogTail {
   }
 
   int bytes() {
-    return OVERHEAD_BYTES + rows.length + tags.length * Integer.BYTES;
+    return OVERHEAD_BYTES
+        + rows.length
+        + tags.length * (Integer.BYTES + Long.BYTES)
+        + idRows.size() * LOOKUP_BYTES;
   }
 
   void clear() {
     rows = NO_ROWS;
     tags = NO_TAGS;
+    bodies = NO_BODIES;
+    idRows = new HashMap<>();
     count = 0;
   }
 
@@ -75,6 +90,31 @@ final class LogTail {
     return -1;
   }
 
+  long body(int back) {
+    return bodies[count - 1 - back];
+  }
+
+  void setBody(int back, long handle) {
+    bodies[count - 1 - back] = handle;
+  }
+
+  @Nullable Long idRow(Hash id) {
+    return idRows.get(id);
+  }
+
+  /** Returns how many are remembered now. */
+  int rememberIdRow(Hash id, long row) {
+    if (idRows.size() == MAX_ENTRIES) {
+      idRows.clear();
+    }
+    idRows.put(id, row);
+    return idRows.size();
+  }
+
+  void forgetIdRow(Hash id) {
+    idRows.remove(id);
+  }
+
   private Decoder row(int index) {
     return new Decoder(rows, index * STRIDE, STRIDE);
   }
@@ -82,16 +122,19 @@ final class LogTail {
   private void set(int index, byte[] row) {
     System.arraycopy(row, 0, rows, index * STRIDE, Math.min(row.length, STRIDE));
     tags[index] = row(index).hash().hashCode();
+    bodies[index] = BodyRing.NONE;
   }
 
   private void move(int from, int to) {
     System.arraycopy(rows, from * STRIDE, rows, to * STRIDE, count * STRIDE);
     System.arraycopy(tags, from, tags, to, count);
+    System.arraycopy(bodies, from, bodies, to, count);
   }
 
   private void reserve(int entries) {
     if (entries > tags.length) {
       tags = Arrays.copyOf(tags, Math.min(MAX_ENTRIES, entries + entries / 2));
+      bodies = Arrays.copyOf(bodies, tags.length);
       rows = Arrays.copyOf(rows, tags.length * STRIDE);
     }
   }

@@ -9,11 +9,14 @@ import java.util.Map;
  * the same last entries within seconds. Not thread-safe: stores that share it share a thread.
  */
 public final class LogTails {
+  final BodyRing bodies;
   private final long maxBytes;
   private final Map<LogTail, Integer> charged = new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
 
+  /** It takes that much of the heap, and as much again outside it for bodies. */
   public LogTails(long maxBytes) {
+    this.bodies = new BodyRing(maxBytes);
     this.maxBytes = maxBytes;
   }
 

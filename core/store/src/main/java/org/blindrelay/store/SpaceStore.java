@@ -38,6 +38,9 @@ public final class SpaceStore {
   private static final byte[] EMPTY = {};
   private static final int CACHE_FILTER_BITS = 2048;
 
+  /** One lookup in the index costs about as much as scanning so many rows. */
+  private static final int ROWS_PER_LOOKUP = 32;
+
   private final Store store;
   private final Engine engine;
   private final Hash id;
@@ -229,14 +232,31 @@ public final class SpaceStore {
 
   /** The bytes at a position from 1 to the end, or null if they are, or now get, marked damaged. */
   public byte @Nullable [] body(long position) {
+    forgetCopy(position);
     return isMarked(position) ? null : orMarkDamaged(read(bodyKey(position)), position);
   }
 
   /** As {@link #body(long)}, for a reader that verifies it. It may not have come from the disk. */
   public byte @Nullable [] bodyToSend(long position) {
-    return isMarked(position)
-        ? null
-        : orMarkDamaged(engine.bodyToSend(bodyKey(position)), position);
+    if (!isInTail(position) || isMarked(position)) {
+      return body(position);
+    }
+    int back = (int) (end.position() - position);
+    byte[] body = tails.bodies.get(tail.body(back));
+    if (body == null) {
+      body = body(position);
+      if (body != null) {
+        tail.setBody(back, tails.bodies.put(body));
+      }
+    }
+    return body;
+  }
+
+  /** Whatever a read of the disk finds, later ones must not contradict it. */
+  private void forgetCopy(long position) {
+    if (isInTail(position)) {
+      tail.setBody((int) (end.position() - position), BodyRing.NONE);
+    }
   }
 
   private boolean isMarked(long position) {
@@ -246,6 +266,7 @@ public final class SpaceStore {
   /** What the disk now gives for an item that is marked damaged. Nothing vouches for it. */
   public byte @Nullable [] doubtedBody(Hash item) {
     long position = position(item);
+    forgetCopy(position);
     return position == 0 ? null : read(bodyKey(position));
   }
 
@@ -344,13 +365,6 @@ public final class SpaceStore {
     }
     writeSound(new Batch(), part, true);
     return body;
-  }
-
-  /** As {@link #part}, for a reader that verifies it. It may not have come from the disk. */
-  public byte @Nullable [] partToSend(Hash part) {
-    return number == 0 || isDamaged(part)
-        ? part(part)
-        : orMarkDamaged(engine.bodyToSend(key(Row.PART, part)), part);
   }
 
   private byte @Nullable [] orMarkDamaged(byte @Nullable [] body, Hash part) {
@@ -561,15 +575,33 @@ public final class SpaceStore {
 
   /** Twice the item's position, plus one if it is damaged. Zero if it is unknown. */
   private long idRow(Hash item) {
-    int back = tail.find(item);
-    if (back >= 0 && store.damageCount() == 0) {
-      return (end.position() - back) << 1;
+    if (store.damageCount() == 0 || end.position() == 0) {
+      int back = tail.find(item);
+      if (back >= 0) {
+        return (end.position() - back) << 1;
+      } else if (tail.count() == end.position()) {
+        return 0;
+      }
     }
-    byte[] row = end.position() == 0 ? null : engine.get(INDEX, key(Row.ID, item));
-    return row == null ? 0 : new Decoder(row).varint();
+    Long known = tail.idRow(item);
+    return known != null ? known : lookUpIdRow(item);
+  }
+
+  /** Once lookups have cost as much as reading the whole log would, that is read instead. */
+  private long lookUpIdRow(Hash item) {
+    byte[] value = engine.get(INDEX, key(Row.ID, item));
+    long row = value == null ? 0 : new Decoder(value).varint();
+    if (tails.hasMemory()) {
+      if ((long) tail.rememberIdRow(item, row) * ROWS_PER_LOOKUP >= end.position() - tail.count()) {
+        extendTail(0);
+      }
+      tails.used(tail);
+    }
+    return row;
   }
 
   private void putIdRow(Batch batch, Hash item, long row) {
+    tail.forgetIdRow(item);
     batch.put(INDEX, key(Row.ID, item), new Encoder(10).varint(row).toBytes());
   }
 

@@ -71,7 +71,7 @@ class StoreTest {
   @Test
   void aStoreThatKeepsTailsAnswersAsOneThatKeepsNone() {
     List<List<Item>> bySpace = List.of(items(3000), items(OTHER_OWNER, 3000));
-    for (int memory : new int[] {100, 30_000, 1_000_000}) {
+    for (int memory : new int[] {100, 30_000, 140_000, 1_000_000}) {
       Store keeping = new Store(new MemoryEngine(), 0, new LogTails(memory));
       Store plain = new Store(new MemoryEngine(), 0);
       Random random = new Random(memory);
@@ -98,11 +98,48 @@ class StoreTest {
         assertThat(actual.log(after, limit)).isEqualTo(expected.log(after, limit));
         long position = 1L + random.nextInt((int) end);
         assertThat(actual.entry(position)).isEqualTo(expected.entry(position));
+        assertThat(actual.bodyToSend(position)).isEqualTo(expected.body(position));
+        assertThat(actual.bodyToSend(Math.max(1, after)))
+            .isEqualTo(expected.body(Math.max(1, after)));
         if (random.nextInt(3000) == 0) {
           keeping.reload();
         }
       }
     }
+  }
+
+  @Test
+  void onlyABodyToSendComesFromMemoryAndOnlyUntilTheDiskIsReadAgain() {
+    Engine disk = new MemoryEngine();
+    Item item = items(1).get(0);
+    SpaceStore space = new Store(disk, 0, new LogTails(1 << 20)).space(item.space());
+    space.add(verified(item), new Batch());
+    assertThat(space.bodyToSend(1)).isEqualTo(item.encoded());
+
+    disk.write(new Batch().put(Engine.Table.BODIES, space.bodyKey(1), new byte[] {8})); // Rot.
+    assertThat(space.bodyToSend(1)).isEqualTo(item.encoded());
+    assertThat(space.body(1)).containsExactly(8);
+    assertThat(space.bodyToSend(1)).containsExactly(8);
+  }
+
+  @Test
+  void aRingGivesABodyAsItWasOrNotAtAll() {
+    BodyRing ring = new BodyRing(128 * 1024);
+    Random random = new Random(2);
+    List<byte[]> bodies = new ArrayList<>();
+    List<Long> handles = new ArrayList<>();
+    for (int i = 0; i < 5000; i++) {
+      byte[] body = new byte[1 + random.nextInt(8192)];
+      random.nextBytes(body);
+      bodies.add(body);
+      handles.add(ring.put(body));
+      int age = random.nextInt(Math.min(50, i + 1));
+      byte[] found = ring.get(handles.get(i - age));
+      if (found != null || age < 8) {
+        assertThat(found).isEqualTo(bodies.get(i - age));
+      }
+    }
+    assertThat(ring.get(handles.get(0))).isNull();
   }
 
   @Test

@@ -7,7 +7,6 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's view of the disk. Writes go through at once, and every reply made after one waits for
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * fsync, so a task that waited may find later writes: what it then shows must wait again.
  */
 final class GroupCommit extends ForwardingEngine {
-  /** With eight shards, at most an eighth of what the JVM allows outside its heap. */
-  private static final long BODY_CACHE_BYTES =
-      Math.min(16L << 20, Runtime.getRuntime().maxMemory() / 64);
 
   /**
    * How long the shard works ahead of one fsync. Then it waits too, so that a disk that hangs fills
@@ -27,7 +23,6 @@ final class GroupCommit extends ForwardingEngine {
 
   private record Waiting(long writes, Runnable task) {}
 
-  private final RecentRows rows;
   private final DiskSyncer syncer;
   private final Loop loop;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
@@ -46,12 +41,7 @@ final class GroupCommit extends ForwardingEngine {
   private long released;
 
   GroupCommit(Engine engine, DiskSyncer syncer, Loop loop) {
-    this(new RecentRows(engine, BODY_CACHE_BYTES), syncer, loop);
-  }
-
-  private GroupCommit(RecentRows rows, DiskSyncer syncer, Loop loop) {
-    super(rows);
-    this.rows = rows;
+    super(engine);
     this.syncer = syncer;
     this.loop = loop;
   }
@@ -88,11 +78,6 @@ final class GroupCommit extends ForwardingEngine {
       asked = false;
       loop.execute(this::advance);
     };
-  }
-
-  @Override
-  public byte @Nullable [] bodyToSend(byte[] key) {
-    return rows.bodyToSend(key);
   }
 
   @Override

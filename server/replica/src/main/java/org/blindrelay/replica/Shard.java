@@ -33,7 +33,10 @@ import org.blindrelay.wire.Refusal;
 /** One loop, and the replicas that run on it. They share its fsyncs, leases and background work. */
 final class Shard {
   private static final int BUSY_RETRY_MILLIS = 500;
-  private static final int LOG_TAIL_BYTES = 8 * 1024 * 1024;
+
+  /** With eight shards, at most an eighth of the heap, and of what the JVM allows outside it. */
+  private static final long LOG_TAIL_BYTES =
+      Math.min(24L << 20, Runtime.getRuntime().maxMemory() / 64);
 
   /**
    * What all of a node's shards share.
