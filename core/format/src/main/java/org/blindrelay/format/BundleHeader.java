@@ -3,9 +3,7 @@ package org.blindrelay.format;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +49,22 @@ public record BundleHeader(
 
   /** Its grant, its epoch and the earlier bundles, each once. */
   public List<Hash> needs() {
-    Set<Hash> needs = new LinkedHashSet<>(List.of(context.grant(), context.epoch()));
-    needs.addAll(earlierBundles());
-    return new ArrayList<>(needs);
+    List<Hash> needs = new ArrayList<>(3 + sources.size());
+    needs.add(context.grant());
+    if (!context.epoch().equals(context.grant())) {
+      needs.add(context.epoch());
+    }
+    if (previous != null && !needs.contains(previous)) {
+      needs.add(previous);
+    }
+    for (Hash source : sources) {
+      if (!source.equals(previous)
+          && !source.equals(context.grant())
+          && !source.equals(context.epoch())) {
+        needs.add(source);
+      }
+    }
+    return needs;
   }
 
   Encoder encode(Encoder out) {

@@ -1,5 +1,6 @@
 package org.blindrelay.format;
 
+import java.util.Arrays;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public final class PublicKey extends FixedBytes<PublicKey> {
   }
 
   public static PublicKey fromBytes(byte[] bytes) {
-    return new PublicKey(bytes.clone());
+    return new PublicKey(Arrays.copyOf(bytes, bytes.length));
   }
 
   public static PublicKey fromHex(String hex) {

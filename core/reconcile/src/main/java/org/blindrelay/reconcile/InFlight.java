@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bytes that are counted against other nodes, each from a request until its first reply. The other
@@ -20,7 +21,18 @@ import org.blindrelay.wire.Frame;
 public final class InFlight {
   private static final int LOST_AFTER_MILLIS = 5000;
 
-  private record Key(long session, long request) {}
+  /** A record's own methods go through method handles, which the quick compiler does not inline. */
+  private record Key(long session, long request) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key that && session == that.session && request == that.request;
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(session * 8191 + request);
+    }
+  }
 
   private record Sent(long atMillis, long bytes) {}
 

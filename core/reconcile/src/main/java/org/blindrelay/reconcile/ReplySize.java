@@ -6,6 +6,7 @@ import org.blindrelay.format.Part;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
+import org.blindrelay.wire.Read;
 
 /** How much room to keep for the replies to a request, before it is sent. */
 public final class ReplySize {
@@ -20,8 +21,7 @@ public final class ReplySize {
   public static long of(Frame request) {
     if (request.hasRead()) {
       int ids = request.getRead().getAsksCount() * Responder.MAX_LISTED_IDS;
-      return Math.min(ids, Wire.MAX_IDS_PER_READ) * LISTED_BYTES
-          + request.getRead().getAsksList().stream().mapToLong(ReplySize::ofStream).sum();
+      return Math.min(ids, Wire.MAX_IDS_PER_READ) * LISTED_BYTES + ofStreams(request);
     } else if (request.hasList()) {
       return Responder.MAX_LISTED_IDS * LISTED_BYTES + ofStream(request.getList());
     } else if (request.hasLocate()) {
@@ -31,6 +31,16 @@ public final class ReplySize {
       return (long) paths * TREE_NODE_BYTES;
     }
     return of(request.getGet());
+  }
+
+  /** The most that follows all of a request's listings. */
+  public static long ofStreams(Frame request) {
+    long bytes = ofStream(request.getList());
+    Read read = request.getRead();
+    for (int i = 0; i < read.getAsksCount(); i++) {
+      bytes += ofStream(read.getAsks(i));
+    }
+    return bytes;
   }
 
   /** The most that follows the listing. */

@@ -2,6 +2,7 @@ package org.blindrelay.gateway;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -117,7 +118,7 @@ final class ByteBudget {
     }
     boolean isBulk = request.hasGet() || request.hasDescend();
     measure();
-    if (!uploading && link.queuedBytes() + replies.of(session, spared) >= share()) {
+    if (!uploading && isOverShare(link.queuedBytes() + replies.of(session, spared))) {
       return Lack.LINKS;
     } else if (contended && !looking) {
       return Lack.NODES;
@@ -166,14 +167,17 @@ final class ByteBudget {
 
   /** Shortens the streams that a request asks of a node. The device fetches what they leave out. */
   Frame fit(int node, Frame request) {
-    List<Ask> asks =
-        request.hasList() ? List.of(request.getList()) : request.getRead().getAsksList();
-    long asked = asks.stream().mapToLong(ReplySize::ofStream).sum();
+    long asked = ReplySize.ofStreams(request);
+    if (asked == 0) {
+      return request;
+    }
     long nodeRoom = node == self ? MAX_SHARE_BYTES : (REPLY_WINDOW_BYTES - replies.at(node)) / 2;
     long room = Math.max(0, Math.min(share(), nodeRoom));
     if (asked <= room) {
       return request;
     }
+    List<Ask> asks =
+        request.hasList() ? List.of(request.getList()) : request.getRead().getAsksList();
     List<Ask> fitted = new ArrayList<>();
     for (Ask ask : asks) {
       fitted.add(
@@ -223,6 +227,10 @@ final class ByteBudget {
     return linkBytes + replies.total() >= budget;
   }
 
+  boolean isOverShare(long bytes) {
+    return bytes >= MIN_SHARE_BYTES && bytes >= share();
+  }
+
   /** How much may be queued for one device before it is to get no more. */
   long share() {
     return Math.max(MIN_SHARE_BYTES, Math.min(freeForBulk() / SHARE_FRACTION, MAX_SHARE_BYTES));
@@ -265,8 +273,15 @@ final class ByteBudget {
     long now = loop.nowMillis();
     if (now >= measureAt) {
       measureAt = now + LOOK_EVERY_MILLIS + active.size() / LINKS_PER_MILLI;
-      active.removeIf(tenant -> tenant.linkBytes() == 0 && !tenant.isUploading());
-      linkBytes = active.stream().mapToLong(Tenant::linkBytes).sum();
+      linkBytes = 0;
+      for (Iterator<Tenant> all = active.iterator(); all.hasNext(); ) {
+        Tenant tenant = all.next();
+        long bytes = tenant.linkBytes();
+        linkBytes += bytes;
+        if (bytes == 0 && !tenant.isUploading()) {
+          all.remove();
+        }
+      }
       uploads.forgetSilent();
       replies.forgetSilent();
     }

@@ -457,7 +457,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       ReplyFields.Pushed push = ReplyFields.pushed(reply.body());
       if (pushed.put(push.id(), node) != null && !push.hasMore()) {
         return; // After a hedged read, or one of all replicas, more than one of them pushes.
-      } else if (link.queuedBytes() >= room.share()) {
+      } else if (room.isOverShare(link.queuedBytes())) {
         // Nobody asked for it, so it has no room. The device fetches what a push only names.
         passed = passed.with(ReplyFields.withoutItems(reply.body()));
       }

@@ -110,7 +110,9 @@ final class ReadFanOut {
     }
     for (Question question : questions) {
       List<Integer> slots = new ArrayList<>();
-      question.members.forEach(unused -> slots.add(slots.size()));
+      for (int slot = 0; slot < question.members.size(); slot++) {
+        slots.add(slot);
+      }
       boolean few = read().getQuorumOnly() && slots.size() == ClusterMap.REPLICAS;
       if (few) {
         slots.sort(preference(question, used, spared));
@@ -131,11 +133,17 @@ final class ReadFanOut {
   private Comparator<Integer> preference(
       Question question, Set<Integer> used, IntPredicate spared) {
     int turn = request.getDevice().byteAt(0) & 0xff;
-    return Comparator.comparing((Integer slot) -> spared.test(question.members.get(slot)))
-        .thenComparing(slot -> slot != question.ask.getSource())
-        .thenComparing(question::isStale)
-        .thenComparing(slot -> !used.contains(question.members.get(slot)))
-        .thenComparing(slot -> (slot + turn) % ClusterMap.REPLICAS);
+    int[] ranks = new int[ClusterMap.REPLICAS];
+    for (int slot = 0; slot < ranks.length; slot++) {
+      int node = question.members.get(slot);
+      int drawbacks =
+          (spared.test(node) ? 8 : 0)
+              + (slot != question.ask.getSource() ? 4 : 0)
+              + (question.isStale(slot) ? 2 : 0)
+              + (used.contains(node) ? 0 : 1);
+      ranks[slot] = drawbacks * ranks.length + (slot + turn) % ranks.length;
+    }
+    return (one, other) -> Integer.compare(ranks[one], ranks[other]);
   }
 
   /** What to send because a node has refused these asks or, given none, all. */
@@ -164,7 +172,12 @@ final class ReadFanOut {
 
   /** Whether some replica in reserve may yet be needed. */
   boolean isOpen() {
-    return questions.stream().anyMatch(Question::isOpen);
+    for (Question question : questions) {
+      if (question.isOpen()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Map<Integer, Frame> widen(Predicate<Question> which) {

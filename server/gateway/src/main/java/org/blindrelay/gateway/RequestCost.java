@@ -3,6 +3,7 @@ package org.blindrelay.gateway;
 import org.blindrelay.format.Hash;
 import org.blindrelay.host.TokenBucket;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Read;
 
 /**
  * How fast one device may use a gateway. Cost is counted in objects: a request, a space read, an
@@ -25,10 +26,11 @@ final class RequestCost {
         frame.getPut().getOfferedItems().size()
             + frame.getPut().getOfferedParts().size()
             + frame.getGet().getItems().size()
-            + frame.getGet().getParts().size()
-            + frame.getRead().getAsksList().stream()
-                .mapToInt(ask -> ask.getUnproved().size())
-                .sum();
+            + frame.getGet().getParts().size();
+    Read read = frame.getRead();
+    for (int i = 0; i < read.getAsksCount(); i++) {
+      idBytes += read.getAsks(i).getUnproved().size();
+    }
     return 1
         + frame.getRead().getAsksCount()
         + frame.getPut().getItemsCount()
