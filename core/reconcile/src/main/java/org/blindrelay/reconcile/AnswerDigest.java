@@ -26,9 +26,33 @@ import org.jspecify.annotations.Nullable;
  * Those are leaves of a Merkle tree, so one can be shown without the reader's other spaces.
  */
 public final class AnswerDigest {
+  /** A listing that serves as a receipt. Only a device needs that as a message. */
+  private record Leaf(Ask ask, Listing listing, List<Integer> placement, ByteString ids) {
+    Hash digest(PublicKey cluster) {
+      return ReceiptDigests.receiptDigest(
+          cluster,
+          ask.getSpace(),
+          ask.getEpoch(),
+          listing.getIncarnationsList(),
+          ids,
+          placement,
+          listing.getContext());
+    }
+
+    Receipt.Builder toReceipt() {
+      return Receipt.newBuilder()
+          .setSpace(ask.getSpace())
+          .setEpoch(ask.getEpoch())
+          .addAllIncarnations(listing.getIncarnationsList())
+          .addAllPlacement(placement)
+          .setIds(ids)
+          .setContext(listing.getContext());
+    }
+  }
+
   private final PublicKey cluster;
   private final Encoder listings;
-  private final Map<Integer, Receipt.Builder> receipts = new LinkedHashMap<>();
+  private final Map<Integer, Leaf> receipts = new LinkedHashMap<>();
   private byte @Nullable [] leaves;
 
   public AnswerDigest(PublicKey cluster, PublicKey reader, Read read) {
@@ -47,17 +71,10 @@ public final class AnswerDigest {
     listings.bytes(listing.getIds().toByteArray()).bytes(listing.getRoot().toByteArray());
     add(listing.getEnd());
     ReceiptDigests.numbers(listings, listing.getIncarnationsList());
-    ReceiptDigests.numbers(listings, quorums.signedPlacement());
+    List<Integer> placement = quorums.signedPlacement();
+    ReceiptDigests.numbers(listings, placement);
     if (!listing.getContext().isEmpty()) {
-      receipts.put(
-          listing.getIndex(),
-          Receipt.newBuilder()
-              .setSpace(ask.getSpace())
-              .setEpoch(ask.getEpoch())
-              .addAllIncarnations(listing.getIncarnationsList())
-              .addAllPlacement(quorums.signedPlacement())
-              .setIds(receiptIds(ask, listing))
-              .setContext(listing.getContext()));
+      receipts.put(listing.getIndex(), new Leaf(ask, listing, placement, receiptIds(ask, listing)));
     }
   }
 
@@ -95,15 +112,17 @@ public final class AnswerDigest {
           int leaf = signed.size() + 1;
           Inclusion.Builder place = Inclusion.newBuilder().setIndex(leaf).setCount(paths.size());
           place.setPath(Wire.bytes(paths.get(leaf)));
-          signed.put(ask, receipt.setInclusion(place).setSignature(signature).build());
+          signed.put(ask, receipt.toReceipt().setInclusion(place).setSignature(signature).build());
         });
     return signed;
   }
 
   private byte[] leaves() {
     if (leaves == null) {
-      Encoder all = new Encoder().id(listings.hash());
-      receipts.values().forEach(receipt -> all.id(ReceiptDigests.receiptDigest(cluster, receipt)));
+      Encoder all = new Encoder((1 + receipts.size()) * Hash.BYTES).id(listings.hash());
+      for (Leaf leaf : receipts.values()) {
+        all.id(leaf.digest(cluster));
+      }
       leaves = all.toBytes();
     }
     return leaves;

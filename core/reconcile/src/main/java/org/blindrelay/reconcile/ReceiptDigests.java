@@ -35,14 +35,33 @@ public final class ReceiptDigests {
 
   /** What the signature of a receipt for a Put covers. */
   public static Hash receiptDigest(PublicKey cluster, ReceiptOrBuilder receipt) {
-    Encoder out = Domain.RECEIPT.begin().id(cluster).bytes(receipt.getSpace().toByteArray());
-    numbers(out.varint(receipt.getEpoch()), receipt.getIncarnationsList());
-    out.bytes(receipt.getIds().toByteArray());
-    receipt.getPlacementList().forEach(out::varint);
-    byte[] context = receipt.getContext().toByteArray();
-    return context.length == 0
+    return receiptDigest(
+        cluster,
+        receipt.getSpace(),
+        receipt.getEpoch(),
+        receipt.getIncarnationsList(),
+        receipt.getIds(),
+        receipt.getPlacementList(),
+        receipt.getContext());
+  }
+
+  static Hash receiptDigest(
+      PublicKey cluster,
+      ByteString space,
+      long epoch,
+      List<Long> incarnations,
+      ByteString ids,
+      List<Integer> placement,
+      ByteString context) {
+    Encoder out = Domain.RECEIPT.begin().id(cluster).bytes(space.toByteArray());
+    numbers(out.varint(epoch), incarnations);
+    out.bytes(ids.toByteArray());
+    for (int i = 0; i < placement.size(); i++) {
+      out.varint(placement.get(i));
+    }
+    return context.isEmpty()
         ? out.hash()
-        : Domain.RECEIPT_IN_CONTEXT.begin().id(out.hash()).bytes(context).hash();
+        : Domain.RECEIPT_IN_CONTEXT.begin().id(out.hash()).bytes(context.toByteArray()).hash();
   }
 
   /**
@@ -61,6 +80,8 @@ public final class ReceiptDigests {
 
   static void numbers(Encoder out, List<? extends Number> numbers) {
     out.varint(numbers.size());
-    numbers.forEach(number -> out.varint(number.longValue()));
+    for (int i = 0; i < numbers.size(); i++) {
+      out.varint(numbers.get(i).longValue());
+    }
   }
 }

@@ -70,8 +70,8 @@ public final class Records {
     return Math.max(size, HEADER_BYTES);
   }
 
-  /** Appends {@link #size} bytes. */
-  public void writeTo(ByteBuffer buffer) throws IOException {
+  /** Writes {@link #size} bytes from the start of the array. */
+  public void writeTo(byte[] buffer) throws IOException {
     CodedOutputStream out = CodedOutputStream.newInstance(buffer);
     for (Outgoing frame : frames) {
       out.writeFixed32NoTag(FRAME << LENGTH_BITS | frame.size());
@@ -82,6 +82,5 @@ public final class Records {
     } else if (size == 0) {
       out.writeFixed32NoTag(ALIVE << LENGTH_BITS);
     }
-    out.flush();
   }
 }

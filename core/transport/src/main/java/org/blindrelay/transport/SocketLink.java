@@ -160,7 +160,7 @@ final class SocketLink extends FramedLink {
   private void writeAll(TlsStream stream) throws IOException {
     for (Records records; (records = next()) != null; ) {
       byte[] bytes = new byte[records.size()];
-      records.writeTo(ByteBuffer.wrap(bytes));
+      records.writeTo(bytes);
       stream.write(ByteBuffer.wrap(bytes));
     }
   }

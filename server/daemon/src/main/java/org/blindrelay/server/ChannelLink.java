@@ -50,6 +50,10 @@ final class ChannelLink extends FramedLink {
   /** More than TLS adds to the largest write. */
   private static final int TLS_SLACK_BYTES = 64 << 10;
 
+  /** Protobuf writes to a direct buffer byte by byte, which costs more than one further copy. */
+  private static final ThreadLocal<byte[]> ENCODED =
+      ThreadLocal.withInitial(() -> new byte[Records.MAX_BYTES]);
+
   /** Each worker's buffers for writing, before and after encryption. */
   private static final ThreadLocal<ByteBuffer> PLAIN =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(Records.MAX_BYTES));
@@ -299,8 +303,9 @@ final class ChannelLink extends FramedLink {
       if (records == null) {
         return;
       }
-      ByteBuffer plain = PLAIN.get().clear();
-      records.writeTo(plain);
+      byte[] encoded = ENCODED.get();
+      records.writeTo(encoded);
+      ByteBuffer plain = PLAIN.get().clear().put(encoded, 0, records.size());
       ByteBuffer out = OUTGOING.get().clear();
       for (plain.flip(); plain.hasRemaining(); ) {
         encrypt(plain, out);

@@ -39,6 +39,17 @@ final class Watchers {
     static Connection of(Frame request) {
       return new Connection(request.getNode(), request.getSession());
     }
+
+    // A record's own go through method handles, which the quick compiler does not inline.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Connection that && gateway == that.gateway && session == that.session;
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(session * 1021 + gateway);
+    }
   }
 
   private static final class Watcher {
