@@ -38,6 +38,7 @@ class AdmissionTest {
     admission.setBusy(false);
     admission.setBusy(false);
 
+    loop.advance(100);
     assertThat(admitted).containsExactly(100, 102);
   }
 
@@ -53,6 +54,7 @@ class AdmissionTest {
 
     IntStream.range(0, 4).forEach(unused -> admission.setBusy(false));
 
+    loop.advance(100);
     assertThat(admitted).containsExactly(103, 100, 102, 101);
   }
 
