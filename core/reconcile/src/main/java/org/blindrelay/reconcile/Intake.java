@@ -38,6 +38,11 @@ public interface Intake {
     return true;
   }
 
+  /** Whether a few attachments' parts should follow a stream's items, unasked. */
+  default boolean takesTrailingParts(Hash space) {
+    return false;
+  }
+
   /** Hears of an item that may have to wait for its turn, and could keep it meanwhile. */
   default void setAside(Verified verified) {}
 

@@ -104,7 +104,7 @@ public final class Pull {
       gained.forEachRun(
           (first, count) ->
               stored.log(first - 1, count).forEach(entry -> ask.addHeld(entry.id().longAt(0))));
-      return ask.setStreamBytes(bytes);
+      return ask.setStreamBytes(bytes).setWithAttachments(intake.takesTrailingParts(space));
     }
 
     private FixedBytes<?> cursorKey() {

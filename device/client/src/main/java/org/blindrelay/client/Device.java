@@ -1,5 +1,9 @@
 package org.blindrelay.client;
 
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
+import org.jspecify.annotations.Nullable;
+import org.blindrelay.format.Topic;
 import static java.util.stream.Collectors.toList;
 
 import java.net.InetSocketAddress;
@@ -41,6 +45,8 @@ import org.blindrelay.transport.TlsDialer;
  * <p>Every refusal is a {@link BlindrelayException} whose message is meant for the user.
  */
 public final class Device implements AutoCloseable {
+  private static final int DISK_FRACTION_FOR_ATTACHMENTS = 4;
+
   private final DeviceHome home;
   private final Core core;
 
@@ -54,6 +60,7 @@ public final class Device implements AutoCloseable {
     this.core = core;
     this.options = options;
     core.setPlatform(options.platform);
+    core.setDefaultAttachmentBudget(home.diskBytes() / DISK_FRACTION_FOR_ATTACHMENTS);
     this.snapshotWorker = new SnapshotWorker(core, this::syncer);
     this.queries = new Queries(core);
     this.presence = new Presence(core, snapshotWorker, this::syncer);
@@ -267,13 +274,39 @@ public final class Device implements AutoCloseable {
     return core.transact(() -> core.following().coverage().isMetered());
   }
 
-  /** Downloads an attachment that a metered sync left on the cluster. A new call resumes it. */
+  /** Downloads an attachment that syncs have left on the cluster, or evicted. A new call resumes it. */
   public void fetchAttachment(
       String spaceName, String documentName, String attachmentName, SyncOptions syncOptions) {
     TimeLimit limit = new TimeLimit(syncOptions.timeout());
     Hash space = core.spaceId(spaceName);
-    new Attachments(core, this::syncer, limit)
-        .fetch(space, core.documents().attachmentRoots(core, space, documentName, attachmentName));
+    List<Hash> roots = core.documents().attachmentRoots(core, space, documentName, attachmentName);
+    try {
+      new Attachments(core, this::syncer, limit).fetch(space, roots);
+    } catch (FormatException e) {
+      boolean isUnsent =
+          space(spaceName).document(documentName).attachmentInfo().stream()
+              .anyMatch(file -> file.name().equals(attachmentName) && file.status() == AttachmentInfo.Status.NOT_SENT);
+      String cause = (isUnsent ? "its author may not have sent it yet: " : "") + e.getMessage();
+      throw new BlindrelayException("could not download the attachment: " + cause + "; try again later", e);
+    }
+    Topic document = core.documents().topicOf(core, space, documentName);
+    core.run(() -> core.outbox().cache().fetched(space, document, roots));
+  }
+
+  /** How many attachments are still to be sent or fetched, and how much room they take. */
+  public AttachmentProgress attachmentProgress() {
+    return core.with(parts -> parts.standing().attachments());
+  }
+
+  /**
+   * Sets how many bytes of attachments this device keeps, and evicts saved ones beyond that. Unsaved
+   * and pinned ones always stay. Null stands for the default, a quarter of the disk.
+   */
+  public void setAttachmentBudget(@Nullable Long bytes) {
+    if (bytes != null && bytes < 0) {
+      throw new BlindrelayException("A budget cannot be negative.");
+    }
+    core.run(() -> core.outbox().cache().setBudget(bytes));
   }
 
   /**

@@ -47,6 +47,8 @@ public interface Document {
 
   long MAX_ATTACHMENT_BYTES = 1_000_000_000;
 
+  int MAX_PREVIEW_BYTES = 65_000;
+
   String name();
 
   /** Whether the document has been written and is not deleted. */
@@ -231,6 +233,12 @@ public interface Document {
   /** Adds or replaces an attachment. Reads the stream to its end, and does not close it. */
   Hash attach(String name, InputStream content);
 
+  /**
+   * The same with a preview, such as a thumbnail, unless that is empty. Previews travel after the
+   * text and before the files, and are evicted last.
+   */
+  Hash attach(String name, InputStream content, byte[] preview);
+
   Hash attach(String name, Path file);
 
   default Hash attach(String name, byte[] content) {
@@ -242,6 +250,23 @@ public interface Document {
 
   /** For each attachment's name, an id that changes whenever another file takes that name. */
   Map<String, Hash> attachmentIds();
+
+  /** For each attachment in order, whether it is saved and whether it is on this device. */
+  List<AttachmentInfo> attachmentInfo();
+
+  /** An attachment's preview, if it has one and that is on this device. */
+  Optional<byte[]> preview(String name);
+
+  /**
+   * Has this document's attachments go up before any others, also in a sync that is running. It
+   * lasts until another document is chosen or the device is closed.
+   */
+  void sendFirst();
+
+  AttachmentPolicy attachmentPolicy();
+
+  /** Overrides the space's policy on this device, from the next sync on. */
+  void setAttachmentPolicy(AttachmentPolicy policy);
 
   /** The changes that ever attached a file under this name, even one that was removed since. */
   List<Hash> attachmentHistory(String name);

@@ -9,12 +9,14 @@ public enum DocumentStatus {
    */
   ON_DEVICE,
 
-  /** Every edit that this device has of it is on two replicas, and in effect. */
+  /** Every edit that this device has of it is on two replicas and in effect, and its attachments are saved too. */
   SAVED,
 
   /**
    * One of its edits has no effect because its author was removed or demoted. All the others are
    * saved.
    */
-  HELD
+  HELD,
+  /** Its edits are saved, but an attachment is not: this device, or its author, has yet to send it. */
+  TEXT_SAVED
 }

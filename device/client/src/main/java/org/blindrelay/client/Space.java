@@ -1,5 +1,7 @@
 package org.blindrelay.client;
 
+import org.blindrelay.client.coverage.AttachmentPolicies;
+import org.blindrelay.format.Topic;
 import static java.util.stream.Collectors.toList;
 
 import java.io.InputStream;
@@ -263,6 +265,15 @@ public final class Space {
    */
   public void freeStorage() {
     core.run(() -> new SpaceEviction(core.workspace(), id).run());
+  }
+
+  public AttachmentPolicy attachmentPolicy() {
+    return AttachmentPolicies.get(core, id, Topic.ACCESS);
+  }
+
+  /** Says which of its attachments this device downloads and keeps, from the next sync on. */
+  public void setAttachmentPolicy(AttachmentPolicy policy) {
+    AttachmentPolicies.set(core, id, Topic.ACCESS, policy);
   }
 
   /** Gives effect to held bundles, on every device. Needs the admin role. */

@@ -1,5 +1,7 @@
 package org.blindrelay.client;
 
+import java.util.function.Consumer;
+import org.blindrelay.client.files.SplitWriter;
 import static java.util.stream.Collectors.toList;
 
 import java.nio.file.Path;
@@ -41,9 +43,24 @@ public final class SyncFiles {
   public FileResult write(Path file, Collection<Space> whole) {
     try (FrameWriter out = new FrameWriter(file)) {
       FileOutcome written =
-          new FileOutput(core, out).write(whole.stream().map(Space::id).collect(toList()));
+          new FileOutput(core, out, null).write(whole.stream().map(Space::id).collect(toList()));
       out.finish();
       return result(FileResult.Kind.WORK, written);
+    }
+  }
+
+  /**
+   * The same in files of at most so many bytes each: {@code file}, {@code file.2} and so on. They
+   * are to be delivered or read in order. The text comes first, and each file saves what it holds.
+   *
+   * @param written is told of each file, once all are written
+   */
+  public FileResult writeSplit(Path file, Collection<Space> whole, long maxBytes, Consumer<Path> written) {
+    try (SplitWriter out = new SplitWriter(file, maxBytes)) {
+      FileOutcome outcome =
+          new FileOutput(core, out, out::keepTogether).write(whole.stream().map(Space::id).collect(toList()));
+      out.finish().forEach(written);
+      return result(FileResult.Kind.WORK, outcome);
     }
   }
 

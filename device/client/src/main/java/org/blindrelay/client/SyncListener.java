@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 import org.blindrelay.sync.SyncObserver;
 
@@ -8,13 +9,17 @@ import org.blindrelay.sync.SyncObserver;
  * that it makes is on the disk when that call returns.
  */
 public interface SyncListener extends SyncObserver {
-  /** Two replicas have given matching receipts for the item: it is saved. */
+  /** Two replicas have given matching receipts for the item: it is saved. A bundle's attachments are items of their own. */
   @Override
   default void acked(Item item) {}
 
   /** The item was received, verified and fsynced. Unless it mends damage, it follows its needs. */
   @Override
   default void stored(Item item) {}
+
+  /** An attachment, whose header was stored before, is now whole on this device's disk. */
+  @Override
+  default void downloaded(AttachmentHeader attachment) {}
 
   /** Something is wrong with the host, though the sync goes on. */
   @Override

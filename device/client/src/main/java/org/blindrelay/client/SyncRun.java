@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import org.blindrelay.sync.AttachmentIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -26,6 +27,7 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
     if (result.currentAsOf() != null && !options.accessOnly()) {
       warnings.addAll(attachments.fetchAll(hasTime));
     }
+    core.run(() -> core.outbox().cache().trim());
     warnings.forEach(options.listener()::warning);
     return result.with(
         warnings, attachments.bytesReceived(), core.transact(() -> leftOut(coverage, options)));
@@ -42,8 +44,13 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
         leftOut.add("space " + core.describe(space));
       }
     }
-    if (!coverage.bareAfter(null, 1).isEmpty()) {
+    AttachmentIndex index = core.outbox().attachments();
+    if (!coverage.bareAfter(null, 1).isEmpty()
+        || index.rows(AttachmentIndex.State.WANTED).stream().anyMatch(row -> coverage.isFollowed(row.space()))) {
       leftOut.add("some attachments");
+    }
+    if (index.hasAny(AttachmentIndex.State.LEFT)) {
+      leftOut.add("attachments that come on demand");
     }
     return leftOut;
   }

@@ -53,9 +53,12 @@ public final class ChangeSummary {
     return operations(plaintext).stream().allMatch(WriteMark::is);
   }
 
-  /** Whether a change attaches any file. */
-  public static boolean attaches(byte[] plaintext) {
-    return operations(plaintext).stream().anyMatch(operation -> operation.kind() == Kind.ATTACH);
+  /** The reference to the first file that a change attaches. */
+  public static Optional<byte[]> attached(byte[] plaintext) {
+    return operations(plaintext).stream()
+        .filter(operation -> operation.kind() == Kind.ATTACH)
+        .map(operation -> operation.value().toBytes())
+        .findFirst();
   }
 
   /** Whether a change attaches any file under this name, or this file under any. */

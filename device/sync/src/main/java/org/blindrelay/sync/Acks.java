@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.store.PositionSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -191,6 +192,15 @@ final class Acks {
     return times >= 2;
   }
 
+  /** A quorum lacks attachments of which this device has only the headers, at these positions. */
+  void unlistedWithoutParts(Hash space, PositionSet positions) {
+    if (positions.size() > 0 && host.outbox().saved().unvouch(space, positions)) {
+      warn(
+          ("the host has lost an attachment in space " + host.describe(space))
+              + ", and this device has no copy; it is not saved until a device that has it syncs");
+    }
+  }
+
   /** Whether to send a bundle that cannot be acked. Only once, since that ends the pass early. */
   boolean takeTurnToMend(Hash bundle) {
     return sentToMend.add(bundle);
@@ -316,7 +326,7 @@ final class Acks {
             !isConfirmed(entry)
                 || (left.contains(entry.space()) && entry.kind() != Outbox.Kind.CACHE)
                 || (entry.kind() == Outbox.Kind.NOTICE && grantsWait)
-                || (entry.kind() == Outbox.Kind.BUNDLE
+                || (entry.isContent()
                     && !(bundlesToo && coverage.isFollowed(entry.space()))));
     retire(retired);
     retired.forEach(entry -> confirmed.remove(entry.id()));
@@ -357,7 +367,7 @@ final class Acks {
   }
 
   private boolean isRepairable(Entry entry) {
-    return (entry.kind() == Outbox.Kind.BUNDLE || entry.kind() == Outbox.Kind.ACCESS)
+    return (entry.isContent() || entry.kind() == Outbox.Kind.ACCESS)
         && host.following().spaces().contains(entry.space())
         && !isRemovedFrom(entry.space());
   }

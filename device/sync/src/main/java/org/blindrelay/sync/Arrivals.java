@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.blindrelay.format.Item;
@@ -12,18 +13,18 @@ import org.blindrelay.store.Engine;
 final class Arrivals {
   private static final int MAX_UNREPORTED_BYTES = 8 * 1024 * 1024;
 
-  private record Arrival(Item item, SyncObserver listener) {}
+  
 
   private final Engine engine;
-  private final Deque<Arrival> unreported = new ArrayDeque<>();
+  private final Deque<Runnable> unreported = new ArrayDeque<>();
   private long unreportedBytes;
 
   Arrivals(SyncHost host) {
     this.engine = host.verifiedStore().store().engine();
   }
 
-  void add(Item item, SyncObserver listener) {
-    unreported.add(new Arrival(item, listener));
+  <T extends Item> void add(T item, Consumer<T> listener) {
+    unreported.add(() -> listener.accept(item));
     unreportedBytes += item.encoded().length;
     if (unreportedBytes > MAX_UNREPORTED_BYTES) {
       report();
@@ -37,8 +38,8 @@ final class Arrivals {
   void report() {
     engine.sync();
     unreportedBytes = 0;
-    for (Arrival next = unreported.poll(); next != null; next = unreported.poll()) {
-      next.listener.stored(next.item);
+    for (Runnable next = unreported.poll(); next != null; next = unreported.poll()) {
+      next.run();
     }
   }
 }

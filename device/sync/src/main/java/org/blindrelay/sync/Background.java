@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -315,6 +316,11 @@ public final class Background {
       changesReceived.addAndGet(item.changeCount());
       written();
       listener.stored(item);
+    }
+
+    @Override
+    public void downloaded(AttachmentHeader attachment) {
+      listener.downloaded(attachment);
     }
 
     @Override

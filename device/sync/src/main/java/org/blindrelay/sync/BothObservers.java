@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 
 /** Tells two observers everything, in that order. */
@@ -14,6 +15,12 @@ public record BothObservers(SyncObserver first, SyncObserver second) implements 
   public void stored(Item item) {
     first.stored(item);
     second.stored(item);
+  }
+
+  @Override
+  public void downloaded(AttachmentHeader attachment) {
+    first.downloaded(attachment);
+    second.downloaded(attachment);
   }
 
   @Override

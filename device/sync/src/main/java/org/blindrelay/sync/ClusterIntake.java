@@ -86,7 +86,7 @@ final class ClusterIntake extends DeviceIntake {
     Item item = verified.item();
     host.following().coverage().arriving(item, verifiedStore());
     boolean vouched = listedByQuorum.remove(item.id());
-    Batch batch = new Batch();
+    Batch batch = host.outbox().attachments().adding(item, false, new Batch());
     if (leavesParts(item) && !verifiedStore().missingParts(item).isEmpty()) {
       // This device could not upload it again, so the sync first sees two replicas vouch for it.
       host.following().coverage().putBare(batch, new Coverage.Bare(item.space(), item.id()));
@@ -154,6 +154,11 @@ final class ClusterIntake extends DeviceIntake {
   @Override
   public boolean takesRidingParts() {
     return !linkHasDropped && !metered;
+  }
+
+  @Override
+  public boolean takesTrailingParts(Hash space) {
+    return host.outbox().cache().takesUnasked(space);
   }
 
   @Override

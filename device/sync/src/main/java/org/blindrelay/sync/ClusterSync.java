@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The port sync. On each link it first moves the bulk both ways, and then runs one {@link Pass}
  * after another, until a pass needs nothing but its answers. Usually the first is the last.
+ * A backlog of attachments waits for the first pass, and then makes a second bulk.
  *
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
  */
@@ -241,6 +242,7 @@ public final class ClusterSync {
 
   private final class PassEvents implements Pass.Events {
     private final Instant began = environment.wallClock.get();
+    private final boolean wasTextFirst = findings.textFirst;
 
     @Override
     public void completing() {
@@ -279,7 +281,9 @@ public final class ClusterSync {
       troubles.clear();
       troubles.addAll(round.troubles);
       findings.asksAll |= !round.troubles.isEmpty();
-      if (round.troubles.isEmpty()) {
+      if (round.troubles.isEmpty() && wasTextFirst && !findings.textFirst && AttachmentBacklog.existsIn(acks.pending(false))) {
+        moveBulk();
+      } else if (round.troubles.isEmpty()) {
         startPass();
       } else if (round.gatewayCutOff) {
         connector.drop(CUT_OFF);
@@ -321,7 +325,7 @@ public final class ClusterSync {
     written.retainAll(pending.stream().map(Entry::space).collect(toSet()));
     ClusterIntake intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     Prefetch prefetch =
-        new Prefetch(round, intake, written, () -> round.soon(() -> bulkMoved(round)));
+        new Prefetch(round, intake, written, findings.textFirst, () -> round.soon(() -> bulkMoved(round)));
     Upload upload = send(round, pending, () -> round.soon(prefetch::stop));
     prefetch.start(keptUp.getAsBoolean() ? Set.of() : spaces, upload);
   }
@@ -342,6 +346,9 @@ public final class ClusterSync {
 
   private Upload send(Round round, List<Entry> entries, Runnable next) {
     Upload upload = new Upload(round, acks, entries, rounds.manner(round, !findings.asksAll), next);
+    if (findings.textFirst) {
+      upload.leaveBacklog();
+    }
     upload.start();
     rounds.watchForStall(round, upload);
     return upload;

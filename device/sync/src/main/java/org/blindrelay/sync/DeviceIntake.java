@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.format.Bundle;
 import java.util.List;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Hash;
@@ -9,7 +10,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Intake;
 import org.blindrelay.reconcile.VerifiedStore;
 
-/** What a device wants at least: attachments and its own wrapped keys, but no snapshot bodies. */
+/** What a device wants with an item: its own wrapped keys, and the attachments of a bundle from before 0.4.0. Other attachments are left to an {@link AttachmentDownload}. */
 abstract class DeviceIntake implements Intake {
   private static final int WINDOW_BYTES = 4 * 1024 * 1024;
 
@@ -41,7 +42,7 @@ abstract class DeviceIntake implements Intake {
     if (item instanceof Statement record) {
       return record.isCache() ? List.of() : SpaceAccess.partsFor(host.signer().publicKey(), record);
     }
-    return item.parts();
+    return item instanceof Bundle ? item.parts() : List.of();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
@@ -192,7 +193,7 @@ public final class FileIntake {
     boolean wanted =
         item instanceof Statement record
             ? record.isAccessRecord()
-            : item instanceof Bundle && host.following().wantsDocuments(item.space());
+            : item.isContent() && host.following().wantsDocuments(item.space());
     if (wanted && !verifiedStore.store().space(item.space()).holds(item.id())) {
       // A suspended device's edits would take effect, where a removed device's are held.
       check(
@@ -213,6 +214,12 @@ public final class FileIntake {
         Receipts.putHearsay(verifiedStore.store().engine(), item.id());
       }
       changes += item.changeCount();
+    }
+    if (wanted && item instanceof AttachmentHeader header) {
+      AttachmentIndex.Row row = host.outbox().attachments().find(header);
+      if (row != null) {
+        host.outbox().cache().settle(row, false, host.outbox()::carry);
+      }
     }
   }
 }

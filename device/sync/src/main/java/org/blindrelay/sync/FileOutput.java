@@ -1,5 +1,9 @@
 package org.blindrelay.sync;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
+import org.blindrelay.store.LogEntry;
+import org.blindrelay.format.AttachmentHeader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -32,18 +36,24 @@ import org.blindrelay.wire.Revocations;
  * Writes a device's work as the Puts that would upload it, each with a waybill: notices first, and
  * in each space the access records first. Ahead of those go the revocation list, and the removals
  * that the cluster has, in case its host hides them from the reader. The receipts that it keeps for
- * a space's items follow those. Call it without the lock, which it takes in short turns.
+ * a space's items follow those. Attachments come last, but for those that a courier has saved. Call it without the lock, which it takes in short turns.
  */
 public final class FileOutput {
   private static final int ITEMS_PER_TURN = 64;
 
   private final SyncHost host;
   private final Consumer<Frame> out;
+  private final @Nullable LongConsumer keepTogether;
+  private final List<Entry> attachments = new ArrayList<>();
   private final Set<String> problems = new LinkedHashSet<>();
   private Hash listHash = Hash.ZERO;
   private long changes;
 
-  public FileOutput(SyncHost host, Consumer<Frame> out) {
+  /**
+   * @param keepTogether if the output is split, is told how many bytes had best go in one file
+   */
+  public FileOutput(SyncHost host, Consumer<Frame> out, @Nullable LongConsumer keepTogether) {
+    this.keepTogether = keepTogether;
     this.host = host;
     this.out = out;
   }
@@ -63,6 +73,12 @@ public final class FileOutput {
               writeSpace(space, ids, false);
               writeReceipts(space, ids);
             });
+    for (Entry entry : host.transact(() -> host.outbox().inOrderOfUpload(attachments))) {
+      if (keepTogether != null) {
+        keepTogether.accept(entry.attachmentBytes());
+      }
+      writeSpace(entry.space(), List.of(entry.id()), false);
+    }
     return new FileOutcome(changes, List.copyOf(problems));
   }
 
@@ -90,6 +106,7 @@ public final class FileOutput {
             entry.state() == Outbox.State.ACKED
                 && entry.kind() == Outbox.Kind.BUNDLE
                 && !followed.contains(entry.space()));
+    entries.removeIf(entry -> entry.state() == Outbox.State.ACKED && entry.kind() == Outbox.Kind.ATTACHMENT);
     entries.sort(Comparator.comparing(Entry::kind));
     Map<Hash, Set<Long>> positions = new LinkedHashMap<>();
     for (Entry entry : entries) {
@@ -116,15 +133,35 @@ public final class FileOutput {
           ordered.retainAll(wanted);
           ordered.addAll(wanted);
           List<Hash> ids = new ArrayList<>();
-          ordered.forEach(position -> ids.add(stored(space).entry(position).id()));
+          for (long position : ordered) {
+            LogEntry entry = stored(space).entry(position);
+            if (entry.isAttachment() && host.verifiedStore().item(space, position) instanceof AttachmentHeader header) {
+              putOff(header);
+            } else {
+              ids.add(entry.id());
+            }
+          }
           items.put(space, ids);
         });
     return items;
   }
 
+  private void putOff(AttachmentHeader header) {
+    AttachmentIndex.Row row = host.outbox().attachments().find(header);
+    if (row == null || row.state() == AttachmentIndex.State.HELD) {
+      attachments.add(Entry.of(header, Outbox.State.UNSENT));
+    } else if (row.state() != AttachmentIndex.State.UNUSED) {
+      lacksAttachments(header.space());
+    }
+  }
+
+  private void lacksAttachments(Hash space) {
+    problems.add("some attachments of " + host.describe(space) + " are not on this device");
+  }
+
   private void writeSpace(Hash space, List<Hash> ids, boolean fromCluster) {
     Set<Hash> plannedParts = new HashSet<>();
-    boolean partial = host.transact(() -> host.following().coverage().isBehind(space));
+    boolean partial = keepTogether != null || host.transact(() -> host.following().coverage().isBehind(space));
     for (List<Hash> some : Chunks.of(ids, ITEMS_PER_TURN)) {
       PutPlan plan = host.transact(() -> plan(space, some, plannedParts));
       while (!plan.isEmpty()) {
@@ -157,8 +194,8 @@ public final class FileOutput {
       if (item == null) {
         problems.add("item " + id + " of " + host.describe(space) + " is damaged on this device");
       } else if (!item.isCache()) {
-        if (item instanceof Bundle && !verifiedStore.missingParts(item).isEmpty()) {
-          problems.add("some attachments of " + host.describe(space) + " are not on this device");
+        if (item.isContent() && !verifiedStore.missingParts(item).isEmpty()) {
+          lacksAttachments(space);
         }
         List<Hash> parts = verifiedStore.reachableParts(item);
         parts.removeIf(part -> !stored(space).holdsPart(part) || !plannedParts.add(part));

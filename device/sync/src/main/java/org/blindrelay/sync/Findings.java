@@ -20,6 +20,9 @@ final class Findings {
    */
   boolean asksAll;
 
+  /** Until a pass has read every space's text, no round takes on a backlog of attachments. */
+  boolean textFirst = true;
+
   /** The spaces that turned the device away in the last round. */
   final Set<Hash> closedSpaces = new LinkedHashSet<>();
 

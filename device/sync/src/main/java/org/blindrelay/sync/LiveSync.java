@@ -317,7 +317,7 @@ public final class LiveSync {
               && host.following().isMember(space)
               && !host.removals().isInQuestion(space, bundle.context().author()),
           "only a sync takes this item");
-      verifiedStore.add(verified, new Batch());
+      verifiedStore.add(verified, host.outbox().attachments().adding(item, false, new Batch()));
     } catch (FormatException e) {
       fellBehind();
       return;

@@ -1,6 +1,12 @@
 package org.blindrelay.sync;
 
+import java.util.Map;
+import java.util.Comparator;
+import java.util.Collection;
+import java.util.HashMap;
+import org.blindrelay.format.AttachmentHeader;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -43,6 +49,7 @@ public final class Outbox {
     NOTICE,
     ACCESS,
     BUNDLE,
+    ATTACHMENT,
     CACHE
   }
 
@@ -68,20 +75,28 @@ public final class Outbox {
   private static final List<State> STATES =
       List.of(State.UNSENT, State.DOUBTED, State.ACKED, State.LOST, State.UNCONFIRMED);
 
-  record Entry(Hash space, Hash id, Kind kind, int changes, State state) {
+  record Entry(Hash space, Hash id, Kind kind, int changes, int attachmentBytes, boolean isPreview, State state) {
     static Entry of(Item item, State state) {
-      return new Entry(item.space(), item.id(), kindOf(item), item.changeCount(), state);
+      int bytes = item instanceof AttachmentHeader header ? header.contentBytes() : 0;
+      boolean isPreview = item instanceof AttachmentHeader header && header.isPreview();
+      return new Entry(item.space(), item.id(), kindOf(item), item.changeCount(), bytes, isPreview, state);
     }
 
     private static Kind kindOf(Item item) {
       if (item instanceof Statement) {
         return item.topics().contains(Topic.ACCESS) ? Kind.ACCESS : Kind.CACHE;
+      } else if (item instanceof AttachmentHeader) {
+        return Kind.ATTACHMENT;
       }
       return item instanceof Notice ? Kind.NOTICE : Kind.BUNDLE;
     }
 
     Entry with(State now) {
-      return new Entry(space, id, kind, changes, now);
+      return new Entry(space, id, kind, changes, attachmentBytes, isPreview, now);
+    }
+
+    boolean isContent() {
+      return kind == Kind.BUNDLE || kind == Kind.ATTACHMENT;
     }
 
     boolean isToBeSent() {
@@ -92,11 +107,61 @@ public final class Outbox {
   private final VerifiedStore verifiedStore;
   private final Saved saved;
   private final ReceiptStore receipts;
+  private final AttachmentIndex attachments;
+  private final AttachmentCache cache;
+
+  /** The document whose attachments go up first. */
+  private Topic urgent = Topic.ACCESS;
 
   public Outbox(VerifiedStore verifiedStore, PublicKey self) {
     this.verifiedStore = verifiedStore;
     this.saved = new Saved(verifiedStore, this, self);
     this.receipts = new ReceiptStore(verifiedStore);
+    this.attachments = new AttachmentIndex(verifiedStore);
+    this.cache = new AttachmentCache(verifiedStore, attachments, saved);
+  }
+
+  public AttachmentIndex attachments() {
+    return attachments;
+  }
+
+  public AttachmentCache cache() {
+    return cache;
+  }
+
+  /** Has a document's attachments go up before any others, also in a sync that is running. */
+  public void sendFirst(Topic document) {
+    urgent = document;
+  }
+
+  Topic urgent() {
+    return urgent;
+  }
+
+  /** By kind, and then as they came. Attachments go by their {@link #rank}. */
+  List<Entry> inOrderOfUpload(Collection<Entry> entries) {
+    record Ranked(Entry entry, int rank, long position) {}
+    Map<Hash, Set<Hash>> first = new HashMap<>();
+    return entries.stream()
+        .map(entry -> new Ranked(entry, rank(entry, first), verifiedStore.store().space(entry.space).position(entry.id)))
+        .sorted(
+            Comparator.comparing((Ranked one) -> one.entry.kind)
+                .thenComparing(Ranked::rank)
+                .thenComparing(one -> one.entry.space)
+                .thenComparing(Ranked::position))
+        .map(Ranked::entry)
+        .collect(toList());
+  }
+
+  /** The urgent ones, previews, the rest, and those that need only be confirmed. */
+  private int rank(Entry entry, Map<Hash, Set<Hash>> urgentBySpace) {
+    if (entry.kind != Kind.ATTACHMENT) {
+      return 0;
+    } else if (entry.state == State.ACKED) {
+      return 3;
+    }
+    Set<Hash> first = urgentBySpace.computeIfAbsent(entry.space, space -> attachments.rows(space, urgent).stream().map(AttachmentIndex.Row::id).collect(toSet()));
+    return first.contains(entry.id) ? 0 : entry.isPreview ? 1 : 2;
   }
 
   public ReceiptStore receipts() {
@@ -110,14 +175,23 @@ public final class Outbox {
   /** Stores and queues an item that this device made. Its parts must have been added. */
   public void publish(Item item, Batch alsoWrite) {
     addNotices(item);
-    verifiedStore.addOwn(item, queue(item, alsoWrite));
+    verifiedStore.addOwn(item, queue(item, attachments.adding(item, true, alsoWrite)));
   }
 
   /** Stores and queues an item from a shipmate, who may never reach the cluster. */
   void relay(Verified verified) {
     Item item = verified.item();
     addNotices(item);
-    verifiedStore.admit(verified, item.isCache() ? new Batch() : queue(item, new Batch()));
+    Batch batch = attachments.adding(item, false, new Batch());
+    boolean goesUp = !item.isCache() && !(item instanceof AttachmentHeader);
+    verifiedStore.admit(verified, goesUp ? queue(item, batch) : batch);
+  }
+
+  /** Queues an attachment whose last part has come from a shipmate, unless it is known as saved. */
+  void carry(AttachmentHeader header) {
+    if (!contains(header.space(), header.id()) && !saved.wasVouchedFor(header.space(), header.id())) {
+      queueAgain(header.space(), header.id(), State.UNSENT);
+    }
   }
 
   /** Queues a stored item that the cluster had, but now may not, unless it is queued. */
@@ -154,7 +228,7 @@ public final class Outbox {
   private void queueAgain(Hash space, Hash id, State state) {
     long position = verifiedStore.store().space(space).position(id);
     Item item = position == 0 ? null : verifiedStore.item(space, position);
-    if (item != null && !item.isCache()) {
+    if (item != null && !item.isCache() && !attachments.lacksParts(item)) {
       addNotices(item);
       engine().write(put(new Batch(), Entry.of(item, state)));
       saved.recount(space);
@@ -239,6 +313,17 @@ public final class Outbox {
     return entries().stream().filter(e -> e.isToBeSent() && e.kind != Kind.CACHE).count();
   }
 
+  /** Takes one queued attachment. */
+  public interface AttachmentVisitor {
+    void visit(int bytes, boolean isPreview, boolean isAcked);
+  }
+
+  public void forEachAttachment(AttachmentVisitor visitor) {
+    entries().stream()
+        .filter(entry -> entry.kind == Kind.ATTACHMENT && entry.state != State.UNCONFIRMED)
+        .forEach(entry -> visitor.visit(entry.attachmentBytes, entry.isPreview, entry.state == State.ACKED));
+  }
+
   /** Whether any work waits for its ack. What is only being confirmed does not. */
   public boolean holdsUnacked(Hash space) {
     return unacked(space).anyMatch(entry -> entry.kind != Kind.CACHE);
@@ -272,7 +357,7 @@ public final class Outbox {
   public void requeue(byte[] key) {
     if (key[0] == PREFIX) {
       Decoder ids = new Decoder(key, 1, key.length - 1);
-      Entry entry = new Entry(ids.hash(), ids.hash(), Kind.BUNDLE, 0, State.UNSENT);
+      Entry entry = new Entry(ids.hash(), ids.hash(), Kind.BUNDLE, 0, 0, false, State.UNSENT);
       long position = verifiedStore.store().space(entry.space).position(entry.id);
       Item item = position == 0 ? null : verifiedStore.item(entry.space, position);
       engine().write(put(new Batch(), item == null ? entry : Entry.of(item, State.UNSENT)));
@@ -280,11 +365,11 @@ public final class Outbox {
     }
   }
 
-  /** The bundles of a space that the cluster is taken to lack. */
-  public Set<Hash> bundlesToBeSent(Hash space) {
+  /** The bundles and attachments of a space that the cluster is taken to lack. */
+  public Set<Hash> contentToBeSent(Hash space) {
     Set<Hash> ids = new HashSet<>();
     entries(space).stream()
-        .filter(entry -> entry.kind == Kind.BUNDLE && entry.isToBeSent())
+        .filter(entry -> entry.isContent() && entry.isToBeSent())
         .forEach(entry -> ids.add(entry.id));
     return ids;
   }
@@ -313,8 +398,11 @@ public final class Outbox {
 
   Batch put(Batch batch, Entry entry) {
     Encoder value = new Encoder().string(entry.kind.name()).varint(entry.changes);
-    return batch.put(
-        PRIVATE, key(entry.space, entry.id), value.u8(STATES.indexOf(entry.state)).toBytes());
+    value.u8(STATES.indexOf(entry.state));
+    if (entry.kind == Kind.ATTACHMENT) {
+      value.varint(entry.attachmentBytes).u8(entry.isPreview ? 1 : 0);
+    }
+    return batch.put(PRIVATE, key(entry.space, entry.id), value.toBytes());
   }
 
   /** All entries, grouped by space. */
@@ -337,7 +425,9 @@ public final class Outbox {
     Decoder in = new Decoder(value);
     Kind kind = Kind.valueOf(in.string());
     int changes = in.varint(Item.MAX_BYTES);
-    return new Entry(ids.hash(), ids.hash(), kind, changes, STATES.get(in.u8()));
+    State state = STATES.get(in.u8());
+    int bytes = kind == Kind.ATTACHMENT ? in.varint(Integer.MAX_VALUE) : 0;
+    return new Entry(ids.hash(), ids.hash(), kind, changes, bytes, bytes > 0 && in.u8() == 1, state);
   }
 
   private static byte[] key(Hash space, Hash id) {

@@ -59,12 +59,14 @@ final class Pass implements Download.Events {
   private final ClusterIntake intake;
   private final Download download;
   private final Upload upload;
+  private final ClusterAttachments attachments;
   private final RevocationRound revocations;
   private final int leaseMillis;
   private LongSupplier sinceSent = () -> Long.MAX_VALUE;
   private long fetchedBytes;
   private boolean leased;
-  private int jobsLeft = 3;
+  private boolean leftBacklog;
+  private int jobsLeft = 4;
 
   /** Begins the next round. {@code topic} limits what is read. */
   Pass(Rounds rounds, Findings findings, @Nullable Topic topic, Events events) {
@@ -83,6 +85,10 @@ final class Pass implements Download.Events {
     this.pending = acks.pending(false);
     download = new Download(round, intake, spaces, topic, !findings.asksAll, this);
     upload = new Upload(round, acks, pending, rounds.manner(round, false), this::jobDone);
+    if (findings.textFirst) {
+      upload.leaveBacklog();
+    }
+    attachments = new ClusterAttachments(round);
     revocations = new RevocationRound(round, topic == null);
     boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
     leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
@@ -126,6 +132,17 @@ final class Pass implements Download.Events {
   @Override
   public void done() {
     revocations.afterDownload(leaseMillis > 0 ? download.spaces() : List.of(), this::jobDone);
+    fetchAttachments();
+  }
+
+  private void fetchAttachments() {
+    download.spaces().forEach(each -> each.tellListed(attachments));
+    List<AttachmentIndex.Row> chosen =
+        intake.isOutdated() ? List.of() : host.outbox().cache().choose(attachments.wanted(), host);
+    long bytes = AttachmentIndex.bytesOf(chosen);
+    fetching(bytes);
+    leftBacklog = findings.textFirst && bytes > AttachmentBacklog.BATCH_BYTES;
+    attachments.fetch(leftBacklog ? List.of() : chosen, this::jobDone);
   }
 
   private void jobDone() {
@@ -139,6 +156,7 @@ final class Pass implements Download.Events {
     findings.sheets.asked();
 
     host.afterDownload();
+    findings.textFirst &= !spaces.containsAll(followed());
     if (intake.isOutdated()) {
       findings.firstLengths.clear();
       goOn();
@@ -166,7 +184,7 @@ final class Pass implements Download.Events {
             && revocations.isSettled()
             && spaces.containsAll(followed())
             && acks.pending(false).isEmpty();
-    boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete);
+    boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete) && attachments.isComplete() && !leftBacklog;
     if (settled && complete && leaseMillis > 0 && !accounted) {
       acks.doubtConfirmed();
       events.unfinished(round);
@@ -306,6 +324,8 @@ final class Pass implements Download.Events {
   private List<String> lastingDamage() {
     Set<Hash> lacking = new LinkedHashSet<>(intake.unobtained().keySet());
     List<String> problems = new ArrayList<>(intake.unobtained().values());
+    lacking.addAll(attachments.unobtained.keySet());
+    problems.addAll(attachments.unobtained.values());
     for (Store.Damage one : findings.damageIn(spaces)) {
       if (lacking.add(one.id())) {
         String what = (one.isPart() ? "part " : "item ") + one.id();

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.format.FormatException.check;
@@ -79,6 +80,7 @@ public final class PeerSync implements Link.Listener {
   private final Calls.Group requests = calls.group(this::send);
   private final Set<Hash> shared = new HashSet<>();
   private final Set<Hash> partial = new HashSet<>();
+  private final Set<Hash> pulled = new HashSet<>();
   private final Set<Hash> retried = new HashSet<>();
   private final Deque<Deque<Hash>> offered = new ArrayDeque<>();
   private final List<Hash> turn = new ArrayList<>();
@@ -280,6 +282,11 @@ public final class PeerSync implements Link.Listener {
         pull(from, space, wantsDocuments(space) ? null : Topic.ACCESS);
         return;
       }
+      if (turnsSent == TURNS - 1 && !pulled.isEmpty()) {
+        pulling = true;
+        fetchAttachments(() -> loop.execute(() -> pullNext(from)));
+        return;
+      }
       offered.remove();
       if (turnsSent < TURNS) {
         share(from);
@@ -287,6 +294,44 @@ public final class PeerSync implements Link.Listener {
         finish();
       }
     }
+  }
+
+  /** They follow the text of all spaces. Those that the other device lacks are left for later. */
+  private void fetchAttachments(Runnable then) {
+    host.afterDownload();
+    AttachmentCache cache = host.outbox().cache();
+    List<AttachmentIndex.Row> wanted = cache.wanted(this::carry);
+    wanted.removeIf(row -> !pulled.contains(row.space()));
+    pulled.clear();
+    AttachmentDownload.Events outcome =
+        new AttachmentDownload.Events() {
+          @Override
+          public void arrived(AttachmentHeader header) {
+carry(header);
+          }
+
+          @Override
+          public void failed(AttachmentDownload.Job job) {
+            if (job.isDamaged || job.denials == 0) {
+              leftOut(job.row.space(), job.row.id(), "the source has no readable copy of one of its parts");
+            }
+          }
+
+          @Override
+          public void done() {
+            then.run();
+          }
+        };
+    new AttachmentDownload(host, outcome).start(cache.choose(wanted, host), space -> List.of(requests));
+  }
+
+  private void carry(AttachmentHeader header) {
+    host.outbox().carry(header);
+    tally.downloaded(header);
+  }
+
+  private void leftOut(Hash space, Hash item, String cause) {
+    problems.add("item " + item + " of space " + host.describe(space) + " was left out: " + cause);
   }
 
   private boolean wantsDocuments(Hash space) {
@@ -305,6 +350,9 @@ public final class PeerSync implements Link.Listener {
               return;
             }
             problems.add("space " + host.describe(space) + ": " + ended.failure());
+          }
+          if (topic == null && (ended.outcome() == Pull.Outcome.COMPLETE || ended.outcome() == Pull.Outcome.INCOMPLETE)) {
+            pulled.add(space);
           }
           if (topic == null
               && ended.outcome() == Pull.Outcome.COMPLETE
@@ -353,7 +401,7 @@ public final class PeerSync implements Link.Listener {
     /** This device may be the one to upload a record, so it takes everyone's sheets of keys. */
     @Override
     public List<Hash> wantedParts(Item item) {
-      return item.isCache() ? List.of() : item.parts();
+      return item.isCache() || item instanceof AttachmentHeader ? List.of() : item.parts();
     }
 
     @Override
@@ -375,8 +423,7 @@ public final class PeerSync implements Link.Listener {
 
     @Override
     public boolean giveUpOnItem(Hash space, Hash item, String cause) {
-      problems.add(
-          "item " + item + " of space " + host.describe(space) + " was left out: " + cause);
+      leftOut(space, item, cause);
       return false;
     }
   }

@@ -17,6 +17,7 @@ import org.blindrelay.store.ReadMark;
  * The bulk of a download, beside the upload: one replica of each space streams its log from the
  * device's cursor. Nothing is signed and nothing is decided. If that replica fails or is spared,
  * one other is tried. Whatever is still missing is left to the leased round.
+ * Attachments follow the text of all spaces.
  *
  * <p>While the upload is held up it reads again. Shipmates are then uploading too, and the link's
  * other direction would stand idle.
@@ -34,17 +35,23 @@ final class Prefetch {
   private final Round round;
   private final ClusterIntake intake;
   private final Collection<Hash> written;
+  private final boolean textFirst;
+  private final ClusterAttachments attachments;
   private final Runnable done;
   private final Deque<Hash> waiting = new ArrayDeque<>();
   private final Map<Pull, Integer> running = new LinkedHashMap<>();
   private BooleanSupplier uploadIsHeldUp = () -> false;
   private long gapMillis = MAX_GAP_MILLIS;
   private boolean readsAgain;
+  private boolean hasNews;
+  private boolean leftBacklog;
   private boolean stopped;
   private boolean finished;
 
   /** {@code written} are the spaces to read again. */
-  Prefetch(Round round, ClusterIntake intake, Collection<Hash> written, Runnable done) {
+  Prefetch(Round round, ClusterIntake intake, Collection<Hash> written, boolean textFirst, Runnable done) {
+    this.textFirst = textFirst;
+    this.attachments = new ClusterAttachments(round);
     this.round = round;
     this.intake = intake;
     this.written = written;
@@ -79,14 +86,24 @@ final class Prefetch {
     while (running.size() < Download.MAX_SPACES_FETCHING && !waiting.isEmpty()) {
       follow(waiting.remove());
     }
-    if (!running.isEmpty() || finished) {
+    if (!running.isEmpty() || attachments.isRunning() || finished) {
       return;
+    } else if (hasNews && !leftBacklog && attachments.isComplete()) {
+      hasNews = false;
+      fetchAttachments();
     } else if (stopped) {
       finished = true;
       done.run();
     } else {
       round.after(gapMillis, this::readAgain);
     }
+  }
+
+  private void fetchAttachments() {
+    List<AttachmentIndex.Row> wanted = attachments.wanted();
+    leftBacklog = textFirst && AttachmentIndex.bytesOf(wanted) > AttachmentBacklog.BATCH_BYTES;
+    AttachmentCache cache = round.host.outbox().cache();
+    attachments.fetch(leftBacklog ? List.of() : cache.choose(wanted, round.host), this::advance);
   }
 
   private void readAgain() {
@@ -122,6 +139,9 @@ final class Prefetch {
                   space,
                   replicaCursors,
                   replicaCursors.furthestBesides(round.replicas(space), node, node));
+            } else if (over.outcome() == Pull.Outcome.COMPLETE) {
+              attachments.listed(space, node, over.reached().listed());
+              hasNews = true;
             }
             ended(over);
           };

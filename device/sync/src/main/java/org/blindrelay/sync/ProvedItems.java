@@ -93,6 +93,13 @@ final class ProvedItems {
           int taken = Math.min(count, MAX_ITEMS_AT_ONCE - entries.size());
           entries.addAll(0, space.log(first + count - 1 - taken, taken));
         });
+    // No decision rests on an attachment's proof, so it is not looked at again.
+    BitSet attachments = new BitSet();
+    entries.stream().filter(LogEntry::isAttachment).forEach(entry -> attachments.set(Math.toIntExact(entry.position())));
+    if (!attachments.isEmpty() && in(id).size() > 0) {
+      add(id, attachments);
+    }
+    entries.removeIf(LogEntry::isAttachment);
     return entries.stream().map(LogEntry::id).collect(toList());
   }
 

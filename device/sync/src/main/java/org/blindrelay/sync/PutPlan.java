@@ -144,8 +144,13 @@ final class PutPlan {
     return skipped;
   }
 
+  /** Whether {@link #next} has anything to send now. */
+  boolean hasNext() {
+    return !plain.isEmpty() || !withAttachments.isEmpty();
+  }
+
   boolean isEmpty() {
-    return plain.isEmpty() && withAttachments.isEmpty() && heldBack.isEmpty();
+    return !hasNext() && heldBack.isEmpty();
   }
 
   /**

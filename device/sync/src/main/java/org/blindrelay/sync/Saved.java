@@ -126,6 +126,15 @@ public final class Saved {
         || unconfirmed(space).findFirst().isPresent();
   }
 
+  /** The ids of that work, and of headers without their parts that no quorum has vouched for. */
+  Set<Hash> awaitingCluster(Hash space) {
+    Set<Hash> ids = new HashSet<>();
+    outbox.entries(space).forEach(entry -> ids.add(entry.id()));
+    unvouched(space, 0, stored(space).end().position()).stream()
+        .forEach(position -> ids.add(stored(space).entry(position).id()));
+    return ids;
+  }
+
   /** All that no complete sync has covered: the outbox, and what is unconfirmed. */
   List<Entry> uncovered() {
     List<Entry> entries = outbox.entries();
@@ -146,6 +155,7 @@ public final class Saved {
         .filter(position -> !isCacheOrQueued(space, stored(space).entry(position).id()))
         .mapToObj(position -> verifiedStore.item(space, position))
         .filter(item -> item != null && !item.isCache() && !(item instanceof Notice))
+        .filter(item -> !outbox.attachments().lacksParts(item))
         .map(item -> Entry.of(item, State.UNCONFIRMED));
   }
 
@@ -191,7 +201,19 @@ public final class Saved {
     }
   }
 
-  /** The same for items of any spaces. */
+  /** Takes that word back, and returns whether any of these had it. */
+  boolean unvouch(Hash space, PositionSet positions) {
+    long end = stored(space).end().position();
+    PositionSet unvouched = PositionSet.upTo(end, vouched(space));
+    long before = unvouched.size();
+    unvouched.addAll(positions);
+    if (unvouched.size() > before) {
+      stored(space).saveMark(VOUCHED, new ReadMark(Cursor.START, PositionSet.upTo(end, unvouched)));
+    }
+    return unvouched.size() > before;
+  }
+
+  /** Records a quorum's word for items of any spaces. */
   void vouch(List<Entry> entries) {
     Map<Hash, PositionSet> bySpace = new LinkedHashMap<>();
     for (Entry entry : entries) {
@@ -246,6 +268,14 @@ public final class Saved {
       recount(item.space());
     } else if (earlier != null) {
       grown.add(item.space());
+    }
+  }
+
+  /** An attachment was left out of the count while it lacked parts. */
+  void gotParts(Hash space, Hash header) {
+    Counted earlier = counted.get(space);
+    if (earlier != null && stored(space).position(header) <= earlier.upTo && !wasVouchedFor(space, header)) {
+      counted.put(space, new Counted(earlier.upTo, earlier.count.plus(new Count(1, 0))));
     }
   }
 

@@ -183,11 +183,38 @@ final class SpaceDownload {
       return false;
     }
     List<Hash> unlisted = unlisted(listed, lengthWhenAsked).collect(toList());
+    intake.acks.unlistedWithoutParts(space, removeThoseWithoutParts(unlisted));
     intake.acks.unlisted(space, unlisted, offered);
     if (download.followsAllAcks()) {
       intake.acks.unlistedAfterAcks(space, unlisted);
     }
     return unlisted.isEmpty();
+  }
+
+  /** Returns their positions. */
+  private PositionSet removeThoseWithoutParts(List<Hash> items) {
+    SpaceStore stored = intake.verifiedStore().store().space(space);
+    AttachmentIndex attachments = round.host.outbox().attachments();
+    PositionSet positions = new PositionSet();
+    for (Hash id : items) {
+      long position = stored.position(id);
+      if (stored.entry(position).isAttachment() && attachments.lacksParts(intake.verifiedStore().item(space, position))) {
+        positions.add(position);
+      }
+    }
+    items.removeIf(id -> positions.contains(stored.position(id)));
+    return positions;
+  }
+
+  /** Says what the replicas that it has read have listed of a followed space. */
+  void tellListed(ClusterAttachments attachments) {
+    if (topic == null && round.host.following().coverage().isFollowed(space)) {
+      for (Heard one : chosen) {
+        if (one.serves()) {
+          attachments.listed(space, replicas.get(one.slot), reached(one).listed());
+        }
+      }
+    }
   }
 
   /**

@@ -49,6 +49,9 @@ final class SpaceUpload {
   /** A replica hands a quiet shipmate's share over sooner than this. */
   private static final int MAX_SHIPMATE_WAIT_MILLIS = 50_000;
 
+  /** Whether it has some of a backlog of attachments, and nothing else. */
+  final boolean isBatch;
+
   private final Upload upload;
   private final Round round;
   private final VerifiedStore verifiedStore;
@@ -107,7 +110,8 @@ final class SpaceUpload {
   private boolean membershipDenied;
   private boolean finished;
 
-  SpaceUpload(Upload upload, List<Entry> entries, boolean inbox) {
+  SpaceUpload(Upload upload, List<Entry> entries, boolean inbox, boolean isBatch) {
+    this.isBatch = isBatch;
     this.upload = upload;
     this.round = upload.round;
     this.verifiedStore = round.host.verifiedStore();
@@ -122,18 +126,11 @@ final class SpaceUpload {
             verifiedStore,
             space,
             upload.isFast() ? PutPlan.LARGE_FRAME_BYTES : PutPlan.SMALL_FRAME_BYTES);
-    SpaceStore stored = verifiedStore.store().space(space);
-    Map<Hash, Long> positions = new HashMap<>();
-    for (Entry entry : entries) {
-      positions.put(entry.id(), stored.position(entry.id()));
+    // Access records need only each other, and one of them may be what lets this device upload.
+    for (Entry entry : round.host.outbox().inOrderOfUpload(entries)) {
+      unacked.put(entry.id(), entry);
       offering |= !upload.acks.takeNeverSent(entry);
     }
-    // Access records need only each other, and one of them may be what lets this device upload.
-    entries.stream()
-        .sorted(
-            Comparator.comparing(Entry::kind)
-                .thenComparing(e -> positions.getOrDefault(e.id(), 0L)))
-        .forEach(entry -> unacked.put(entry.id(), entry));
     if (offering) {
       // A loss takes a quorum's word, which must come before the bodies wipe out its traces.
       boolean queries =
@@ -163,7 +160,8 @@ final class SpaceUpload {
     Set<Hash> parts = new LinkedHashSet<>();
     for (Entry entry : unacked.values()) {
       long position = stored.position(entry.id());
-      if (position != 0 && stored.entry(position).partCount() > 0) {
+      boolean idIsEnough = isBatch && entry.state() == Outbox.State.ACKED;
+      if (position != 0 && !idIsEnough && stored.entry(position).partCount() > 0) {
         Item item = upload.acks.itemToSend(entry);
         parts.addAll(item == null ? List.of() : verifiedStore.reachableParts(item));
       }
@@ -189,9 +187,9 @@ final class SpaceUpload {
     for (Entry entry : new ArrayList<>(unacked.values())) {
       boolean lacking = everything || lacked.contains(entry.id());
       Item item = lacking ? upload.acks.itemToSend(entry) : null;
-      if (item instanceof Bundle
+      if (item != null && item.isContent()
           && verifiedStore.missingParts(item).stream().anyMatch(lacked::contains)
-          && !givesUpParts(item)) {
+          && !(item instanceof Bundle && givesUpParts(item))) {
         refusals.add(whyItsAttachmentIsAwaited(item));
         // One that mends a damaged copy gets no receipt, but what builds on it then can.
         if (!unreadable.contains(item.id()) || !upload.acks.takeTurnToMend(item.id())) {
@@ -252,17 +250,27 @@ final class SpaceUpload {
   /** What shipmates have sent is claimed at the end, since each claim costs three signatures. */
   private void release() {
     sentByShipmates.addAll(plan.release());
-    shipmateWait.cancel();
+    renewShipmateWait();
     if (plan.awaitsShipmates()) {
       followsOthers = true;
       upload.trial.waitBegan();
-      shipmateWait = round.after(MAX_SHIPMATE_WAIT_MILLIS, this::stopAwaitingShipmates);
     } else {
       claims.addAll(Chunks.of(List.copyOf(sentByShipmates), MAX_IDS_PER_OFFER));
       sentByShipmates.clear();
     }
     upload.pumpSoon();
     awaitReceiptsIfAllSent();
+  }
+
+  void renewShipmateWait() {
+    shipmateWait.cancel();
+    if (plan.awaitsShipmates()) {
+      shipmateWait = round.after(MAX_SHIPMATE_WAIT_MILLIS, this::stopAwaitingShipmates);
+    }
+  }
+
+  boolean hasMoreToSend() {
+    return offering || plan.hasNext();
   }
 
   /** Asks about one awaited id so many times, only to see how long that takes. */
@@ -452,6 +460,7 @@ final class SpaceUpload {
       awaited |= plan.stopAwaiting(at(news.getHandedOverList()), false);
       if (awaited && !offering) {
         round.tally.progress++;
+        upload.shipmateIsSending();
         release();
       }
     }
@@ -622,6 +631,7 @@ final class SpaceUpload {
   private void failed(int node) {
     failedNodes.add(node);
     if (!quorums.canForm(slot -> !failedNodes.contains(replicas.get(slot)))) {
+      upload.cutOff(space);
       giveUp();
     } else {
       endOfferingIfWitnessed();
@@ -638,7 +648,7 @@ final class SpaceUpload {
     }
     if (quorums.canForm(slot -> true)
         && !quorums.canForm(slot -> !rejectingNodes.contains(replicas.get(slot)))) {
-      upload.acks.rejected(space, String.join("; ", refusals), membershipDenied);
+      upload.rejected(space, String.join("; ", refusals), membershipDenied);
     }
     round.noQuorum(space, "save the changes to", refusals);
     finish(false);

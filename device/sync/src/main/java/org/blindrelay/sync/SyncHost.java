@@ -1,5 +1,8 @@
 package org.blindrelay.sync;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
+import org.blindrelay.format.Topic;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -67,6 +70,9 @@ public interface SyncHost {
    * lacks too. Returns whether it published anything in their place.
    */
   boolean replaceSheets(Hash space, Hash record);
+
+  /** Which attachments a document may show, by {@link AttachmentIndex#contentOf}. */
+  Predicate<Hash> shownAttachments(Hash space, Topic document);
 
   /** A message for each key that this device lacks in a space. */
   List<String> missingKeys(Hash space);

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 
 /** Hears how a sync goes. It is called with the device locked, so it must return quickly. */
@@ -9,6 +10,9 @@ public interface SyncObserver {
 
   /** The item was received, verified and fsynced. */
   default void stored(Item item) {}
+
+  /** All the parts of an attachment have been received, verified and fsynced. */
+  default void downloaded(AttachmentHeader attachment) {}
 
   /** Something is wrong with the host, though the sync goes on. */
   default void warning(String message) {}

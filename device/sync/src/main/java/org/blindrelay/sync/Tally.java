@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 
 /** Counts what a sync has moved, and tells the listener of items once they are durable. */
@@ -21,7 +22,12 @@ final class Tally {
   void stored(Item item) {
     progress++;
     changesReceived += item.changeCount();
-    arrivals.add(item, listener);
+    arrivals.add(item, listener::stored);
+  }
+
+  void downloaded(AttachmentHeader attachment) {
+    progress++;
+    arrivals.add(attachment, listener::downloaded);
   }
 
   boolean isDurable() {

@@ -1,5 +1,7 @@
 package org.blindrelay.sync;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,6 +16,8 @@ import org.blindrelay.sync.Outbox.Entry;
 /**
  * One round's attempt to get outbox entries acked, across spaces, within one window of bytes.
  * Notices go first and alone: a grant that was acked before its notice could be missed by a sync.
+ *
+ * <p>A backlog of attachments follows the text of all spaces.
  *
  * <p>Little is left waiting in the link, so the download's requests are not held up.
  */
@@ -33,6 +37,15 @@ final class Upload {
   private static final int POLLS_PER_ROUND_TRIP = 8;
   private static final int MAX_SPACES_AT_ONCE = 128;
 
+  /** One is offered while the other is sent. */
+  private static final int BUSY_BATCHES = 2;
+
+  /** With those that wait for shipmates. A replica keeps 32 such waits for a device. */
+  private static final int MAX_OPEN_BATCHES = 24;
+
+  /** After so many, the next round tries the text again. */
+  private static final int MAX_BATCHES_BEFORE_UNACKED_TEXT = 4;
+
   /**
    * How to go about it.
    *
@@ -49,6 +62,9 @@ final class Upload {
   private final Deque<List<Entry>> inboxes = new ArrayDeque<>();
   private final Deque<List<Entry>> spaces = new ArrayDeque<>();
   private final List<SpaceUpload> active = new ArrayList<>();
+  private final AttachmentBacklog backlog;
+  private final Set<Hash> rejected = new HashSet<>();
+  private int batchesLeft = Integer.MAX_VALUE;
   private int inboxesLeft;
   private long bytesInFlight;
   private int queueBytes;
@@ -64,8 +80,14 @@ final class Upload {
     this.done = done;
     this.trial = new LinkTrial(round, this::idleWaiters);
     Map<Hash, List<Entry>> bySpace = new LinkedHashMap<>();
+    this.backlog = new AttachmentBacklog(round.host.outbox());
+    boolean hasBacklog = AttachmentBacklog.existsIn(entries);
     for (Entry entry : entries) {
-      bySpace.computeIfAbsent(entry.space(), unused -> new ArrayList<>()).add(entry);
+      if (hasBacklog && entry.kind() == Outbox.Kind.ATTACHMENT) {
+        backlog.add(entry);
+      } else {
+        bySpace.computeIfAbsent(entry.space(), unused -> new ArrayList<>()).add(entry);
+      }
     }
     for (List<Entry> group : bySpace.values()) {
       (isInbox(group) ? inboxes : spaces).add(group);
@@ -111,6 +133,11 @@ final class Upload {
     return bytesInFlight;
   }
 
+  /** Leaves any backlog of attachments to a later round. Call it before {@link #start}. */
+  void leaveBacklog() {
+    batchesLeft = 0;
+  }
+
   void start() {
     round.onUnreachable(node -> new ArrayList<>(active).forEach(space -> space.unreachable(node)));
     pump();
@@ -121,15 +148,45 @@ final class Upload {
     Deque<List<Entry>> waiting = inboxesLeft > 0 ? inboxes : spaces;
     while (active.size() < MAX_SPACES_AT_ONCE && !waiting.isEmpty()) {
       List<Entry> group = waiting.remove();
-      active.add(new SpaceUpload(this, group, isInbox(group)));
+      active.add(new SpaceUpload(this, group, isInbox(group), false));
+    }
+    while (hasRoomForBatch()) {
+      batchesLeft--;
+      active.add(new SpaceUpload(this, backlog.nextBatch(), false, true));
     }
     send(SpaceUpload::sendOffer);
     send(space -> space.sendBodies(isFast()));
     send(space -> space.sendBodies(true));
     if (active.isEmpty() && inboxes.isEmpty() && spaces.isEmpty() && !finished) {
       finished = true;
+      allAcked &= backlog.isEmpty();
       done.run();
     }
+  }
+
+  private boolean hasRoomForBatch() {
+    return batchesLeft > 0
+        && !backlog.isEmpty()
+        && active.size() < MAX_OPEN_BATCHES
+        && active.stream().allMatch(each -> each.isBatch)
+        && active.stream().filter(SpaceUpload::hasMoreToSend).count() < BUSY_BATCHES;
+  }
+
+  /** A space's batches that fail together count as one rejection. */
+  void rejected(Hash space, String cause, boolean deniesMembership) {
+    if (rejected.add(space)) {
+      acks.rejected(space, cause, deniesMembership);
+    }
+  }
+
+  /** No quorum of a space's replicas takes anything in this round. */
+  void cutOff(Hash space) {
+    backlog.drop(space);
+  }
+
+  /** A shipmate that sends one batch will come to the next. */
+  void shipmateIsSending() {
+    active.stream().filter(each -> each.isBatch).forEach(SpaceUpload::renewShipmateWait);
   }
 
   /** {@code step} sends one frame, and says whether there was one. */
@@ -173,6 +230,9 @@ final class Upload {
   void finished(SpaceUpload space, boolean inbox, boolean acked) {
     active.remove(space);
     allAcked &= acked;
+    if (!acked && !space.isBatch) {
+      batchesLeft = Math.min(batchesLeft, MAX_BATCHES_BEFORE_UNACKED_TEXT);
+    }
     if (inbox) {
       inboxesLeft--;
       if (!acked) {

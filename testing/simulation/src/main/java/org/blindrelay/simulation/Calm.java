@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.client.AttachmentInfo;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
@@ -168,7 +169,7 @@ final class Calm {
   }
 
   private static boolean isOn(Disk disk, Ledger.Entry entry) {
-    return disk.bodies().contains(entry.body());
+    return entry.hasCopyAmong(disk.bodies());
   }
 
   private void syncEveryone() {
@@ -237,7 +238,7 @@ final class Calm {
           due.removeIf(entry -> entry.item().space().equals(notice.grantedSpace()));
         }
       }
-      Freshness.missing(due, onDisk).forEach(e -> troubles.add(tablet + " lacks " + e.name()));
+      Freshness.missing(due, onDisk).stream().filter(entry -> !new AttachmentClaims(tablet.run()).mayLackParts(entry)).forEach(e -> troubles.add(tablet + " lacks " + e.name()));
     }
     if (troubles.isEmpty()) {
       onEveryTablet((run, done) -> compare(run, world.edits.within(survivors), done));
@@ -264,8 +265,11 @@ final class Calm {
 
   private void readAttachments(Tablet.Run run, Document document) {
     try {
-      for (String name : document.exists() ? document.attachments() : List.<String>of()) {
-        document.attachment(name, OutputStream.nullOutputStream());
+      for (AttachmentInfo file : document.exists() ? document.attachmentInfo() : List.<AttachmentInfo>of()) {
+        // One that any member or server has is among the survivors, and so is on this disk.
+        if (file.downloaded() || !(run.tablet().hasSmallBudget || file.status() == AttachmentInfo.Status.NOT_SENT)) {
+          document.attachment(file.name(), OutputStream.nullOutputStream());
+        }
       }
     } catch (BlindrelayException e) {
       troubles.add(run.tablet() + ": " + e.getMessage());

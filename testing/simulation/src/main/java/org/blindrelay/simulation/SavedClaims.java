@@ -1,5 +1,7 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.simulation.machine.Disk;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,11 +65,20 @@ final class SavedClaims {
       BitSet unsaved = unsaved(space).get(0, Math.toIntExact(held.getOrDefault(space, 0L) + 1));
       for (int position : unsaved.stream().toArray()) {
         Hash id = stored.entry(position).id();
-        if (stored.holds(id) && !stored.isCache(id)) {
+        if (stored.holds(id) && !stored.isCache(id) && hasHadCopy(id)) {
           throw new Violation(run.tablet() + " is up to date, but " + id.brief() + " is not saved");
         }
       }
     }
+  }
+
+  /** So an attachment that was evicted before it was saved counts, unless the host may lose it. */
+  private boolean hasHadCopy(Hash item) {
+    Disk disk = run.image.disk();
+    Ledger.Entry entry = world.ledger.get(item);
+    return entry == null
+        || !(entry.item() instanceof AttachmentHeader)
+        || entry.hasCopyAmong(world.scenario.host().keepsAcks() ? disk.everFsynced() : disk.bodies());
   }
 
   boolean isStored(Hash space, Hash item) {

@@ -143,9 +143,9 @@ final class Witness implements SyncListener {
     Disk disk = run.image.disk();
     List<Ledger.Entry> held =
         new ArrayList<>(world.ledger.acked().subList(0, run.acksBeforeLastRead));
-    held.removeIf(entry -> !disk.bodies().contains(entry.body()));
+    held.removeIf(entry -> !entry.hasCopyAmong(disk.bodies()));
     for (Ledger.Entry entry : Freshness.due(world.ledger, held, tablet.id, disk.everFsynced())) {
-      if (!(accessOnly && entry.item() instanceof Bundle)
+      if (!(accessOnly && entry.item().isContent())
           && world.servers.stream().noneMatch(one -> one.canServe(entry.body()))) {
         throw new Violation(
             "loss unnoticed: " + tablet + " is up to date, but no server has " + entry.name());
@@ -184,6 +184,7 @@ final class Witness implements SyncListener {
       due = Freshness.withoutUnfetched(due, onDisk);
     }
     List<Ledger.Entry> missing = Freshness.missing(due, onDisk);
+    missing.removeIf(new AttachmentClaims(run)::mayLackParts);
     if (!missing.isEmpty()) {
       world.staleSync.accept("P4: " + tablet + " is up to date without " + missing.get(0).name());
       return Set.of();

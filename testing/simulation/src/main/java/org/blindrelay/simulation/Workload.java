@@ -20,6 +20,8 @@ import org.blindrelay.store.StoreException;
 final class Workload {
   private static final int MAX_SPACES = 3;
   private static final int BURST_BUNDLES = 70;
+  private static final int TABLET_WITH_SMALL_BUDGET = 3;
+  private static final int SMALL_BUDGET_BYTES = 20_000;
   private static final long STEP = SECOND / 3;
 
   private final World world;
@@ -68,6 +70,12 @@ final class Workload {
 
   private void visit(Tablet.Run run) {
     run.core.run(new SavedClaims(run)::checkSaved);
+    new AttachmentClaims(run).checkStatuses();
+    if (world.tablets.indexOf(run.tablet()) == TABLET_WITH_SMALL_BUDGET) {
+      run.tablet().hasSmallBudget = true;
+      run.core.setDefaultAttachmentBudget(SMALL_BUDGET_BYTES);
+      run.core.run(() -> run.core.outbox().cache().trim());
+    }
     if (run.tablet().id.equals(world.tablets.get(0).id) && dice.chance(0.35)) {
       attempt(run, () -> administer(run));
     }
@@ -145,7 +153,7 @@ final class Workload {
         .run()
         .act(
             run -> {
-              attempt(run, () -> Writer.attach(run, new Edits.Place(space, "photos")));
+              attempt(run, () -> Writer.attach(run, new Edits.Place(space, Writer.ALBUM)));
               new Meeting(run).dial(admin);
             });
     Consumer<Tablet.Run> remove = run -> attempt(run, () -> crewChanges.remove(run, space, member));

@@ -55,6 +55,7 @@ final class World {
   final List<Server> servers = new ArrayList<>();
   final List<Tablet> tablets = new ArrayList<>();
   final List<Hash> spaces = new ArrayList<>();
+  boolean hasAttachments;
   final Ledger ledger = new Ledger();
   final Edits edits = new Edits();
   final Durability durability = new Durability(this::replicasOf);

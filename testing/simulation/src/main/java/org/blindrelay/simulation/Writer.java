@@ -1,5 +1,7 @@
 package org.blindrelay.simulation;
 
+import java.util.Arrays;
+import java.io.ByteArrayInputStream;
 import static org.blindrelay.simulation.check.Shown.MARKS;
 import static org.blindrelay.simulation.check.Shown.TRAIL;
 
@@ -27,6 +29,11 @@ final class Writer {
   static final String SLIP = "slip";
 
   static final String ATTACHMENT = "photo";
+  static final String ALBUM = "photos";
+
+  private static final int ATTACHMENTS_PER_BACKLOG = 37;
+  private static final int BACKLOG_PHOTOS = 4;
+  private static final int BACKLOG_PHOTO_BYTES = 1_400_000;
 
   private Writer() {}
 
@@ -64,9 +71,17 @@ final class Writer {
   /** An attachment changes no value, so it needs no mark. Its parts are checked on the disks. */
   static void attach(Tablet.Run run, Edits.Place place) {
     Scheduler dice = run.tablet().world.scheduler;
-    Reader.open(run, place)
-        .attach(ATTACHMENT, dice.bytes((int) dice.span(10, MAX_ATTACHMENT_BYTES)));
+    run.tablet().world.hasAttachments = true;
+    byte[] content = dice.bytes((int) dice.span(10, MAX_ATTACHMENT_BYTES));
+    byte[] preview = Arrays.copyOf(content, content.length % 3);
+    Reader.open(run, place).attach(ATTACHMENT, new ByteArrayInputStream(content), preview);
     run.tablet().world.note("attachment", run.tablet());
+    if (content.length % ATTACHMENTS_PER_BACKLOG == 0) {
+      for (int i = 0; i < BACKLOG_PHOTOS; i++) {
+        Reader.open(run, place).attach(ATTACHMENT + i, new byte[BACKLOG_PHOTO_BYTES]);
+      }
+      run.tablet().world.note("backlog of attachments", run.tablet());
+    }
   }
 
   private static void write(Transaction transaction, String mark, int where) {

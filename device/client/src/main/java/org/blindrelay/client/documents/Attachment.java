@@ -1,20 +1,72 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.format.FormatException;
+import java.util.List;
+import org.blindrelay.client.Document;
+import java.util.ArrayList;
+import org.blindrelay.format.Hash;
+import org.blindrelay.sync.AttachmentIndex;
+import org.jspecify.annotations.Nullable;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.secrets.ChunkCipher;
 
-/** What a document holds of an attached file: a key of its own, and where its chunks are. */
-record Attachment(ChunkCipher cipher, Blob content) {
+/**
+ * What a document holds of an attached file: a key of its own, and where its chunks are.
+ *
+ * @param hasHeader false if it was attached before 0.4.0, and so is saved with its change
+ */
+record Attachment(ChunkCipher cipher, Blob content, boolean hasHeader, @Nullable Attachment preview) {
+  Attachment(ChunkCipher cipher, Blob content) {
+    this(cipher, content, true, null);
+  }
+
+  Attachment withPreview(Attachment small) {
+    return new Attachment(cipher, content, true, small);
+  }
+
+  /** Its roots, as {@link UnsealedAttachment#of} reads them. */
+  List<Hash> parts() {
+    List<Hash> parts = new ArrayList<>(content.roots());
+    if (preview != null) {
+      parts.add(UnsealedAttachment.PREVIEW_FOLLOWS);
+      parts.addAll(preview.content.roots());
+    }
+    return parts;
+  }
+
+  Hash contentId() {
+    return AttachmentIndex.contentOf(content.roots());
+  }
+
   byte[] encode() {
-    return content.encode(new Encoder().raw(cipher.exportSecretBytes())).toBytes();
+    Encoder out = encodeFile(new Encoder()).u8(preview == null ? 0 : 1);
+    return (preview == null ? out : preview.encodeFile(out)).toBytes();
+  }
+
+  private Encoder encodeFile(Encoder out) {
+    return content.encode(out.raw(cipher.exportSecretBytes()));
   }
 
   static Attachment decode(byte[] reference) {
     Decoder in = new Decoder(reference);
-    ChunkCipher cipher = ChunkCipher.fromSecretBytes(in.raw(ChunkCipher.KEY_BYTES));
-    Attachment attachment = new Attachment(cipher, Blob.decode(in));
+    Attachment file = decodeFile(in);
+    boolean hasHeader = in.remaining() > 0;
+    Attachment preview = hasHeader && in.varint(1) == 1 ? decodeFile(in) : null;
     in.finish();
-    return attachment;
+    FormatException.check(preview == null || preview.content.bytes() <= Document.MAX_PREVIEW_BYTES, "its preview is too large");
+    return new Attachment(file.cipher, file.content, hasHeader, preview);
+  }
+
+  static @Nullable Attachment decodeOrNull(byte[] reference) {
+    try {
+      return decode(reference);
+    } catch (FormatException e) {
+      return null; // Reading it says so.
+    }
+  }
+
+  private static Attachment decodeFile(Decoder in) {
+    return new Attachment(ChunkCipher.fromSecretBytes(in.raw(ChunkCipher.KEY_BYTES)), Blob.decode(in));
   }
 }

@@ -1,5 +1,11 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.client.AttachmentInfo;
+import java.util.HashSet;
+import java.io.ByteArrayOutputStream;
+import org.blindrelay.format.Encoder;
+import java.util.function.Predicate;
+import java.util.Set;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -26,6 +32,41 @@ final class AttachmentStore {
     this.documents = documents;
     this.host = host;
     this.space = space;
+  }
+
+  static Predicate<Hash> shownBy(LoadedDocument document) {
+    if (!document.hasReadAll() || document.source.isAccessDamaged() || !HeldWork.of(document.source).isEmpty()) {
+      return content -> true;
+    }
+    Set<Hash> shown = new HashSet<>();
+    for (byte[] reference : document.merged().attachments().values()) {
+      for (Attachment each = Attachment.decodeOrNull(reference); each != null; each = each.preview()) {
+        shown.add(each.contentId());
+      }
+    }
+    return document.merged().isDeleted() ? content -> false : shown::contains;
+  }
+
+  AttachmentInfo describe(String name, byte[] reference, AttachmentStatuses statuses) {
+    Attachment file = Attachment.decodeOrNull(reference);
+    boolean isHere = file != null && isDownloaded(file);
+    return new AttachmentInfo(
+        name,
+        new Encoder().raw(reference).hash(),
+        file == null ? 0 : file.content().bytes(),
+        statuses.of(file, isHere),
+        isHere,
+        file != null && file.preview() != null && isDownloaded(file.preview()));
+  }
+
+  Optional<byte[]> preview(String name, Attachment file) {
+    Attachment preview = file.preview();
+    if (preview == null || !isDownloaded(preview)) {
+      return Optional.empty();
+    }
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    read(name, preview, out);
+    return Optional.of(out.toByteArray());
   }
 
   boolean isDownloaded(Attachment attachment) {

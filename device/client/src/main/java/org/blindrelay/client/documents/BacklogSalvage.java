@@ -154,11 +154,20 @@ public final class BacklogSalvage {
   private void restore(Bundle bundle) {
     List<OpenBundle.Stored> changes = new ArrayList<>();
     for (Change change : bundle.changes()) {
-      byte[] plaintext = bundle.parts().isEmpty() ? null : decrypt(change);
-      boolean attaches = plaintext != null && ChangeSummary.attaches(plaintext);
-      changes.add(new OpenBundle.Stored(change, List.of(), attaches ? bundle.parts() : List.of()));
+      changes.add(new OpenBundle.Stored(change, List.of(), partsOf(change)));
     }
     restore(changes, bundle.context().author().equals(self));
+  }
+
+  /** Those of the file that it attaches, unless that is not on this device at all. */
+  private List<Hash> partsOf(Change change) {
+    SpaceStore stored = shared.verifiedStore().store().space(space);
+    return Optional.ofNullable(decrypt(change))
+        .flatMap(ChangeSummary::attached)
+        .map(Attachment::decodeOrNull)
+        .map(Attachment::parts)
+        .filter(parts -> parts.stream().anyMatch(part -> stored.partChildren(part) != null))
+        .orElse(List.of());
   }
 
   private void restore(List<OpenBundle.Stored> changes, boolean mayMakeAgain) {

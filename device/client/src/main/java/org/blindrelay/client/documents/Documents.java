@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import java.util.function.Predicate;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ public final class Documents {
       Random random,
       int bundleLimit) {
     Engine engine = verifiedStore.store().engine();
-    UnsignedChanges backlog = new UnsignedChanges(engine, outbox, signer, bundleLimit);
+    UnsignedChanges backlog = new UnsignedChanges(verifiedStore, outbox, signer, bundleLimit);
     shared =
         new DocumentSource.Shared(
             verifiedStore, outbox, keyring, new ChangeCipher(random), new BundleReader(), backlog);
@@ -82,6 +83,24 @@ public final class Documents {
   /** The parts at the top of an attachment. It takes the host's lock. */
   public List<Hash> attachmentRoots(SyncHost host, Hash space, String document, String name) {
     return new StoredDocument(this, host, space, document).rootsOf(name);
+  }
+
+  /** A document's id. It takes the host's lock. */
+  public Topic topicOf(SyncHost host, Hash space, String document) {
+    return locked(host, () -> shared.keyring().topic(space, new StoredDocument(this, host, space, document).spelling()));
+  }
+
+  /** See {@link SyncHost#shownAttachments}. With held or unreadable edits, it may show any. */
+  public Predicate<Hash> shownAttachments(Hash space, Topic document) {
+    try {
+      return cache.with(new Address(space, document), AttachmentStore::shownBy);
+    } catch (TooLargeException e) {
+      return content -> true;
+    }
+  }
+
+  public void forEachUnsealedAttachment(Outbox.AttachmentVisitor visitor) {
+    shared.backlog().forEachAttachment(visitor);
   }
 
   /** Signs every unsealed change into a bundle, and queues the bundles for upload. */

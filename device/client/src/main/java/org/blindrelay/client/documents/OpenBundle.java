@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.reconcile.VerifiedStore;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -35,13 +36,16 @@ final class OpenBundle {
   /** A commit rewrites the last page, so that sealing has few rows to read and delete. */
   private static final int PAGE_BYTES = 3000;
 
+  /** Bounds what a sync has to sign before it can send any text. */
+  private static final int MAX_ATTACHMENTS = 64;
+
   private final Engine engine;
   private final Hash space;
   private final Signer signer;
   private final Map<Topic, List<Change>> byDocument = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final Encoder page = new Encoder();
-  private final Set<Hash> roots = new LinkedHashSet<>();
+  private final List<UnsealedAttachment> attachments = new ArrayList<>();
   private final FormatVersion version;
   private int pageCount;
   private @Nullable BundleBuilder builder;
@@ -121,7 +125,7 @@ final class OpenBundle {
 
   /** Commits a change, unless it does not fit with those already here. */
   boolean append(Change change, List<Hash> sources, List<Hash> parts) {
-    if (version != FormatVersion.CURRENT || !add(change, sources, parts)) {
+    if (version != FormatVersion.CURRENT || attachments.size() >= MAX_ATTACHMENTS || !add(change, sources, parts)) {
       return false;
     }
     Batch batch = new Batch();
@@ -139,7 +143,11 @@ final class OpenBundle {
   }
 
   /** Signs and publishes the changes, if there are any. This object is then spent. */
-  void seal(Outbox outbox) {
+  void seal(Outbox outbox, VerifiedStore verifiedStore) {
+    if (hasHeaders()) {
+      // First, so that no crash leaves a change without them. Signing again gives the same ones.
+      attachments.forEach(each -> outbox.publish(each.sign(signer, verifiedStore), new Batch()));
+    }
     if (builder != null) {
       Bundle bundle = builder.seal(signer, version);
       Batch batch = new Batch().delete(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
@@ -175,18 +183,30 @@ final class OpenBundle {
 
   /** The parts that its changes name. */
   List<Hash> roots() {
-    return new ArrayList<>(roots);
+    List<Hash> roots = new ArrayList<>();
+    attachments.forEach(each -> roots.addAll(each.roots()));
+    return roots;
+  }
+
+  List<UnsealedAttachment> attachments() {
+    return attachments;
+  }
+
+  private boolean hasHeaders() {
+    return version.compareTo(FormatVersion.V0_4) >= 0;
   }
 
   private boolean add(Change change, List<Hash> sources, List<Hash> parts) {
     BundleBuilder next =
         builder != null ? builder : new BundleBuilder(change.context(), lastSealed(engine, space));
-    if (!next.add(change, sources, parts)) {
+    if (!next.add(change, sources, hasHeaders() ? List.of() : parts)) {
       return false;
     }
     builder = next;
     changes.add(change);
-    roots.addAll(parts);
+    if (!parts.isEmpty()) {
+ attachments.addAll(UnsealedAttachment.of(change, parts));
+}
     byDocument.computeIfAbsent(change.document(), unused -> new ArrayList<>()).add(change);
     return true;
   }

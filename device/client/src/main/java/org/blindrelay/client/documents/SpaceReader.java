@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.format.Item;
+import org.blindrelay.format.AttachmentHeader;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -167,10 +169,13 @@ public final class SpaceReader {
     return changed;
   }
 
-  /** The documents that the item at a position changes: none if it is damaged or no bundle. */
+  /** The documents that the item at a position changes: none if it is damaged or a record. */
   public List<Topic> documentsAt(int position) {
     List<Topic> topics = new ArrayList<>();
-    if (shared.verifiedStore().item(space, position) instanceof Bundle bundle) {
+    Item item = shared.verifiedStore().item(space, position);
+    if (item instanceof AttachmentHeader header) {
+      topics.add(header.document());
+    } else if (item instanceof Bundle bundle) {
       shared.bundles().arrived(bundle);
       topics.addAll(bundle.topics());
       topics.removeIf(topic -> topic.equals(Topic.ACCESS) || SnapshotIndex.isSnapshotTopic(topic));
@@ -200,7 +205,7 @@ public final class SpaceReader {
 
   private Reading readValue(Topic document, LogView view) {
     Address address = new Address(space, document);
-    DocumentStatus status = status(document, view);
+    AttachmentStatuses status = statuses(document, view);
     boolean isPreview = view.previews().containsKey(document);
     ShortDocument brief =
         isPreview || documents.cache.has(address)
@@ -215,7 +220,7 @@ public final class SpaceReader {
     return new Reading(shown.json().length(), () -> shown);
   }
 
-  private Shown show(Address address, DocumentStatus status, boolean isPreview, LogView view) {
+  private Shown show(Address address, AttachmentStatuses status, boolean isPreview, LogView view) {
     try {
       Past past = new StoredPast(new DocumentSource(shared, address), isPreview);
       boolean isForked = documents.fork(address) != null;
@@ -229,7 +234,8 @@ public final class SpaceReader {
   }
 
   private static Shown show(
-      Document merged, Past past, DocumentStatus status, boolean isPreview, boolean isForked) {
+      Document merged, Past past, AttachmentStatuses statuses, boolean isPreview, boolean isForked) {
+    DocumentStatus status = statuses.of(merged);
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
@@ -321,7 +327,11 @@ public final class SpaceReader {
     return names;
   }
 
-  DocumentStatus status(Topic document, LogView view) {
+  AttachmentStatuses statuses(Topic document, LogView view) {
+    return new AttachmentStatuses(shared.outbox().attachments(), new Address(space, document), view, statusOfText(document, view));
+  }
+
+  private DocumentStatus statusOfText(Topic document, LogView view) {
     if (!shared.backlog().changes(new Address(space, document)).isEmpty()
         || view.previews().containsKey(document)
         || isAmong(document, view.unsaved())) {

@@ -1,5 +1,9 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.client.AttachmentInfo;
+import java.io.ByteArrayInputStream;
+import org.blindrelay.client.coverage.AttachmentPolicies;
+import org.blindrelay.client.AttachmentPolicy;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -222,7 +226,7 @@ final class StoredDocument implements Document {
             throw missing();
           }
           SpaceReader reader = new SpaceReader(documents, space);
-          return reader.status(address().topic(), reader.view());
+          return view(reader.statuses(address().topic(), reader.view())::of);
         });
   }
 
@@ -423,8 +427,17 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash attach(String attachmentName, InputStream content) {
+    return attach(attachmentName, content, new byte[0]);
+  }
+
+  @Override
+  public Hash attach(String attachmentName, InputStream content, byte[] preview) {
+    if (preview.length > MAX_PREVIEW_BYTES) {
+      throw new BlindrelayException("a preview may have at most " + MAX_PREVIEW_BYTES + " bytes, so nothing was attached");
+    }
     try (Upload upload = new Upload(documents, host, space)) {
-      Attachment attachment = upload.encrypt(attachmentName, content);
+      Attachment file = upload.encrypt(attachmentName, content);
+      Attachment attachment = preview.length == 0 ? file : file.withPreview(upload.encrypt(attachmentName, new ByteArrayInputStream(preview)));
       return locked(() -> upload.commit(() -> commit(attaching(attachmentName, attachment))));
     }
   }
@@ -432,7 +445,7 @@ final class StoredDocument implements Document {
   /** The edit that adds an attachment whose parts are stored. Needs the lock. */
   Committer.Request attaching(String attachmentName, Attachment attachment) {
     Consumer<Transaction> edit = tx -> Attachments.attach(tx, attachmentName, attachment.encode());
-    return request(unlessDeleted(edit), attachment.content().roots(), true, null);
+    return request(unlessDeleted(edit), attachment.parts(), true, null);
   }
 
   @Override
@@ -480,6 +493,45 @@ final class StoredDocument implements Document {
   @Override
   public boolean isDownloaded(String attachmentName) {
     return chunks.isDownloaded(find(attachmentName));
+  }
+
+  @Override
+  public List<AttachmentInfo> attachmentInfo() {
+    return locked(
+        () -> {
+          SpaceReader reader = new SpaceReader(documents, space);
+          List<AttachmentInfo> all = new ArrayList<>();
+          Map<String, byte[]> files = viewExisting(merged -> merged.attachments());
+          if (!files.isEmpty()) {
+            AttachmentStatuses statuses = reader.statuses(address().topic(), reader.view());
+            files.forEach((file, reference) -> all.add(chunks.describe(file, reference, statuses)));
+          }
+          return all;
+        });
+  }
+
+  @Override
+  public Optional<byte[]> preview(String attachmentName) {
+    return chunks.preview(attachmentName, find(attachmentName));
+  }
+
+  @Override
+  public void sendFirst() {
+    locked(
+        () -> {
+          host.outbox().sendFirst(address().topic());
+          return true;
+        });
+  }
+
+  @Override
+  public AttachmentPolicy attachmentPolicy() {
+    return locked(() -> AttachmentPolicies.get(host, space, address().topic()));
+  }
+
+  @Override
+  public void setAttachmentPolicy(AttachmentPolicy policy) {
+    AttachmentPolicies.set(host, space, locked(() -> address().topic()), policy);
   }
 
   List<Hash> rootsOf(String attachmentName) {

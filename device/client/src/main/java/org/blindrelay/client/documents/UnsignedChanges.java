@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.reconcile.VerifiedStore;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -24,14 +25,16 @@ final class UnsignedChanges {
   private static final int MAX_CACHED_SPACES =
       (int) Math.max(4, Math.min(32, Footprint.LIMIT >> 23));
 
+  private final VerifiedStore verifiedStore;
   private final Engine engine;
   private final Outbox outbox;
   private final Signer signer;
   private final int bundleLimit;
   private final Map<Hash, OpenBundle> cache = new LruMap<>(MAX_CACHED_SPACES);
 
-  UnsignedChanges(Engine engine, Outbox outbox, Signer signer, int bundleLimit) {
-    this.engine = engine;
+  UnsignedChanges(VerifiedStore verifiedStore, Outbox outbox, Signer signer, int bundleLimit) {
+    this.verifiedStore = verifiedStore;
+    this.engine = verifiedStore.store().engine();
     this.outbox = outbox;
     this.signer = signer;
     this.bundleLimit = bundleLimit;
@@ -68,11 +71,17 @@ final class UnsignedChanges {
   void seal(Hash space) {
     OpenBundle bundle = open(space);
     cache.remove(space);
-    bundle.seal(outbox);
+    bundle.seal(outbox, verifiedStore);
   }
 
   void sealAll() {
     spaces().forEach(this::seal);
+  }
+
+  void forEachAttachment(Outbox.AttachmentVisitor visitor) {
+    for (Hash space : spaces()) {
+      open(space).attachments().forEach(each -> visitor.visit(each.bytes(verifiedStore), each.isPreview(), false));
+    }
   }
 
   long changeCount() {

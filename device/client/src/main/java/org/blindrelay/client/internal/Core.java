@@ -1,5 +1,7 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.format.Topic;
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -50,6 +52,7 @@ public final class Core implements LoopHost {
   private final int bundleLimit;
   private @Nullable Workspace workspace;
   private volatile @Nullable Platform platform;
+  private volatile long defaultAttachmentBudget = Long.MAX_VALUE;
 
   private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
     this.engine = engine;
@@ -149,8 +152,7 @@ public final class Core implements LoopHost {
         Founding.of(
             "directory", identity, credential, recovery, List.of(), device -> false, random);
     Organization organization = new Organization(name, recovery, founding.record().id());
-    workspace =
-        new Workspace(engine, identity, organization, random, bundleLimit, cluster::forDates);
+    workspace = newWorkspace(organization);
     Batch batch = identity.putSelf(new Batch());
     keeper.keep(new RecoveryKit(root.seed(), organization, ""), batch);
     Identity.putMembership(batch, organization, credential);
@@ -307,6 +309,11 @@ public final class Core implements LoopHost {
     cluster.adopt(other);
   }
 
+  /** Zero, as for a disk of unknown size, sets no limit. */
+  public void setDefaultAttachmentBudget(long bytes) {
+    defaultAttachmentBudget = bytes > 0 ? bytes : Long.MAX_VALUE;
+  }
+
   public void setPlatform(@Nullable Platform now) {
     platform = now;
   }
@@ -365,6 +372,11 @@ public final class Core implements LoopHost {
   public boolean replaceSheets(Hash space, Hash record) {
     return with(
         parts -> new KeyRepairs(parts, parts.verifiedStore.access(space)).sendToAll(record));
+  }
+
+  @Override
+  public Predicate<Hash> shownAttachments(Hash space, Topic document) {
+    return with(parts -> parts.documents.shownAttachments(space, document));
   }
 
   @Override
@@ -442,9 +454,14 @@ public final class Core implements LoopHost {
             "This device has not joined an organization. Have its request enrolled, then run"
                 + " 'device join INVITE_FILE'.");
       }
-      workspace =
-          new Workspace(engine, identity, organization, random, bundleLimit, cluster::forDates);
+      workspace = newWorkspace(organization);
     }
     return workspace;
+  }
+
+  private Workspace newWorkspace(Organization organization) {
+    Workspace made = new Workspace(engine, identity, organization, random, bundleLimit, cluster::forDates);
+    made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
+    return made;
   }
 }

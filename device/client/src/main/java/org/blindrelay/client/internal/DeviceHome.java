@@ -219,6 +219,11 @@ public final class DeviceHome implements AutoCloseable {
     return engine;
   }
 
+  /** The size of the disk that it is on, or zero if the system does not say. */
+  public long diskBytes() {
+    return directory.toFile().getTotalSpace();
+  }
+
   /**
    * Puts every row under a new key, and that under another lock, so that the old key file opens
    * nothing here. A crash leaves either the old lock or the new, and the next opening finishes.

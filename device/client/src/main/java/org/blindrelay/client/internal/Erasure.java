@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.format.AttachmentHeader;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ public final class Erasure {
       long changes = unsavedChanges(space);
       throw new BlindrelayException(
           state.label()
-              + (changes > 0 ? " has changes (" + changes + ")" : " has grants, removals or keys")
+              + (changes > 0 ? " has changes (" + changes + ")" : " has attachments, grants, removals or keys")
               + " that may exist only on this device. Sync, or look at them with 'status' and"
               + " 'space held --show'; 'space erase --force' destroys them.");
     }
@@ -69,6 +70,7 @@ public final class Erasure {
       rows.deleteAll(engine, batch, space);
     }
     workspace.coverage.forget(batch, space);
+    workspace.outbox.cache().forget(space, batch);
     workspace.spaces.forget(state, batch);
     batch.delete(PRIVATE, SpaceReader.indexesKey().id(space).toBytes());
     workspace.documents.erase(space);
@@ -182,7 +184,7 @@ public final class Erasure {
   private boolean hasOwnUnsaved(Hash space) {
     return workspace.outbox.saved().unsavedPositions(space).stream()
         .mapToObj(position -> workspace.verifiedStore.item(space, position))
-        .filter(item -> workspace.identity.id().equals(LateBundles.authorOf(item)))
+        .filter(item -> workspace.identity.id().equals(item instanceof AttachmentHeader header && !workspace.outbox.attachments().lacksParts(header) ? header.author() : LateBundles.authorOf(item)))
         .anyMatch(
             item ->
                 !(item instanceof Statement record)

@@ -1,5 +1,6 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
@@ -74,7 +75,7 @@ final class LogSalvage {
     this.engine = workspace.engine;
     this.space = space;
     this.log = new LogRepair(workspace.verifiedStore.store(), space);
-    this.unsent = workspace.outbox.bundlesToBeSent(space);
+    this.unsent = workspace.outbox.contentToBeSent(space);
   }
 
   List<String> notes() {
@@ -89,7 +90,7 @@ final class LogSalvage {
   /** Returns whether it wrote some of the log anew, so that nothing may name its positions. */
   boolean run() {
     survey();
-    withUnsentParts.forEach(position -> giveUpChunks((Bundle) requireNonNull(log.item(position))));
+    withUnsentParts.forEach(position -> giveUpChunks(requireNonNull(log.item(position))));
     boolean indexed = sound.position() == last && sound.equals(stored().end());
     if (!indexed) {
       faults++;
@@ -269,13 +270,19 @@ final class LogSalvage {
     return new Encoder().raw(ASIDE).id(space).varint(position).toBytes();
   }
 
-  /** A sync uploads a bundle without the chunks that are absent, but waits for damaged ones. */
-  private void giveUpChunks(Bundle bundle) {
-    List<Hash> lost = giveUp(workspace.verifiedStore.reachableParts(bundle));
+  /** A sync uploads a bundle without the chunks that are absent, but waits for damaged ones. It leaves out an attachment that lacks some. */
+  private void giveUpChunks(Item item) {
+    List<Hash> lost = giveUp(workspace.verifiedStore.reachableParts(item));
     if (!lost.isEmpty()) {
       faults += lost.size();
-      engine.write(workspace.coverage.putBare(new Batch(), new Coverage.Bare(space, bundle.id())));
-      withLostChunks.addAll(bundle.topics());
+      if (item instanceof AttachmentHeader header) {
+        workspace.outbox.giveUp(space, Set.of(header.id()));
+        unsent.remove(header.id());
+        withLostChunks.add(header.document());
+      } else {
+        engine.write(workspace.coverage.putBare(new Batch(), new Coverage.Bare(space, item.id())));
+        withLostChunks.addAll(item.topics());
+      }
       notes.add(lost.size() + " chunks of unsynced attachments cannot be read, and are given up");
     }
   }

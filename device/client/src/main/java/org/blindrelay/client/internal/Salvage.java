@@ -224,6 +224,7 @@ public final class Salvage {
     parts.spaces.startOver();
     logs.forEach(
         (space, log) -> {
+          parts.outbox.attachments().rebuild(space);
           log.notes().forEach(notesOn(core, space));
           BacklogSalvage backlog = backlogOf(core, space);
           if (withBacklog.contains(space) || !log.givenUp().isEmpty()) {

@@ -104,6 +104,7 @@ public final class SpaceEviction {
 
   /** They are most of the bytes, and go in small steps, which a nearly full disk has room for. */
   private void dropAttachments() {
+    workspace.outbox.cache().evictAll(space);
     for (long after = 0; after < stored().end().position(); after += PAGE_ENTRIES) {
       for (LogEntry entry : stored().log(after, PAGE_ENTRIES)) {
         if (entry.partCount() > 0
@@ -152,6 +153,7 @@ public final class SpaceEviction {
     Rows.KEPT.deleteAll(engine, batch, space);
     Rows.HELD.deleteAll(engine, batch, space);
     coverage.dropBare(batch, space);
+    workspace.outbox.attachments().forget(space, batch);
     workspace.verifiedStore.store().forget(space, batch);
     sheets.forEach(stored()::addPart);
     records.forEach(record -> stored().add(record, new Batch()));

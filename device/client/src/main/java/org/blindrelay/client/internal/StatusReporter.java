@@ -1,5 +1,8 @@
 package org.blindrelay.client.internal;
 
+import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.client.AttachmentProgress;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -65,6 +68,29 @@ public final class StatusReporter {
             + workspace.revocations.unacked().size()
             + workspace.directory.unsharedCount(),
         stored.changes() + workspace.documents.unsealedChanges());
+  }
+
+  public AttachmentProgress attachments() {
+    class Sums implements Outbox.AttachmentVisitor {
+      long toSend;
+      long total;
+      long bytesToSend;
+      long totalBytes;
+
+      @Override
+      public void visit(int bytes, boolean isPreview, boolean isAcked) {
+        total += isPreview ? 0 : 1;
+        totalBytes += bytes;
+        toSend += isPreview || isAcked ? 0 : 1;
+        bytesToSend += isAcked ? 0 : bytes;
+      }
+    }
+    Sums sums = new Sums();
+    workspace.documents.forEachUnsealedAttachment(sums);
+    AttachmentIndex index = workspace.outbox.attachments();
+    long stored = sums.totalBytes + index.heldBytes();
+    workspace.outbox.forEachAttachment(sums);
+    return new AttachmentProgress(sums.toSend, sums.total, sums.bytesToSend, sums.totalBytes, index.wantedFiles(), stored, workspace.outbox.cache().budget());
   }
 
   /** Whether an edit, a grant, an enrolment or a shipmate's work waits to be sent. */

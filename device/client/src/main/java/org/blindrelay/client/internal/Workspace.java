@@ -130,6 +130,7 @@ public final class Workspace {
   void reload() {
     verifiedStore.reload();
     outbox.saved().reload();
+    outbox.cache().reload();
     revocations.reload();
     keyring.reload();
     documents.reload();

@@ -1,5 +1,6 @@
 package org.blindrelay.client.sync;
 
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 import org.blindrelay.sync.SyncObserver;
 
@@ -13,6 +14,11 @@ record ApplicationListener(DeviceLock lock, SyncObserver listener) implements Sy
   @Override
   public void stored(Item item) {
     lock.callListener(() -> listener.stored(item));
+  }
+
+  @Override
+  public void downloaded(AttachmentHeader attachment) {
+    lock.callListener(() -> listener.downloaded(attachment));
   }
 
   @Override

@@ -41,13 +41,12 @@ public final class Freshness {
     return due;
   }
 
-  /** The items that are not on the disk. A bundle counts only with its attachments. */
+  /** The items that are not on the disk. An attachment counts only with all its parts. */
   public static List<Ledger.Entry> missing(List<Ledger.Entry> due, Set<ByteString> onDisk) {
     List<Ledger.Entry> missing = new ArrayList<>(due);
     missing.removeIf(
         entry ->
-            entry.item() instanceof Bundle
-                ? onDisk.containsAll(entry.bodies())
+            entry.item().isContent() ? onDisk.containsAll(entry.bodies())
                 : onDisk.contains(entry.body()));
     return missing;
   }
@@ -61,10 +60,10 @@ public final class Freshness {
     Set<Hash> leftOut = new HashSet<>();
     List<Ledger.Entry> kept = new ArrayList<>();
     for (Ledger.Entry entry : due) {
-      if (entry.item() instanceof Bundle bundle
+      if (entry.item().isContent()
           && (!onDisk.containsAll(entry.bodies())
-              || bundle.needs().stream().anyMatch(leftOut::contains))) {
-        leftOut.add(bundle.id());
+              || entry.item().needs().stream().anyMatch(leftOut::contains))) {
+        leftOut.add(entry.item().id());
       } else {
         kept.add(entry);
       }

@@ -1,5 +1,6 @@
 package org.blindrelay.simulation.check;
 
+import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +29,11 @@ public final class Ledger {
       List<ByteString> all = new ArrayList<>(parts);
       all.add(body);
       return all;
+    }
+
+    /** An attachment's header is no copy without its parts. */
+    public boolean hasCopyAmong(Set<ByteString> onDisk) {
+      return item instanceof AttachmentHeader ? onDisk.containsAll(bodies()) : onDisk.contains(body);
     }
 
     public String name() {
@@ -98,6 +104,8 @@ public final class Ledger {
       author = bundle.context().author();
     } else if (item instanceof Statement statement) {
       author = statement.author();
+    } else if (item instanceof AttachmentHeader header) {
+      author = header.author();
     } else {
       return true;
     }

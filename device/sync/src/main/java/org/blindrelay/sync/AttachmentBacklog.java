@@ -1,0 +1,62 @@
+package org.blindrelay.sync;
+
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import java.util.List;
+import java.util.ArrayList;
+import org.blindrelay.sync.Outbox.Entry;
+
+/** The attachments that wait for one round's text to be acked. They go up a batch at a time. */
+final class AttachmentBacklog {
+  /** Up to this much travels with the text, either way, and so costs no further round trip. */
+  static final int BATCH_BYTES = 4 << 20;
+
+  private static final int MAX_BATCH_ITEMS = 2048;
+
+  private final Outbox outbox;
+  private final Deque<Entry> waiting = new ArrayDeque<>();
+  private @Nullable Topic sortedFor;
+
+  AttachmentBacklog(Outbox outbox) {
+    this.outbox = outbox;
+  }
+
+  /** Whether these hold more attachments than may go with the text. */
+  static boolean existsIn(List<Entry> entries) {
+    return entries.stream().mapToLong(Entry::attachmentBytes).sum() > BATCH_BYTES;
+  }
+
+  void add(Entry entry) {
+    waiting.add(entry);
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  void drop(Hash space) {
+    waiting.removeIf(entry -> entry.space().equals(space));
+  }
+
+  /** Takes the next ones of one space. Of those that were acked before, only the ids go up. */
+  List<Entry> nextBatch() {
+    if (!outbox.urgent().equals(sortedFor)) {
+      sortedFor = outbox.urgent();
+      List<Entry> sorted = outbox.inOrderOfUpload(waiting);
+      waiting.clear();
+      waiting.addAll(sorted);
+    }
+    Hash space = waiting.element().space();
+    List<Entry> batch = new ArrayList<>();
+    long bytes = 0;
+    while (bytes < BATCH_BYTES && batch.size() < MAX_BATCH_ITEMS && !waiting.isEmpty() && waiting.element().space().equals(space)) {
+      Entry next = waiting.remove();
+      batch.add(next);
+      bytes += next.state() == Outbox.State.ACKED ? 0 : next.attachmentBytes();
+    }
+    return batch;
+  }
+}

@@ -1,0 +1,248 @@
+package org.blindrelay.sync;
+
+import org.blindrelay.format.AttachmentHeader;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.LongSupplier;
+import java.util.Map;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import org.blindrelay.format.Part;
+import org.blindrelay.store.Batch;
+import org.blindrelay.reconcile.VerifiedStore;
+import java.util.function.Function;
+import java.util.Set;
+import java.util.HashSet;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.store.Engine;
+import org.blindrelay.format.Topic;
+import org.blindrelay.format.Decoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.HashMap;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import org.blindrelay.sync.AttachmentIndex.Row;
+import org.blindrelay.sync.AttachmentIndex.State;
+
+/**
+ * Decides which attachments a device downloads and keeps. One that is unsaved or pinned is never
+ * evicted. The others share what is left of the budget: previews first, and then the newest. Call
+ * it inside a transaction.
+ */
+public final class AttachmentCache {
+  private static final int POLICY = 'p';
+  private static final byte[] BUDGET = {AttachmentIndex.PREFIX, 'b'};
+
+  /** Giving room back reads the whole store's index, so an eviction frees this share more. */
+  private static final int SLACK_FRACTION = 16;
+
+  /** Deleting overwrites, so a step needs as much room as it frees. */
+  private static final int EVICTED_BYTES_PER_STEP = 8 << 20;
+
+  private static final Comparator<Row> DEAREST_FIRST =
+      Comparator.comparing(Row::isPreview).thenComparing(Row::arrival).reversed();
+
+  /** What a space or a document asks for. */
+  public enum Policy {
+    AUTO,
+    PINNED,
+    ON_DEMAND
+  }
+
+  private record Place(Hash space, Topic document) {}
+
+  private final VerifiedStore verifiedStore;
+  private final AttachmentIndex index;
+  private final Saved saved;
+  private @Nullable Map<Hash, Map<Topic, Policy>> policies;
+  private LongSupplier defaultBudget = () -> Long.MAX_VALUE;
+
+  /** The attachment last fetched on demand, which its caller may not have read yet. */
+  private Hash inUse = Hash.ZERO;
+
+  AttachmentCache(VerifiedStore verifiedStore, AttachmentIndex index, Saved saved) {
+    this.verifiedStore = verifiedStore;
+    this.index = index;
+    this.saved = saved;
+  }
+
+  public long budget() {
+    byte[] row = engine().get(PRIVATE, BUDGET);
+    return row == null ? defaultBudget.getAsLong() : new Decoder(row).fixed(Long.BYTES);
+  }
+
+  public void setDefaultBudget(LongSupplier bytes) {
+    defaultBudget = bytes;
+  }
+
+  /** Null stands for the default. */
+  public void setBudget(@Nullable Long bytes) {
+    engine().write(bytes == null ? new Batch().delete(PRIVATE, BUDGET) : new Batch().put(PRIVATE, BUDGET, new Encoder().fixed(bytes, Long.BYTES).toBytes()));
+    reconsider(index.rows(State.LEFT));
+    trim();
+  }
+
+  /** A document's own policy or, for {@link Topic#ACCESS}, its space's. */
+  public Policy policy(Hash space, Topic document) {
+    return policies(space).getOrDefault(document, Policy.AUTO);
+  }
+
+  public void setPolicy(Hash space, Topic document, Policy policy) {
+    byte[] key = AttachmentIndex.key(POLICY).id(space).id(document).toBytes();
+    byte[] name = new Encoder().string(policy.name()).toBytes();
+    engine().write(policy == Policy.AUTO ? new Batch().delete(PRIVATE, key) : new Batch().put(PRIVATE, key, name));
+    policies = null;
+    reconsider(document.equals(Topic.ACCESS) ? index.rows(State.LEFT, space) : index.rows(space, document));
+  }
+
+  private void reconsider(List<Row> rows) {
+    rows.stream().filter(row -> row.state() == State.LEFT).forEach(row -> index.move(row, State.WANTED, false));
+  }
+
+  private Policy policyOf(Row row) {
+    Policy own = policy(row.space(), row.document());
+    return own == Policy.AUTO ? policy(row.space(), Topic.ACCESS) : own;
+  }
+
+  private Map<Topic, Policy> policies(Hash space) {
+    if (policies == null) {
+      Map<Hash, Map<Topic, Policy>> all = new HashMap<>();
+      engine().scan(PRIVATE, AttachmentIndex.key(POLICY).toBytes(), (key, value) -> {
+            Decoder ids = new Decoder(key, 2, key.length - 2);
+            all.computeIfAbsent(ids.hash(), unused -> new HashMap<>())
+                .put(ids.topic(), Policy.valueOf(new Decoder(value).string()));
+            return true;
+          });
+      policies = all;
+    }
+    return policies.getOrDefault(space, Map.of());
+  }
+
+  /** Whether a few attachments of a space may come behind its text, before anything is decided. */
+  boolean takesUnasked(Hash space) {
+    return budget() >= AttachmentBacklog.BATCH_BYTES && !policies(space).containsValue(Policy.ON_DEMAND);
+  }
+
+  /** The attachments that are yet to be decided on, once those whose parts have come are held. */
+  List<Row> wanted(Consumer<AttachmentHeader> arrived) {
+    List<Row> rows = index.rows(State.WANTED);
+    rows.removeIf(row -> settle(row, false, arrived));
+    return rows;
+  }
+
+  /** Notes an attachment as held if all its parts are here, and returns whether they are. */
+  boolean settle(Row row, boolean asNewest, Consumer<AttachmentHeader> arrived) {
+    if (!(index.header(row) instanceof AttachmentHeader header) || !index.hasParts(header)) {
+      return false;
+    }
+    if (index.move(row, State.HELD, asNewest)) {
+      saved.gotParts(row.space(), row.id());
+      arrived.accept(header);
+    }
+    return true;
+  }
+
+  /** The parts under these roots were fetched on demand. */
+  public void fetched(Hash space, Topic document, List<Hash> roots) {
+    for (Row row : index.rows(space, document)) {
+      if (row.content().equals(AttachmentIndex.contentOf(roots)) && settle(row, true, header -> {})) {
+        inUse = row.id();
+      }
+    }
+    trim();
+  }
+
+  /** Decides on wanted attachments, and returns those to fetch, in order. */
+  List<Row> choose(List<Row> wanted, SyncHost host) {
+    long budget = budget();
+    Map<Place, Predicate<Hash>> shown = new HashMap<>();
+    List<Row> chosen = new ArrayList<>();
+    for (Row row : wanted) {
+      Policy policy = policyOf(row);
+      Place place = new Place(row.space(), row.document());
+      if ((policy == Policy.ON_DEMAND && !row.isPreview()) || (policy != Policy.PINNED && row.bytes() > budget)) {
+        index.move(row, State.LEFT, false);
+      } else if (!shown.computeIfAbsent(place, at -> host.shownAttachments(at.space, at.document)).test(row.content())) {
+        index.move(row, State.UNUSED, false);
+      } else {
+        chosen.add(row);
+      }
+    }
+    if (!chosen.isEmpty() && AttachmentIndex.bytesOf(chosen) > budget - index.heldBytes()) {
+      Set<Row> beyond = new HashSet<>(beyond(budget, chosen));
+      chosen.removeIf(row -> beyond.contains(row) && index.move(row, State.LEFT, false));
+    }
+    chosen.sort(DEAREST_FIRST);
+    return chosen;
+  }
+
+  /** Evicts saved attachments, if those held exceed the budget. */
+  public void trim() {
+    long budget = budget();
+    if (index.heldBytes() > budget) {
+      List<Row> surplus = beyond(budget - budget / SLACK_FRACTION, List.of());
+      evict(surplus, State.LEFT);
+      if (!surplus.isEmpty()) {
+        engine().shrink();
+      }
+    }
+  }
+
+  /** How much may be fetched between two calls of {@link #trim}. */
+  long slackBytes() {
+    return budget() / SLACK_FRACTION;
+  }
+
+  /** For a space that is being freed, and so is all saved. */
+  public void evictAll(Hash space) {
+    evict(index.rows(State.HELD, space), State.WANTED);
+    reconsider(index.rows(State.LEFT));
+  }
+
+  private void evict(List<Row> rows, State state) {
+    long bytes = 0;
+    for (Row row : rows) {
+      index.evict(row, state);
+      if ((bytes += row.bytes()) >= EVICTED_BYTES_PER_STEP) {
+        engine().sync();
+        bytes = 0;
+      }
+    }
+  }
+
+  /** Of the held attachments and some more, those that so many bytes leave no room for. */
+  private List<Row> beyond(long bytes, List<Row> more) {
+    List<Row> all = index.rows(State.HELD);
+    all.addAll(more);
+    Map<Hash, Set<Hash>> unsaved = new HashMap<>();
+    List<Row> evictable = new ArrayList<>(all);
+    evictable.removeIf(
+        row -> policyOf(row) == Policy.PINNED || row.id().equals(inUse)
+            || (row.state() == State.HELD && unsaved.computeIfAbsent(row.space(), saved::awaitingCluster).contains(row.id())));
+    evictable.sort(DEAREST_FIRST);
+    long excess = AttachmentIndex.bytesOf(all) - bytes;
+    int kept = evictable.size();
+    while (excess > 0 && kept > 0) {
+      excess -= evictable.get(--kept).bytes();
+    }
+    return evictable.subList(kept, evictable.size());
+  }
+
+  /** For the write that erases a space. */
+  public void forget(Hash space, Batch batch) {
+    index.forget(space, batch);
+    batch.deleteAll(engine(), PRIVATE, AttachmentIndex.key(POLICY).id(space).toBytes());
+  }
+
+  /** Forgets what is in memory. */
+  public void reload() {
+    index.reload();
+    policies = null;
+  }
+
+  private Engine engine() {
+    return verifiedStore.store().engine();
+  }
+}

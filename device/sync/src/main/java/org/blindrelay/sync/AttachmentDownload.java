@@ -1,0 +1,245 @@
+package org.blindrelay.sync;
+
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Deque;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Wire;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+import org.blindrelay.format.Part;
+import java.util.function.Function;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.format.FormatException;
+import static org.blindrelay.format.FormatException.check;
+
+import org.blindrelay.reconcile.Source;
+import org.blindrelay.sync.AttachmentIndex.Row;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Get;
+import org.blindrelay.wire.Objects;
+
+/**
+ * Fetches the parts of attachments whose headers are stored, in the order given, within one window
+ * of bytes. Each part is checked against its id and stored as it comes, so a fetch that breaks off
+ * resumes. What one source cannot supply is asked of the next.
+ */
+final class AttachmentDownload {
+  private static final int WINDOW_BYTES = 3 << 20;
+  private static final int GET_BYTES = 512 << 10;
+
+  /** So many fit in one reply, whatever sizes their headers claim. */
+  private static final int MAX_PARTS_PER_GET = 64;
+
+  /** Hears how it goes. */
+  interface Events {
+    void arrived(AttachmentHeader header);
+
+    void failed(Job job);
+
+    void done();
+  }
+
+  /** One attachment. */
+  static final class Job {
+    final Row row;
+
+    /** How many sources have answered, and had no sound copy of some part. */
+    int denials;
+
+    /** Whether a source has a copy, but an unreadable one. */
+    boolean isDamaged;
+
+    private final AttachmentHeader header;
+    private final Deque<Source> sources;
+    private final Set<Hash> asked = new HashSet<>();
+    private int partsLeft;
+    private boolean isDenied;
+    private boolean isCutOff;
+
+    private Job(Row row, AttachmentHeader header, List<Source> sources) {
+      this.row = row;
+      this.header = header;
+      this.sources = new ArrayDeque<>(sources);
+    }
+  }
+
+  private record Want(Job job, Source source, Hash part, boolean recheck) {
+    int bytes() {
+      return Math.min(job.row.bytes(), Part.MAX_BYTES);
+    }
+
+    boolean sharesGetWith(Want other) {
+      return source.equals(other.source) && recheck == other.recheck && job.row.space().equals(other.job.row.space());
+    }
+  }
+
+  private final SyncHost host;
+  private final AttachmentCache cache;
+  private final DownloadRoom room;
+  private final Events events;
+  private final Deque<Job> waiting = new ArrayDeque<>();
+  private final Deque<Want> unasked = new ArrayDeque<>();
+  private final Set<Want> open = new LinkedHashSet<>();
+  private final Set<Source> lost = new HashSet<>();
+  private long openBytes;
+  private long bytesSinceTrim;
+  private boolean finished;
+
+  AttachmentDownload(SyncHost host, Events events) {
+    this.host = host;
+    this.cache = host.outbox().cache();
+    this.room = new DownloadRoom(host);
+    this.events = events;
+  }
+
+  /** {@link Events#done} follows, perhaps at once. */
+  void start(List<Row> rows, Function<Hash, List<Source>> sourcesBySpace) {
+    for (Row row : rows) {
+      if (host.outbox().attachments().header(row) instanceof AttachmentHeader header) {
+        waiting.add(new Job(row, header, sourcesBySpace.apply(row.space())));
+      }
+    }
+    pump();
+  }
+
+  /** Requests to a source may have been lost, so it is asked no more. */
+  void lose(Source source) {
+    lost.add(source);
+    for (Want want : List.copyOf(open)) {
+      if (want.source.equals(source) && close(want)) {
+        settled(want.job);
+      }
+    }
+    pump();
+  }
+
+  private void pump() {
+    while (openBytes + GET_BYTES <= WINDOW_BYTES && !(waiting.isEmpty() && unasked.isEmpty())) {
+      while (unasked.size() < MAX_PARTS_PER_GET && !waiting.isEmpty()) {
+        askNextSource(waiting.remove());
+      }
+      List<Want> batch = new ArrayList<>();
+      for (int bytes = 0; bytes < GET_BYTES && batch.size() < MAX_PARTS_PER_GET; ) {
+        Want want = unasked.peek();
+        if (want == null || !(batch.isEmpty() || want.sharesGetWith(batch.get(0)))) {
+          break;
+        } else if (lost.contains(unasked.remove().source) || want.job.isCutOff) {
+          settled(want.job);
+        } else {
+          batch.add(want);
+          bytes += want.bytes();
+        }
+      }
+      if (!batch.isEmpty()) {
+        get(batch);
+      }
+    }
+    if (open.isEmpty() && !finished) {
+      finished = true;
+      events.done();
+    }
+  }
+
+  private void askNextSource(Job job) {
+    job.asked.clear();
+    if (cache.settle(job.row, false, events::arrived)) {
+      if ((bytesSinceTrim += job.row.bytes()) > cache.slackBytes()) {
+        bytesSinceTrim = 0;
+        cache.trim();
+      }
+    } else if (job.sources.isEmpty() || !want(job, job.header.parts())) {
+      events.failed(job);
+    }
+  }
+
+  /** Queues what is missing under some parts, and returns whether the job has any to wait for. */
+  private boolean want(Job job, List<Hash> parts) {
+    for (Hash part : host.verifiedStore().missingParts(job.row.space(), parts)) {
+      if (job.asked.add(part)) {
+        job.partsLeft++;
+        unasked.add(new Want(job, job.sources.element(), part, false));
+      }
+    }
+    return job.partsLeft > 0;
+  }
+
+  private void get(List<Want> batch) {
+    List<Hash> ids = new ArrayList<>();
+    for (Want want : batch) {
+      ids.add(want.part);
+      open.add(want);
+      openBytes += want.bytes();
+    }
+    Want first = batch.get(0);
+    Get.Builder get = Get.newBuilder().setSpace(Wire.bytes(first.job.row.space()));
+    get.setParts(Wire.bytes(ids)).setRecheck(first.recheck);
+    first.source.ask(Frame.newBuilder().setGet(get), reply -> replied(batch, reply));
+  }
+
+  private void replied(List<Want> batch, Frame reply) {
+    check(reply.hasObjects() || reply.hasRefusal(), "the reply is not the objects asked for");
+    for (Want want : reply.hasRefusal() ? batch : List.<Want>of()) {
+      if (close(want)) {
+        want.job.isCutOff = true;
+        settled(want.job);
+      }
+    }
+    for (Objects.Body body : reply.getObjects().getBodiesList()) {
+      check(body.getIndex() >= 0 && body.getIndex() < batch.size(), "an object was not asked for");
+      Want want = batch.get(body.getIndex());
+      if (close(want)) {
+        take(want, body);
+      }
+    }
+    pump();
+  }
+
+  private boolean close(Want want) {
+    boolean wasOpen = open.remove(want);
+    openBytes -= wasOpen ? want.bytes() : 0;
+    return wasOpen;
+  }
+
+  private void take(Want want, Objects.Body body) {
+    Job job = want.job;
+    Part part = decodeOrNull(body.getEncoded().toByteArray());
+    if (part != null && part.id().equals(want.part)) {
+      SpaceStore stored = host.verifiedStore().store().space(job.row.space());
+      if (!stored.holdsPart(want.part)) {
+        room.take(part.encoded().length);
+        stored.addPart(part);
+      }
+      want(job, part.children());
+    } else if (!body.getEncoded().isEmpty() && !want.recheck) {
+      unasked.add(new Want(job, want.source, want.part, true));
+      return;
+    } else {
+      job.isDenied = true;
+      job.isDamaged |= body.getDamaged() || want.recheck;
+    }
+    settled(job);
+  }
+
+  private static @Nullable Part decodeOrNull(byte[] encoded) {
+    try {
+      return Part.decode(encoded);
+    } catch (FormatException e) {
+      return null;
+    }
+  }
+
+  private void settled(Job job) {
+    if (--job.partsLeft == 0) {
+      job.denials += job.isDenied ? 1 : 0;
+      job.isDenied = false;
+      job.isCutOff = false;
+      job.sources.remove();
+      askNextSource(job);
+    }
+  }
+}

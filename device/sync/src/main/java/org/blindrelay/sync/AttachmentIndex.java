@@ -1,0 +1,293 @@
+package org.blindrelay.sync;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Collection;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.store.Engine;
+import org.blindrelay.format.Topic;
+import org.blindrelay.format.Decoder;
+import java.util.List;
+import java.util.ArrayList;
+import org.blindrelay.store.Batch;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.format.Item;
+import org.blindrelay.store.PartUses;
+import java.util.HashMap;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.store.SpaceStore;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+/**
+ * Says, for each {@link AttachmentHeader} in a device's logs, whether its parts are here, and if
+ * not, why. A header gets its row in the write that stores it. Call it inside a transaction.
+ *
+ * <p>A header without its parts is no copy of anything, so it is never uploaded, and never keeps a
+ * space from being freed.
+ */
+public final class AttachmentIndex {
+  static final int PREFIX = 'P';
+  private static final int BY_DOCUMENT = 'd';
+  private static final byte[] LAST_ARRIVAL = {PREFIX, 'n'};
+
+  /** Where an attachment's parts are. Each state has a copy of its rows under a prefix. */
+  public enum State {
+    HELD('h'),
+    /** The next sync fetches it, or moves it to one of the next two. */
+    WANTED('w'),
+    /** The budget or a policy leaves it on the cluster. */
+    LEFT('l'),
+    /** Its document did not show it. */
+    UNUSED('u');
+
+    final int tag;
+
+    State(int tag) {
+      this.tag = tag;
+    }
+  }
+
+  /**
+   * One attachment.
+   *
+   * @param arrival rises with each attachment that this device learns of, or fetches on demand
+   * @param content see {@link #contentOf}
+   */
+  public record Row(
+      Hash space, Topic document, Hash id, State state, long arrival, int bytes, boolean isPreview, Hash content) {}
+
+  private final VerifiedStore verifiedStore;
+
+  /** By space, every document with an unused attachment, and perhaps others. */
+  private @Nullable Map<Hash, Set<Topic>> withUnused;
+
+  /** Each is negative until it is first asked for. */
+  private long heldBytes = -1;
+
+  private long wantedFiles = -1;
+
+  AttachmentIndex(VerifiedStore verifiedStore) {
+    this.verifiedStore = verifiedStore;
+  }
+
+  /** What a header and a document's reference to the same parts have in common. */
+  public static Hash contentOf(Collection<Hash> roots) {
+    return new Encoder().ids(new TreeSet<>(roots)).hash();
+  }
+
+  /**
+   * Adds to the write that stores an item. A bundle or an access record may bring an unused
+   * attachment back.
+   */
+  Batch adding(Item item, boolean withParts, Batch batch) {
+    if (item instanceof AttachmentHeader header) {
+      if (find(header) == null) {
+        put(batch, rowOf(header, withParts ? State.HELD : State.WANTED, nextArrival(batch)));
+      }
+      return batch;
+    }
+    Set<Topic> documents = withUnused().getOrDefault(item.space(), Set.of());
+    for (Topic topic : item.topics().contains(Topic.ACCESS) ? documents : item.topics()) {
+      if (documents.contains(topic)) {
+        scan(key(State.UNUSED.tag).id(item.space()).id(topic))
+            .forEach(row -> move(batch, row, State.WANTED, row.arrival));
+      }
+    }
+    return batch;
+  }
+
+  private Map<Hash, Set<Topic>> withUnused() {
+    if (withUnused == null) {
+      withUnused = new HashMap<>();
+      rows(State.UNUSED).forEach(this::noteUnused);
+    }
+    return withUnused;
+  }
+
+  private void noteUnused(Row row) {
+    withUnused().computeIfAbsent(row.space, unused -> new TreeSet<>()).add(row.document);
+  }
+
+  private long nextArrival(Batch batch) {
+    byte[] last = engine().get(PRIVATE, LAST_ARRIVAL);
+    long next = last == null ? 1 : new Decoder(last).varint() + 1;
+    batch.put(PRIVATE, LAST_ARRIVAL, new Encoder().varint(next).toBytes());
+    return next;
+  }
+
+  /** Whether an item is an attachment's header, and stored without all its parts. */
+  public boolean lacksParts(@Nullable Item item) {
+    if (item instanceof AttachmentHeader header) {
+      Row row = find(header);
+      return row == null ? !hasParts(header) : row.state != State.HELD;
+    }
+    return false;
+  }
+
+  boolean hasParts(AttachmentHeader header) {
+    return verifiedStore.missingParts(header).isEmpty();
+  }
+
+  /** Null while it is damaged. */
+  @Nullable Item header(Row row) {
+    long position = position(row);
+    return position == 0 ? null : verifiedStore.item(row.space, position);
+  }
+
+  public long position(Row row) {
+    return verifiedStore.store().space(row.space).position(row.id);
+  }
+
+  public List<Row> rows(Hash space, Topic document) {
+    return scan(key(BY_DOCUMENT).id(space).id(document));
+  }
+
+  public List<Row> rows(State state) {
+    return scan(key(state.tag));
+  }
+
+  public List<Row> rows(State state, Hash space) {
+    return scan(key(state.tag).id(space));
+  }
+
+  public boolean hasAny(State state) {
+    List<byte[]> found = new ArrayList<>();
+    engine().scan(PRIVATE, key(state.tag).toBytes(), (key, value) -> !found.add(key));
+    return !found.isEmpty();
+  }
+
+  public long heldBytes() {
+    if (heldBytes < 0) {
+      heldBytes = bytesOf(rows(State.HELD));
+    }
+    return heldBytes;
+  }
+
+  public long wantedFiles() {
+    if (wantedFiles < 0) {
+      wantedFiles = rows(State.WANTED).stream().filter(row -> !row.isPreview).count();
+    }
+    return wantedFiles;
+  }
+
+  static long bytesOf(Collection<Row> rows) {
+    return rows.stream().mapToLong(Row::bytes).sum();
+  }
+
+  /** Another sync may have moved it since the row was read. Returns whether it has moved now. */
+  boolean move(Row row, State state, boolean asNewest) {
+    Row now = find(row.space, row.document, row.id);
+    if (now == null || now.state == state) {
+      return false;
+    }
+    Batch batch = new Batch();
+    move(batch, now, state, asNewest ? nextArrival(batch) : now.arrival);
+    engine().write(batch);
+    return true;
+  }
+
+  private void move(Batch batch, Row row, State state, long arrival) {
+    batch.delete(PRIVATE, key(row.state.tag, row));
+    count(row, -1);
+    put(batch, new Row(row.space, row.document, row.id, state, arrival, row.bytes, row.isPreview, row.content));
+  }
+
+  /** Deletes an attachment's parts. The caller must know that it is saved. */
+  void evict(Row row, State state) {
+    Item header = header(row);
+    if (header != null && move(row, state, false)) {
+      verifiedStore.reachableParts(header).forEach(new PartUses(verifiedStore.store(), row.space)::drop);
+    }
+  }
+
+  /** For the write that empties a space. Call {@link #reload} after it. */
+  public void forget(Hash space, Batch batch) {
+    batch.deleteAll(engine(), PRIVATE, key(BY_DOCUMENT).id(space).toBytes());
+    for (State state : State.values()) {
+      batch.deleteAll(engine(), PRIVATE, key(state.tag).id(space).toBytes());
+    }
+  }
+
+  /** Makes a space's rows anew from its log, for a salvage. */
+  public void rebuild(Hash space) {
+    Batch old = new Batch();
+    forget(space, old);
+    engine().write(old);
+    reload();
+    SpaceStore stored = verifiedStore.store().space(space);
+    for (long position = 1; position <= stored.end().position(); position++) {
+      Item item = stored.entry(position).isAttachment() ? verifiedStore.item(space, position) : null;
+      if (item != null) {
+        boolean held = verifiedStore.missingParts(item).stream().allMatch(stored::isDamaged);
+        engine().write(adding(item, held, new Batch()));
+      }
+    }
+  }
+
+  /** Forgets what is in memory. */
+  public void reload() {
+    withUnused = null;
+    heldBytes = -1;
+    wantedFiles = -1;
+  }
+
+  @Nullable Row find(AttachmentHeader header) {
+    return find(header.space(), header.document(), header.id());
+  }
+
+  private @Nullable Row find(Hash space, Topic document, Hash id) {
+    byte[] key = key(BY_DOCUMENT).id(space).id(document).id(id).toBytes();
+    byte[] value = engine().get(PRIVATE, key);
+    return value == null ? null : decode(key, value);
+  }
+
+  private static Row rowOf(AttachmentHeader header, State state, long arrival) {
+    Hash content = contentOf(header.parts());
+    return new Row(header.space(), header.document(), header.id(), state, arrival, header.contentBytes(), header.isPreview(), content);
+  }
+
+  private void put(Batch batch, Row row) {
+    Encoder value = new Encoder().string(row.state.name()).varint(row.arrival).varint(row.bytes);
+    byte[] encoded = value.u8(row.isPreview ? 1 : 0).id(row.content).toBytes();
+    batch.put(PRIVATE, key(BY_DOCUMENT, row), encoded).put(PRIVATE, key(row.state.tag, row), encoded);
+    count(row, 1);
+    if (row.state == State.UNUSED) {
+      noteUnused(row);
+    }
+  }
+
+  private void count(Row row, long sign) {
+    if (heldBytes >= 0 && row.state == State.HELD) {
+      heldBytes += sign * row.bytes;
+    } else if (wantedFiles >= 0 && row.state == State.WANTED && !row.isPreview) {
+      wantedFiles += sign;
+    }
+  }
+
+  private List<Row> scan(Encoder prefix) {
+    List<Row> rows = new ArrayList<>();
+    engine().scan(PRIVATE, prefix.toBytes(), (key, value) -> rows.add(decode(key, value)));
+    return rows;
+  }
+
+  private static Row decode(byte[] key, byte[] value) {
+    Decoder ids = new Decoder(key, 2, key.length - 2);
+    Decoder in = new Decoder(value);
+    return new Row(ids.hash(), ids.topic(), ids.hash(), State.valueOf(in.string()), in.varint(), in.varint(Integer.MAX_VALUE), in.u8() == 1, in.hash());
+  }
+
+  private static byte[] key(int kind, Row row) {
+    return key(kind).id(row.space).id(row.document).id(row.id).toBytes();
+  }
+
+  static Encoder key(int kind) {
+    return new Encoder().u8(PREFIX).u8(kind);
+  }
+
+  private Engine engine() {
+    return verifiedStore.store().engine();
+  }
+}

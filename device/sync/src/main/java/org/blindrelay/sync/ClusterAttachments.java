@@ -1,0 +1,121 @@
+package org.blindrelay.sync;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import org.blindrelay.store.PositionSet;
+import java.util.Set;
+import org.blindrelay.format.Hash;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.HashMap;
+import org.blindrelay.format.AttachmentHeader;
+import java.util.LinkedHashMap;
+import org.blindrelay.reconcile.Source;
+import org.blindrelay.sync.AttachmentIndex.Row;
+
+/** One round's download of the attachments that its replicas have listed. */
+final class ClusterAttachments implements AttachmentDownload.Events {
+  private static final int QUORUM = 2;
+
+  /** A message for each attachment that the replicas cannot read, by its id. */
+  final Map<Hash, String> unobtained = new LinkedHashMap<>();
+
+  private final Round round;
+  private final SyncHost host;
+  private final Map<Hash, PositionSet> listed = new HashMap<>();
+  private final Map<Hash, Set<Integer>> listers = new HashMap<>();
+  private final Map<Integer, Source> sources = new HashMap<>();
+  private @Nullable AttachmentDownload running;
+  private Runnable done = () -> {};
+  private boolean isComplete = true;
+
+  ClusterAttachments(Round round) {
+    this.round = round;
+    this.host = round.host;
+    round.onUnreachable(
+        node -> {
+          if (running != null) {
+            running.lose(source(node));
+          }
+        });
+  }
+
+  /** A replica has listed the items at these positions of this device's log. */
+  void listed(Hash space, int node, PositionSet positions) {
+    listed.computeIfAbsent(space, unused -> new PositionSet()).addAll(positions);
+    listers.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(node);
+  }
+
+  /** The listed attachments that are yet to be decided on. A metered link leaves them so. */
+  List<Row> wanted() {
+    List<Row> rows = host.outbox().cache().wanted(this::arrived);
+    rows.removeIf(row -> round.isMetered || !isListed(row));
+    return rows;
+  }
+
+  private boolean isListed(Row row) {
+    PositionSet positions = listed.get(row.space());
+    return positions != null && positions.contains(host.outbox().attachments().position(row));
+  }
+
+  /** {@code then} follows, perhaps at once. */
+  void fetch(List<Row> chosen, Runnable then) {
+    done = then;
+    running = new AttachmentDownload(host, this);
+    running.start(chosen, this::sourcesOf);
+  }
+
+  boolean isRunning() {
+    return running != null;
+  }
+
+  /** Whether every attachment that it was to fetch has come. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Those that have answered come first, and of those the gateway. */
+  private List<Source> sourcesOf(Hash space) {
+    Set<Integer> heard = listers.getOrDefault(space, Set.of());
+    Set<Integer> nodes = new LinkedHashSet<>();
+    if (heard.contains(round.gateway)) {
+      nodes.add(round.gateway);
+    }
+    nodes.addAll(heard);
+    nodes.addAll(round.replicas(space));
+    List<Source> ordered = new ArrayList<>();
+    nodes.forEach(node -> ordered.add(source(node)));
+    return ordered;
+  }
+
+  private Source source(int node) {
+    return sources.computeIfAbsent(
+        node, unused -> (request, replies) -> round.calls.ask(request.setNode(node), replies));
+  }
+
+  @Override
+  public void arrived(AttachmentHeader header) {
+    round.tally.downloaded(header);
+  }
+
+  @Override
+  public void failed(AttachmentDownload.Job job) {
+    isComplete = false;
+    String trouble =
+        ("no copy of attachment " + job.row.id() + " of space " + host.describe(job.row.space()))
+            + " can be read just now; try again, or sync a device that has it";
+    if (round.troubles.isEmpty()) {
+      round.troubles.add(trouble);
+    }
+    if (job.denials >= QUORUM) {
+      unobtained.put(job.row.id(), trouble);
+    }
+  }
+
+  @Override
+  public void done() {
+    running = null;
+    done.run();
+  }
+}
