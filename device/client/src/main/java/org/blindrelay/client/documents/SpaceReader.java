@@ -229,7 +229,7 @@ public final class SpaceReader {
     } catch (TooLargeException e) {
       String name = new DocumentSource(shared, address).firstName().orElse(null);
       return new Shown(
-          name, null, "", status, false, true, new Encoder().varint(view.end()).hash());
+          name, null, "", status.ofUnread(), false, true, new Encoder().varint(view.end()).hash());
     }
   }
 

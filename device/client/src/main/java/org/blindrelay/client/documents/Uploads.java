@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Item;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -36,8 +38,8 @@ final class Uploads {
     this.engine = verifiedStore.store().engine();
     verifiedStore.observe(
         item -> {
-          if (item instanceof Bundle bundle && bundle.context().author().equals(self)) {
-            arrived(bundle);
+          if (item instanceof Bundle bundle ? bundle.context().author().equals(self) : item instanceof AttachmentHeader header && header.author().equals(self)) {
+            arrived(item);
           }
         });
   }
@@ -63,11 +65,11 @@ final class Uploads {
   }
 
   /** A copy of a device that was made in mid-upload may get the change from its original. */
-  private void arrived(Bundle bundle) {
+  private void arrived(Item item) {
     List<byte[]> listed =
-        bundle.parts().isEmpty() ? List.of() : keys(Rows.UPLOAD.key(bundle.space()));
+        item.parts().isEmpty() ? List.of() : keys(Rows.UPLOAD.key(item.space()));
     if (!listed.isEmpty()) {
-      Set<Hash> named = new HashSet<>(verifiedStore.reachableParts(bundle));
+      Set<Hash> named = new HashSet<>(verifiedStore.reachableParts(item));
       for (byte[] key : listed) {
         Decoder in = Rows.parse(key);
         in.hash();
