@@ -23,6 +23,9 @@ final class Findings {
   /** Until a pass has read every space's text, no round takes on a backlog of attachments. */
   boolean textFirst = true;
 
+  /** Whether a round has been added just to get receipts. */
+  boolean wentBackForReceipts;
+
   /** The spaces that turned the device away in the last round. */
   final Set<Hash> closedSpaces = new LinkedHashSet<>();
 
