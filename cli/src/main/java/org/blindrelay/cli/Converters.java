@@ -1,5 +1,9 @@
 package org.blindrelay.cli;
 
+import java.util.Locale;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -21,6 +25,21 @@ final class Converters {
             "'" + text + "' is not a number of seconds above 0 and up to " + MAX_SECONDS);
       }
       return Duration.ofNanos((long) Math.ceil(seconds * 1e9));
+    }
+  }
+
+  /** A number of bytes, with or without a decimal unit. */
+  static final class Size implements ITypeConverter<Long> {
+    private static final Pattern FORM = Pattern.compile("(\\d{1,15}(?:\\.\\d+)?) ?([KMGT]?)B?");
+    private static final List<String> UNITS = List.of("", "K", "M", "G", "T");
+
+    @Override
+    public Long convert(String text) {
+      Matcher size = FORM.matcher(text.toUpperCase(Locale.ROOT));
+      if (!size.matches()) {
+        throw new TypeConversionException("'" + text + "' is not a size such as 500MB or 1.5GB");
+      }
+      return Math.round(Double.parseDouble(size.group(1)) * Math.pow(1000, UNITS.indexOf(size.group(2))));
     }
   }
 

@@ -1,5 +1,7 @@
 package org.blindrelay.cli;
 
+import java.util.Locale;
+import org.blindrelay.client.AttachmentInfo;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -177,18 +179,26 @@ final class DocCommand {
       @Parameters(index = "2", paramLabel = "NAME", description = "The attachment's name.")
           String name,
       @Parameters(index = "3", paramLabel = "FILE", description = "Or - for standard input.")
-          Path file)
+          Path file,
+      @Option(names = "--preview", paramLabel = "FILE", description = "A thumbnail of up to 65 kB, which travels first.") @Nullable Path previewFile)
       throws IOException {
+    byte[] preview = previewFile == null ? new byte[0] : readPreview(previewFile);
     try (Input input = Input.open(file)) {
       input.await();
       home.run(
           device -> {
-            if (Input.isRegularFile(file)) {
+            if (Input.isRegularFile(file) && previewFile == null) {
               target.in(device).attach(name, file);
             } else {
-              target.in(device).attach(name, input.stream());
+              target.in(device).attach(name, input.stream(), preview);
             }
           });
+    }
+  }
+
+  private static byte[] readPreview(Path file) throws IOException {
+    try (Input input = Input.open(file)) {
+      return input.stream().readNBytes(Document.MAX_PREVIEW_BYTES + 1);
     }
   }
 
@@ -197,7 +207,7 @@ final class DocCommand {
       @Mixin Target target,
       @Parameters(index = "2", paramLabel = "NAME", description = "The attachment's name.")
           String name,
-      @Option(names = "--fetch", description = "First download it, if 'sync --metered' left it.")
+      @Option(names = "--fetch", description = "First download it, if it is not here.")
           boolean fetch) {
     try (Device device = home.open()) {
       if (fetch) {
@@ -208,9 +218,20 @@ final class DocCommand {
   }
 
   @Command(description = "List a document's attachments.")
-  void attachments(@Mixin Target target, @Mixin Report report) {
-    List<String> names = read(target, Document::attachments);
-    report.print(names, names);
+  void attachments(@Mixin Target target,
+      @Option(names = "--long", description = "With each one's size and status, and whether it is here.") boolean isLong,
+      @Mixin Report report) {
+    if (isLong) {
+      List<AttachmentInfo> files = read(target, Document::attachmentInfo);
+      report.print(files, files.stream().map(DocCommand::lineOf).toList());
+    } else {
+      List<String> names = read(target, Document::attachments);
+      report.print(names, names);
+    }
+  }
+
+  private static String lineOf(AttachmentInfo file) {
+    return String.format(Locale.ROOT, "%-9s  %-8s  %,13d  %s", Output.word(file.status()), file.downloaded() ? "here" : "not here", file.bytes(), file.name());
   }
 
   static String describe(Revision revision) {

@@ -14,7 +14,7 @@ import picocli.CommandLine.ParentCommand;
 final class DocEditCommands {
   private DocEditCommands() {}
 
-  @Command(name = "status", description = "Print on_device, saved or held.")
+  @Command(name = "status", description = "Print on_device, text_saved, saved or held.")
   static final class Status implements Runnable {
     @ParentCommand DocCommand parent;
     @Mixin DocCommand.Target target;

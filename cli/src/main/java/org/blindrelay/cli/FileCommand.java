@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import java.util.ArrayList;
 import static org.blindrelay.cli.Output.count;
 
 import java.io.IOException;
@@ -33,11 +34,15 @@ final class FileCommand {
               paramLabel = "SPACE",
               description = "Also all of this space, for a shipmate who lacks its history.")
           @Nullable List<String> spaces,
+      @Option(names = "--split", paramLabel = "SIZE", converter = Converters.Size.class, description = "Write FILE, FILE.2 and so on, each of at most this size, such as 4GB.")
+          @Nullable Long maxBytes,
       @Mixin Report report) {
     try (Device device = home.open()) {
       List<Space> whole = spaces == null ? List.of() : spaces.stream().map(device::space).toList();
-      FileResult result = device.files().write(file, whole);
-      return finish(report, result, "Wrote " + changes(result) + " to " + file + ".");
+      List<String> files = new ArrayList<>();
+      FileResult result = maxBytes == null ? device.files().write(file, whole) : device.files().writeSplit(file, whole, maxBytes, each -> files.add(each.toString()));
+      String where = files.size() > 1 ? files.size() + " files, from " + file + " to " + files.get(files.size() - 1) : file.toString();
+      return finish(report, result, "Wrote " + changes(result) + " to " + where + ".");
     }
   }
 
@@ -48,7 +53,7 @@ final class FileCommand {
       @Mixin Report report) {
     FileResult result = home.get(device -> device.files().read(file));
     String verdict =
-        result.changes() == 0
+        result.changes() + result.attachments() == 0
             ? "No new edit in that file concerns this device. 'status' shows any other news."
             : result.kind() == FileResult.Kind.WORK
                 ? "Received " + changes(result) + ". That saves nothing on the cluster."
@@ -85,7 +90,7 @@ final class FileCommand {
   }
 
   private static String changes(FileResult result) {
-    return count(result.changes(), "change");
+    return count(result.changes(), "change") + (result.attachments() == 0 ? "" : " and " + count(result.attachments(), "attachment"));
   }
 
   private static int finish(Report report, FileResult result, String verdict) {

@@ -127,6 +127,7 @@ public final class Main {
         new SyncCommand(home),
         new PeerCommand(home),
         new FileCommand(home),
+        new AttachmentsCommand(home),
         new StatusCommand(home),
         new ClusterCommand(),
         new ServerCommand(),

@@ -86,6 +86,10 @@ final class Output {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
+  static String megabytes(long bytes) {
+    return String.format(Locale.ROOT, "%,.1f MB", Math.ceil(bytes / 1e5) / 10);
+  }
+
   static PrintWriter writer() {
     return new PrintWriter(RESULTS, true, UTF_8);
   }

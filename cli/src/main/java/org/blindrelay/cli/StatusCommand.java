@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import org.blindrelay.client.AttachmentProgress;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,16 +31,21 @@ final class StatusCommand implements Runnable {
     json.addProperty("device", device.name());
     json.addProperty("device_id", device.id().toString());
     json.addProperty("joined", device.hasJoined());
+    AttachmentProgress attachments = device.hasJoined() ? device.attachmentProgress() : AttachmentProgress.NONE;
+    json.add("attachments", Report.toTree(attachments));
     List<String> lines = new ArrayList<>();
     lines.add(device.name() + ", with " + Output.count(status.spaces(), "space") + ".");
-    lines.add(device.hasJoined() ? unsaved(status) : "It has not joined yet; see 'device --help'.");
+    lines.add(device.hasJoined() ? unsaved(status, attachments) : "It has not joined yet; see 'device --help'.");
     lines.addAll(status.notices());
     report.print(json, lines);
   }
 
-  private static String unsaved(DeviceStatus status) {
+  private static String unsaved(DeviceStatus status, AttachmentProgress attachments) {
+    String files = attachments.unsent() == null ? "" : "; " + attachments.unsent() + " (" + Output.megabytes(attachments.bytesToSend()) + ")";
     if (status.unackedChanges() > 0) {
-      return "Not yet saved: " + Output.count(status.unackedChanges(), "change") + ". Run 'sync'.";
+      return "Not yet saved: " + Output.count(status.unackedChanges(), "change") + files + ". Run 'sync'.";
+    } else if (!files.isEmpty()) {
+      return "Text saved" + files + ". Run 'sync'.";
     }
     return status.unackedItems() > 0
         ? "Every change is saved, but enrolments, grants or keys are not. Run 'sync'."

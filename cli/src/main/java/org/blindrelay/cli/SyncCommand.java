@@ -58,6 +58,9 @@ final class SyncCommand implements Callable<Integer> {
       description = "Leave others' attachments on the cluster, until a sync without this.")
   boolean metered;
 
+  @Option(names = "--first", arity = "2", paramLabel = "SPACE DOC", hideParamSyntax = true, description = "Send this document's attachments before the others.")
+  @Nullable List<String> first;
+
   @Option(
       names = "--peer",
       paramLabel = "HOST:PORT",
@@ -93,7 +96,14 @@ final class SyncCommand implements Callable<Integer> {
     SyncResult result =
         withNotices(
             device -> {
-              SyncResult ended = device.sync(options);
+              if (first != null) {
+                device.space(first.get(0)).document(first.get(1)).sendFirst();
+              }
+              SyncProgress progress = new SyncProgress(device);
+              SyncResult ended = device.sync(options.withListener(progress));
+              if (ended.currentAsOf() == null) {
+                progress.tell();
+              }
               shutOut.set(device.organization().isShutOut());
               return ended;
             });

@@ -110,6 +110,11 @@ public final class AttachmentHeader implements Item {
   }
 
   @Override
+  public int attachmentCount() {
+    return isPreview ? 0 : 1;
+  }
+
+  @Override
   public Hash space() {
     return space;
   }

@@ -40,6 +40,11 @@ public sealed interface Item permits Bundle, AttachmentHeader, Statement, Notice
     return 0;
   }
 
+  /** One for the header of an attachment that is no preview. */
+  default int attachmentCount() {
+    return 0;
+  }
+
   /** Parses bytes without checking their signature: only for what was verified before storing. */
   static Item parseStored(Hash space, byte[] encoded) {
     FormatException.check(encoded.length > 0, "an item is empty");

@@ -9,7 +9,7 @@ import java.util.List;
  *     a device, that were not saved before
  * @param problems what was left out, and why
  */
-public record FileResult(Kind kind, long changes, List<String> problems) {
+public record FileResult(Kind kind, long changes, long attachments, List<String> problems) {
   /** What a file holds. */
   public enum Kind {
     WORK,

@@ -17,7 +17,7 @@ public record Index(String name, Kind kind, List<String> pointers) {
   /** The built-in field index of the documents' names. */
   public static final String NAME = "$name";
 
-  /** The built-in field index of statuses: "on_device", "saved" or "held". */
+  /** The built-in field index of statuses: "on_device", "text_saved", "saved" or "held". */
   public static final String STATUS = "$status";
 
   /** The built-in field index of whether a document has conflicts. */

@@ -89,6 +89,6 @@ public final class SyncFiles {
   }
 
   private static FileResult result(FileResult.Kind kind, FileOutcome outcome) {
-    return new FileResult(kind, outcome.changes(), outcome.problems());
+    return new FileResult(kind, outcome.changes(), outcome.attachments(), outcome.problems());
   }
 }

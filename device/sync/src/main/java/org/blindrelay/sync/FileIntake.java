@@ -60,6 +60,7 @@ public final class FileIntake {
   private UploadTokens.@Nullable Sender sender;
   private int number;
   private long changes;
+  private long attachments;
 
   public FileIntake(SyncHost host, String name, Supplier<Frames> file) {
     this.host = host;
@@ -89,7 +90,7 @@ public final class FileIntake {
           whole.forEach(host.following().coverage()::readFromShipmate);
           return true;
         });
-    return new FileOutcome(changes, List.copyOf(problems));
+    return new FileOutcome(changes, attachments, List.copyOf(problems));
   }
 
   private void takePass(Frame pass) {
@@ -218,8 +219,13 @@ public final class FileIntake {
     if (wanted && item instanceof AttachmentHeader header) {
       AttachmentIndex.Row row = host.outbox().attachments().find(header);
       if (row != null) {
-        host.outbox().cache().settle(row, false, host.outbox()::carry);
+        host.outbox().cache().settle(row, false, this::carry);
       }
     }
+  }
+
+  private void carry(AttachmentHeader header) {
+    host.outbox().carry(header);
+    attachments += header.attachmentCount();
   }
 }

@@ -48,6 +48,7 @@ public final class FileOutput {
   private final Set<String> problems = new LinkedHashSet<>();
   private Hash listHash = Hash.ZERO;
   private long changes;
+  private long attachmentCount;
 
   /**
    * @param keepTogether if the output is split, is told how many bytes had best go in one file
@@ -79,7 +80,7 @@ public final class FileOutput {
       }
       writeSpace(entry.space(), List.of(entry.id()), false);
     }
-    return new FileOutcome(changes, List.copyOf(problems));
+    return new FileOutcome(changes, attachmentCount, List.copyOf(problems));
   }
 
   private Map<Hash, List<Hash>> savedRemovals() {
@@ -201,6 +202,7 @@ public final class FileOutput {
         parts.removeIf(part -> !stored(space).holdsPart(part) || !plannedParts.add(part));
         plan.add(item, parts);
         changes += item.changeCount();
+attachmentCount += item.attachmentCount();
       }
     }
     plan.release();

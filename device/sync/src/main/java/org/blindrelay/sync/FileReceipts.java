@@ -30,6 +30,8 @@ public final class FileReceipts {
   private final SyncHost host;
   private final Set<String> problems = new LinkedHashSet<>();
 
+  private long attachments;
+
   public FileReceipts(SyncHost host) {
     this.host = host;
   }
@@ -72,7 +74,7 @@ public final class FileReceipts {
           "some receipts are from a node that has left the cluster or changed its key; sync, or have the file delivered again");
     }
     long changes = host.transact(() -> ack(found, keys));
-    return new FileOutcome(changes, List.copyOf(problems));
+    return new FileOutcome(changes, attachments, List.copyOf(problems));
   }
 
   /** Whether the device knows that a node of the courier's map has gone, or has a newer key. */
@@ -103,6 +105,7 @@ public final class FileReceipts {
                 : "some work had receipts before this device was upgraded, or before a sync missed"
                     + " it on the cluster; only a sync can confirm that it is still there");
       }
+      attachments += entries.stream().filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT && !entry.isPreview()).count();
       acks.acked(entries, ack.receipts());
     }
     return tally.changesSent;

@@ -1,6 +1,6 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.simulation.check.Violation;
+import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.client.Document;

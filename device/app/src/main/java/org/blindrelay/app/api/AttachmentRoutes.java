@@ -16,6 +16,7 @@ import org.blindrelay.merge.Attachments;
 
 /** Attachments, streamed both ways. Whatever one holds, it is served as bytes and never a page. */
 final class AttachmentRoutes {
+  private static final String PREVIEW_BYTES = "preview_bytes";
   private static final String PATH = Targets.DOCUMENT + "/attachments/{attachment}";
   private static final Map<String, String> DOWNLOAD =
       Map.of("Content-Type", "application/octet-stream", "Content-Disposition", "attachment");
@@ -32,13 +33,33 @@ final class AttachmentRoutes {
     routes.add("DELETE", PATH, this::detach);
     routes.with(Load.FILE).addBare(PATH + "/fetch", this::fetch);
     routes.add("GET", PATH + "/history", this::history);
+    routes.with(Load.FILE).addStream("GET", PATH + "/preview", this::preview);
+    routes.add("GET", Targets.DOCUMENT + "/attachments", this::list);
+    routes.addBare(Targets.DOCUMENT + "/send-first", this::sendFirst);
+  }
+
+  private Object list(Call call) {
+    return Map.of("attachments", targets.existing(call).attachmentInfo());
+  }
+
+  private Object sendFirst(Call call) {
+    targets.existing(call).sendFirst();
+    return Map.of();
+  }
+
+  private void preview(Call call) throws IOException {
+    byte[] preview = holder(call).preview(call.name("attachment"))
+            .orElseThrow(() -> new HttpError(Code.NOT_FOUND, "this device has no preview of it"));
+    OutputStream out = call.stream(DOWNLOAD);
+    out.write(preview);
+    out.flush();
   }
 
   private Object history(Call call) {
     return Map.of("changes", targets.document(call).attachmentHistory(call.name("attachment")));
   }
 
-  /** Downloads one that a metered link left on the cluster. */
+  /** Downloads one that syncs have left on the cluster. */
   private Object fetch(Call call) {
     String document = holder(call).name();
     targets
@@ -54,9 +75,15 @@ final class AttachmentRoutes {
     out.flush();
   }
 
-  private Written upload(Call call) {
-    InputStream content = call.body(Document.MAX_ATTACHMENT_BYTES);
-    return new Written(targets.existing(call).attach(call.name("attachment"), content));
+  /** The body may start with a preview. */
+  private Written upload(Call call) throws IOException {
+    int length = call.parameters(PREVIEW_BYTES).number(PREVIEW_BYTES, 0, Document.MAX_PREVIEW_BYTES, 0);
+    InputStream content = call.body(Document.MAX_ATTACHMENT_BYTES + length);
+    byte[] preview = content.readNBytes(length);
+    if (preview.length < length) {
+      throw new HttpError(Code.BAD_REQUEST, "the body is shorter than " + PREVIEW_BYTES);
+    }
+    return new Written(targets.existing(call).attach(call.name("attachment"), content, preview));
   }
 
   private Written detach(Call call) {

@@ -46,6 +46,7 @@ public final class LocalApi implements AutoCloseable {
     new DocumentRoutes(targets).addTo(routes.with(Load.DOCUMENT));
     new HistoryRoutes(targets).addTo(routes.with(Load.HISTORY));
     new AttachmentRoutes(targets).addTo(routes);
+    new AttachmentBudgetRoutes(targets, sync).addTo(routes);
     new QueryRoutes(targets).addTo(routes);
     byte[] draftKey = device.core().identity().secrets().draftKey();
     routes.add("GET", "/v1/draft-key", call -> Map.of("key", draftKey));

@@ -1,5 +1,6 @@
 package org.blindrelay.app.api;
 
+import org.blindrelay.client.AttachmentProgress;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,6 +32,7 @@ final class SyncRoutes {
       String device,
       List<SpaceInfo> spaces,
       long unackedChanges,
+      AttachmentProgress attachments,
       long heldChanges,
       List<String> notices,
       List<String> warnings,
@@ -82,6 +84,7 @@ final class SyncRoutes {
         device.name(),
         device.spaces().stream().map(space -> new SpaceInfo(space.name(), space.role())).toList(),
         status.unackedChanges(),
+        device.attachmentProgress(),
         status.heldChanges(),
         Stream.concat(status.notices().stream(), notices.stream().distinct()).toList(),
         watcher.warnings(),

@@ -519,6 +519,7 @@ final class StoredDocument implements Document {
   public void sendFirst() {
     locked(
         () -> {
+          viewExisting(merged -> merged);
           host.outbox().sendFirst(address().topic());
           return true;
         });

@@ -58,6 +58,7 @@ public final class Delivery {
   private long countedFrom = System.nanoTime();
   private long writtenVersion;
   private long changes;
+  private long attachments;
 
   /** With no timeout, it gives up after a minute without progress. */
   public Delivery(Dialer dialer, ClusterMap map, FrameWriter out, @Nullable Duration timeout) {
@@ -98,7 +99,7 @@ public final class Delivery {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS));
     }
     writeMap();
-    return new FileResult(FileResult.Kind.RECEIPTS, changes, List.copyOf(troubles));
+    return new FileResult(FileResult.Kind.RECEIPTS, changes, attachments, List.copyOf(troubles));
   }
 
   long millisLeft() {
@@ -150,6 +151,7 @@ public final class Delivery {
   void acked(@Nullable Item item) {
     if (item != null && acked.add(item.id())) {
       changes += item.changeCount();
+attachments += item.attachmentCount();
       progressed();
     }
   }

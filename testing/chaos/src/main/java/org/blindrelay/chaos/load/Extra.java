@@ -102,10 +102,7 @@ abstract class Extra {
 
   private void read(Copy copy) {
     tablet.observe(
-        () ->
-            isWhole(copy.document())
-                ? Optional.of(setting.reports.read(copy, false))
-                : Optional.empty());
+() -> Optional.of(setting.reports.read(copy, false)));
   }
 
   /** The status is asked last, so it covers at least the tokens. */
@@ -163,9 +160,6 @@ abstract class Extra {
     return copies;
   }
 
-  static boolean isWhole(Document document) {
-    return document.attachments().stream().allMatch(document::isDownloaded);
-  }
 
   static <T> T pick(List<T> choices, Random random) {
     return choices.get(random.nextInt(choices.size()));

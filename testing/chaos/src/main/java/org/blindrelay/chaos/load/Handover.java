@@ -22,11 +22,6 @@ final class Handover {
   private final Map<Hash, Item> theirs;
   private final Map<Hash, List<Integer>> shared;
 
-  /** Bundles that the shipmate lacks, and that the device rightly lists as lacking a part. */
-  private final Set<Hash> bare = new HashSet<>();
-
-  /** Those, and what is built on them. */
-  private final Set<Hash> stuck = new HashSet<>();
 
   Handover(Core metered, Core shipmate) {
     this.metered = metered;
@@ -35,42 +30,20 @@ final class Handover {
     shared = sharedSpaces();
     own = items(metered);
     theirs = items(shipmate);
-    metered.run(this::findStuck);
   }
 
-  private void findStuck() {
-    List<Coverage.Bare> listed = metered.following().coverage().bareAfter(null, Integer.MAX_VALUE);
-    for (Item item : own.values()) {
-      if (theirs.containsKey(item.id())) {
-        continue;
-      } else if (item instanceof Bundle
-          && listed.contains(new Coverage.Bare(item.space(), item.id()))
-          && !metered.verifiedStore().missingParts(item).isEmpty()) {
-        bare.add(item.id());
-      }
-      if (bare.contains(item.id()) || item.needs().stream().anyMatch(stuck::contains)) {
-        stuck.add(item.id());
-      }
-    }
-  }
-
-  /** The named bundle must be bare. Any further problem takes another, or one built on one. */
-  boolean explains(Hash named, int more) {
-    return bare.contains(named) && more < stuck.size();
-  }
 
   /** It passes over a space in which either device has meanwhile heard of a removal. */
-  void requireCopied(boolean butForStuck) {
+  void requireCopied() {
     shared.entrySet().retainAll(sharedSpaces().entrySet());
-    requireHeld(shipmate, own, butForStuck ? stuck : Set.of());
-    requireHeld(metered, theirs, Set.of());
+    requireHeld(shipmate, own);
+    requireHeld(metered, theirs);
   }
 
-  private void requireHeld(Core device, Map<Hash, Item> due, Set<Hash> excused) {
+  private void requireHeld(Core device, Map<Hash, Item> due) {
     for (Item item : due.values()) {
       if (shared.containsKey(item.space())
           && !item.isCache()
-          && !excused.contains(item.id())
           && !device.transact(
               () -> device.verifiedStore().store().space(item.space()).holds(item.id()))) {
         throw new IllegalStateException("a peer sync left out item " + item.id() + " in silence");

@@ -1,5 +1,7 @@
 package org.blindrelay.chaos.load;
 
+import org.blindrelay.client.Document;
+import org.blindrelay.client.AttachmentInfo;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Matcher;
@@ -15,10 +17,6 @@ import org.blindrelay.format.Hash;
 final class Metered extends Extra {
   static final String NAME = "metered";
 
-  private static final Pattern LEFT_OUT =
-      Pattern.compile(
-          "everything else was copied, but on the other device, item (\\w+) of space \\S+ was left"
-              + " out: the source lacks one of its attachments(?: \\(and (\\d+) more\\))?");
 
   Metered(Setting setting) {
     super(setting, setting.open(NAME));
@@ -32,7 +30,7 @@ final class Metered extends Extra {
       checkLeftOut(tablet.sync(pick(LIMITS, random), SyncResult::upToDate));
     } else if (percent < 80) {
       openReports().stream()
-          .filter(copy -> !isWhole(copy.document()))
+          .filter(copy -> !savedElsewhere(copy.document()).isEmpty())
           .limit(1)
           .forEach(this::fetch);
     } else if (percent < 90) {
@@ -42,23 +40,12 @@ final class Metered extends Extra {
     }
   }
 
-  /** A shipmate cannot take a bundle without its attachments, and the sync must then say so. */
+  /** Attachments that it lacks keep no item from a shipmate. */
   @Override
   void syncWith(Tablet peer) {
     Handover handover = new Handover(tablet.device().core(), peer.device().core());
-    try {
-      super.syncWith(peer);
-      handover.requireCopied(false);
-    } catch (BlindrelayException failure) {
-      Matcher leftOut = LEFT_OUT.matcher(String.valueOf(failure.getMessage()));
-      if (!leftOut.find()
-          || !handover.explains(
-              Hash.fromHex(leftOut.group(1)),
-              leftOut.group(2) == null ? 0 : Integer.parseInt(leftOut.group(2)))) {
-        throw failure;
-      }
-      handover.requireCopied(true);
-    }
+    super.syncWith(peer);
+    handover.requireCopied();
   }
 
   /** Whether a warning says only that no server answered for what was left for later. */
@@ -67,7 +54,7 @@ final class Metered extends Extra {
         || (warning.startsWith("an attachment in") && warning.endsWith("(no replica answered)"));
   }
 
-  /** A sync that names nothing as left out has brought every attachment. */
+  /** A sync that names nothing as left out has brought every saved attachment. */
   private void checkLeftOut(SyncResult result) {
     if (result.upToDate() && result.leftOut().isEmpty()) {
       openReports().forEach(copy -> expectWhole(copy, "complete sync"));
@@ -77,7 +64,7 @@ final class Metered extends Extra {
   private void fetch(Copy copy) {
     SyncOptions options = SyncOptions.defaults().withTimeout(LIMITS.get(1));
     try {
-      for (String name : copy.document().attachments()) {
+      for (String name : savedElsewhere(copy.document())) {
         tablet.device().fetchAttachment(copy.space(), copy.document().name(), name, options);
       }
     } catch (BlindrelayException outOfReach) {
@@ -88,10 +75,17 @@ final class Metered extends Extra {
 
   private void expectWhole(Copy copy, String deed) {
     List<String> lacking =
-        isWhole(copy.document())
+        savedElsewhere(copy.document()).isEmpty()
             ? List.of()
             : List.of(copy.document().name() + " lacks attachments");
     record.add(new Viewed(record.now(), NAME, copy.space(), deed, lacking));
+  }
+
+  private static List<String> savedElsewhere(Document document) {
+    return document.attachmentInfo().stream()
+        .filter(file -> file.status() == AttachmentInfo.Status.SAVED && !file.downloaded())
+        .map(AttachmentInfo::name)
+        .toList();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.blindrelay.chaos.load;
 
+import org.blindrelay.format.AttachmentHeader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,10 @@ import org.blindrelay.format.Item;
 /** What all devices of a load share: the record, and the names that it uses. Thread-safe. */
 final class Observer {
   final RecordFile record;
+
+  /** When each attachment was first acked. */
+  final Map<Hash, Long> attachmentAcks = new ConcurrentHashMap<>();
+
   private final Set<String> described = ConcurrentHashMap.newKeySet();
   private final Map<Hash, String> spaceNames = new ConcurrentHashMap<>();
 
@@ -39,7 +44,9 @@ final class Observer {
     if (described.add(item.id().toString())) {
       List<Event.Change> changes = List.of();
       Kind kind = item.isCache() ? Kind.SNAPSHOT : Kind.ACCESS;
-      if (item instanceof Bundle bundle) {
+      if (item instanceof AttachmentHeader) {
+        kind = Kind.ATTACHMENT;
+      } else if (item instanceof Bundle bundle) {
         kind = Kind.BUNDLE;
         changes =
             bundle.changes().stream()

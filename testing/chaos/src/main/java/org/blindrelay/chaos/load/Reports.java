@@ -1,5 +1,9 @@
 package org.blindrelay.chaos.load;
 
+import java.util.Map;
+import java.util.Arrays;
+import java.io.ByteArrayInputStream;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonObject;
@@ -29,6 +33,12 @@ import org.bouncycastle.crypto.digests.SHA256Digest;
  */
 final class Reports {
   private static final int MAX_ATTACHMENT_BYTES = 200_000;
+  private static final int ATTACHMENTS_PER_BACKLOG = 64;
+
+  /** More than travels with the text. */
+  private static final int BACKLOG_BYTES = 4_500_000;
+
+  private static final int PREVIEW_FRACTION = 100;
   private static final int DIGEST_BYTES = 12;
 
   /** One device's copy of a report. */
@@ -41,8 +51,13 @@ final class Reports {
   private final RecordFile record;
   private final AtomicLong tokens;
 
+  /** By name. Until the last reading, one stands in for an attachment that has yet to arrive. */
+  private final Map<String, String> attachmentTokens = new ConcurrentHashMap<>();
+
   Reports(RecordFile record) {
     this.record = record;
+    record.events(Wrote.class).stream().map(Wrote::token).filter(token -> token.contains(":"))
+        .forEach(token -> attachmentTokens.put(token.substring(0, token.indexOf(':')), token));
     this.tokens =
         new AtomicLong(
             record.events(Wrote.class).size() + (long) record.events(Refused.class).size());
@@ -71,14 +86,18 @@ final class Reports {
   }
 
   void attach(Copy copy, Random random) {
-    attach(copy, random.nextInt(MAX_ATTACHMENT_BYTES), random);
+    int bytes = random.nextInt(MAX_ATTACHMENT_BYTES);
+    attach(copy, bytes % ATTACHMENTS_PER_BACKLOG == 0 ? BACKLOG_BYTES : bytes, random);
   }
 
   void attach(Copy copy, int bytes, Random random) {
     byte[] content = new byte[bytes];
     random.nextBytes(content);
     String name = nextToken();
-    write(copy, attachmentToken(name, content), 0, () -> copy.document.attach(name, content));
+    String token = attachmentToken(name, content);
+    attachmentTokens.put(name, token);
+    byte[] preview = Arrays.copyOf(content, bytes % 2 * bytes / PREVIEW_FRACTION);
+    write(copy, token, 0, () -> copy.document.attach(name, new ByteArrayInputStream(content), preview));
   }
 
   Read read(Copy copy, boolean last) {
@@ -88,9 +107,7 @@ final class Reports {
     if (value.has("log")) {
       shown.addAll(value.getAsJsonObject("log").keySet());
       for (String name : document.attachments()) {
-        ByteArrayOutputStream content = new ByteArrayOutputStream();
-        document.attachment(name, content);
-        shown.add(attachmentToken(name, content.toByteArray()));
+        shown.add(last || document.isDownloaded(name) ? readToken(document, name) : attachmentTokens.getOrDefault(name, name));
       }
     }
     return new Read(
@@ -135,6 +152,12 @@ final class Reports {
 
   private String nextToken() {
     return "t" + tokens.incrementAndGet();
+  }
+
+  private static String readToken(Document document, String name) {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    document.attachment(name, content);
+    return attachmentToken(name, content.toByteArray());
   }
 
   private static String attachmentToken(String name, byte[] content) {

@@ -1,5 +1,6 @@
 package org.blindrelay.chaos.load;
 
+import org.blindrelay.format.AttachmentHeader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -48,6 +49,7 @@ final class Tablet implements AutoCloseable {
   private final Supplier<Device> opener;
   private final Map<String, Long> recordedItems = new HashMap<>();
   private final Map<Hash, Long> reportedAt = new ConcurrentHashMap<>();
+  private final AttachmentWatch attachments;
   private Device device;
   private @Nullable Subscription subscription;
 
@@ -56,6 +58,7 @@ final class Tablet implements AutoCloseable {
     this.observer = observer;
     this.record = observer.record;
     this.opener = opener;
+    this.attachments = new AttachmentWatch(observer);
     this.device = opener.get();
     record.events(Held.class).stream()
         .filter(held -> held.device().equals(name))
@@ -138,7 +141,17 @@ final class Tablet implements AutoCloseable {
     long at = result.upToDate() ? record.timeOf(result.completedNanos()) : record.now();
     record.add(new Synced(at, since, name, coversAll.test(result), result.problems()));
     takeStock();
+    if (coversAll.test(result) && !device.isMetered()) {
+      spaces().forEach((spaceName, space) -> checkAttachments(at, spaceName, space));
+    }
     return result;
+  }
+
+  private void checkAttachments(long upToDateAt, String spaceName, Space space) {
+    List<String> lacked = attachments.lackedAt(upToDateAt, device.core(), space.id());
+    if (!lacked.isEmpty() && space.role() != null) {
+      record.add(new Event.Viewed(upToDateAt, name, spaceName, "complete sync", lacked));
+    }
   }
 
   void syncWith(Tablet peer) {
@@ -169,6 +182,7 @@ final class Tablet implements AutoCloseable {
 
   private void recordHeld(String space, Item item) {
     observer.describe(space, item);
+    attachments.held(item);
     Long reported = reportedAt.remove(item.id());
     long at = reported == null ? record.now() : reported;
     record.add(new Held(at, name, space, item.id().toString()));
@@ -193,10 +207,18 @@ final class Tablet implements AutoCloseable {
         long at = record.now();
         // A bundle that this very sync sealed is reported in no other way.
         reportedAt.putIfAbsent(item.id(), at);
+        if (item instanceof AttachmentHeader) {
+          observer.attachmentAcks.putIfAbsent(item.id(), at);
+        }
         String space = names.get(item.space());
         if (space != null) {
           record.add(new Acked(at, since, name, space, item.id().toString()));
         }
+      }
+
+      @Override
+      public void downloaded(AttachmentHeader attachment) {
+        attachments.downloaded(attachment);
       }
 
       @Override

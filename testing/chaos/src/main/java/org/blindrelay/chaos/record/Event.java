@@ -69,6 +69,7 @@ public sealed interface Event {
     /** The kinds of item. */
     public enum Kind {
       BUNDLE,
+      ATTACHMENT,
       ACCESS,
       SNAPSHOT
     }

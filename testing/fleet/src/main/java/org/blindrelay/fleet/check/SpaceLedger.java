@@ -26,6 +26,7 @@ public final class SpaceLedger {
 
   private final int space;
   private final Holding preloaded;
+  private final Map<Long, Long> firstAcks = new HashMap<>();
   private final Map<Integer, Member> members = new TreeMap<>();
 
   /** For each member and author, the member's count of bundles from each mark at which it grew. */
@@ -34,7 +35,6 @@ public final class SpaceLedger {
   private SpaceLedger(int space, Holding preloaded, Map<DeviceRecord, SpaceRecord> logs) {
     this.space = space;
     this.preloaded = preloaded;
-    Map<Long, Long> firstAcks = new HashMap<>();
     for (SpaceRecord log : logs.values()) {
       log.acks().forEach(ack -> firstAcks.merge(ack.bundle(), ack.at(), Math::min));
     }
@@ -83,6 +83,11 @@ public final class SpaceLedger {
 
   public List<Member> members() {
     return new ArrayList<>(members.values());
+  }
+
+  /** When anyone was first told that an attachment is saved. */
+  public long ackedAt(SpaceRecord.Attached attachment) {
+    return firstAcks.getOrDefault(attachment.id(), Chain.NEVER);
   }
 
   Holding preloaded() {

@@ -1,5 +1,8 @@
 package org.blindrelay.fleet.check;
 
+import org.blindrelay.fleet.record.SpaceRecord;
+import java.util.HashSet;
+import java.util.Set;
 import static org.blindrelay.fleet.check.Violations.millis;
 import static org.blindrelay.fleet.record.Violation.Kind.FAILED_SYNC;
 import static org.blindrelay.fleet.record.Violation.Kind.FALSE_UP_TO_DATE;
@@ -65,6 +68,7 @@ final class SyncCheck {
 
   void check(SpaceLedger ledger) {
     List<Member> members = ledger.members();
+    List<SpaceRecord.Attached> attachments = members.stream().flatMap(one -> one.log().attachments().stream()).filter(one -> one.bundle() >= 0).toList();
     for (Member member : members) {
       List<Sync> syncs = member.device().syncs();
       for (Sync sync : syncs) {
@@ -73,6 +77,7 @@ final class SyncCheck {
               name(member.device(), sync) + " said \"up to date\" in space " + ledger.space();
           checkDownloaded(ledger, member, sync, claim);
           checkUploaded(ledger, member, sync, claim);
+          checkAttachments(ledger, attachments, member, sync, claim);
         }
       }
       for (Meeting meeting : member.device().meetings()) {
@@ -147,6 +152,25 @@ final class SyncCheck {
             FALSE_UP_TO_DATE,
             claim + " before all that it held by device " + number + " was acked");
       }
+    }
+  }
+
+  /** The same both ways for attachments. That their parts are here too, the reads check. */
+  private void checkAttachments(SpaceLedger ledger, List<SpaceRecord.Attached> all, Member member, Sync sync, String claim) {
+    long completed = sync.times().completed();
+    int ashore = member.device().syncs().get(0).mark();
+    int sealed = member.chain().bundlesFor(member.log().verifiedStore().get(sync.mark()).edits());
+    Set<Long> held = new HashSet<>();
+    for (SpaceRecord.Attached one : member.log().attachments()) {
+      boolean isOwed = one.bundle() >= 0 ? one.bundle() < sealed : one.mark() <= ashore;
+      if (isOwed && ledger.ackedAt(one) > completed + allowanceNanos) {
+        violations.add(FALSE_UP_TO_DATE, claim + " before a photo that it held was acked");
+      } else if (one.mark() <= sync.mark() + 1 && member.stored().getOrDefault(one.id(), 0L) <= completed) {
+        held.add(one.id());
+      }
+    }
+    if (all.stream().anyMatch(one -> !held.contains(one.id()) && ledger.ackedAt(one) < completed - allowanceNanos)) {
+      violations.add(FALSE_UP_TO_DATE, claim + " without a photo that was acked earlier");
     }
   }
 

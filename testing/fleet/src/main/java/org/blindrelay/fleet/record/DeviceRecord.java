@@ -58,9 +58,16 @@ public record DeviceRecord(
    * @param lastAck when it last reported an ack, or 0
    * @param lastStore when it last reported an item fsynced, or 0
    * @param completed the moment of completion that the client claims, or 0
+   * @param textAcked as {@code lastAck}, of bundles alone
+   * @param textStored as {@code lastStore}, of bundles alone
    */
   public record Times(
-      long due, long started, long lastAck, long lastStore, long completed, long returned) {}
+      long due, long started, long lastAck, long lastStore, long completed, long returned, long textAcked, long textStored) {
+    /** For a sync without attachments. */
+    public Times(long due, long started, long lastAck, long lastStore, long completed, long returned) {
+      this(due, started, lastAck, lastStore, completed, returned, lastAck, lastStore);
+    }
+  }
 
   /** A sync with a shipmate, and the mark that each took after it. */
   public record Meeting(int partner, int mark, int partnersMark) {}
@@ -70,6 +77,7 @@ public record DeviceRecord(
    *
    * @param fields each field's fingerprint
    * @param photos the sum of the photos' fingerprints
+   * @param unsentPhotos the fingerprints of the names of those that their authors had not sent
    * @param state a fingerprint of the document's JSON
    */
   public record Read(
@@ -79,5 +87,6 @@ public record DeviceRecord(
       long counter,
       Map<Integer, Integer> fields,
       long photos,
+      List<Integer> unsentPhotos,
       int state) {}
 }

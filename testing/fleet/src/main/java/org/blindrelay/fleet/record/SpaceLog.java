@@ -72,6 +72,7 @@ public final class SpaceLog {
     private final Tally tally = new Tally();
     private final List<Holding> verifiedStore = new ArrayList<>();
     private final List<Sealed> bundles = new ArrayList<>();
+    private final List<SpaceRecord.Attached> attachments = new ArrayList<>();
     private long items;
     private int editsSealed;
 
@@ -83,6 +84,13 @@ public final class SpaceLog {
     /** Counts an access record or a snapshot. */
     public void otherItem() {
       passMarks(items++);
+    }
+
+    /** A device's own header comes just before the bundle that it was sealed with. */
+    public void attachment(int author, long id) {
+      passMarks(items++);
+      boolean sealedInRun = author == device && !verifiedStore.isEmpty();
+      attachments.add(new SpaceRecord.Attached(id, verifiedStore.size(), sealedInRun ? bundles.size() : -1));
     }
 
     public void bundle(int author, long bundle, List<Long> changes) {
@@ -108,7 +116,7 @@ public final class SpaceLog {
                 "device " + device + " no longer holds all that it had in space " + space));
         passMarks(Long.MAX_VALUE);
       }
-      return new SpaceRecord(space, verifiedStore, bundles, writes, acks, stored, editsDue);
+      return new SpaceRecord(space, verifiedStore, bundles, writes, acks, stored, attachments, editsDue);
     }
 
     private void passMarks(long position) {

@@ -9,8 +9,9 @@ import org.blindrelay.fleet.workload.Edit;
  * @param verifiedStore what its store held at each of the device's marks
  * @param bundles those that it sealed during the run, in order
  * @param writes its edits to the documents that anyone may read
- * @param acks the bundles that it was told are saved
- * @param stored for a live device, the bundles that it received
+ * @param acks the bundles and attachments that it was told are saved
+ * @param stored for a live device, the bundles and whole attachments that it received
+ * @param attachments those whose headers it came to hold
  * @param editsDue for a live device, when each edit was due
  */
 public record SpaceRecord(
@@ -20,7 +21,16 @@ public record SpaceRecord(
     List<Write> writes,
     List<Event> acks,
     List<Event> stored,
+    List<Attached> attachments,
     List<Long> editsDue) {
+  /**
+   * One attachment.
+   *
+   * @param mark the first at which the device held its header
+   * @param bundle which of the device's own bundles it was sealed with, or else -1
+   */
+  public record Attached(long id, int mark, int bundle) {}
+
 
   /**
    * One of the device's own bundles.
@@ -33,11 +43,11 @@ public record SpaceRecord(
    * One edit.
    *
    * @param mark the device's last mark before it, which says what it depends on
-   * @param field the number of the field that it set, if it set one
+   * @param field the number of the field that it set, or the fingerprint of its photo's name
    * @param value what it added to the counter, or the fingerprint of its field value or photo
    */
   public record Write(int edit, int mark, long document, Edit.Kind kind, int field, int value) {}
 
-  /** Something that happened to a bundle. */
+  /** Something that happened to a bundle or an attachment. */
   public record Event(long bundle, long at) {}
 }

@@ -76,6 +76,14 @@ final class ArrivalResults {
     return samples(arrival -> Math.max(0, arrival.times.lastAck() - arrival.times.due())).times();
   }
 
+  JsonObject textSaved() {
+    return samples(arrival -> Math.max(0, arrival.times.textAcked() - arrival.times.due())).times();
+  }
+
+  JsonObject textReceived() {
+    return samples(arrival -> Math.max(0, arrival.times.textStored() - arrival.times.due())).times();
+  }
+
   JsonObject read() {
     Samples samples = new Samples();
     arrivals.stream()

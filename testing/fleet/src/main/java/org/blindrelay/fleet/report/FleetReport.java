@@ -116,6 +116,8 @@ public final class FleetReport {
 
   private void addSteps(String group, ArrivalResults results) {
     json.add(group + "_opened", results.opened());
+    json.add(group + "_text_saved", results.textSaved());
+    json.add(group + "_text_received", results.textReceived());
     json.add(group + "_acked", results.acked());
     json.add(group + "_completed", results.completed());
     json.add(group + "_read", results.read());

@@ -1,5 +1,7 @@
 package org.blindrelay.fleet.report;
 
+import org.blindrelay.fleet.record.SpaceRecord;
+import java.util.stream.Stream;
 import com.google.gson.JsonObject;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ final class LiveResults {
     SpaceLedger.forEach(
         records,
         ledger ->
-            results.add(
+            results.add(ledger,
                 ledger.members().stream()
                     .filter(member -> fleet.role(member.device().device()) == Fleet.Role.LIVE)
                     .toList()));
@@ -33,11 +35,11 @@ final class LiveResults {
     return json;
   }
 
-  private void add(List<Member> live) {
+  private void add(SpaceLedger ledger, List<Member> live) {
     for (Member member : live) {
       Chain chain = member.chain();
       for (int bundle = 0; bundle < chain.bundles().size(); bundle++) {
-        long at = chain.ackedAt(bundle);
+        long at = photosOf(member, bundle).mapToLong(ledger::ackedAt).reduce(chain.ackedAt(bundle), Math::max);
         if (at != Chain.NEVER) {
           editsDue(member, bundle).forEach(due -> acked.add(at - due));
         }
@@ -51,13 +53,19 @@ final class LiveResults {
 
   private void addDeliveries(Member author, Map<Long, Long> received) {
     for (int bundle = 0; bundle < author.chain().bundles().size(); bundle++) {
-      Long at = received.get(author.chain().bundles().get(bundle).bundle());
-      if (at == null) {
+      long text = received.getOrDefault(author.chain().bundles().get(bundle).bundle(), Chain.NEVER);
+      long at = photosOf(author, bundle).mapToLong(photo -> received.getOrDefault(photo.id(), Chain.NEVER)).reduce(text, Math::max);
+      if (at == Chain.NEVER) {
         neverStored += editsDue(author, bundle).size();
       } else {
         editsDue(author, bundle).forEach(due -> stored.add(at - due));
       }
     }
+  }
+
+  /** A bundle's edits count as acked, or as stored, only once these are. */
+  private static Stream<SpaceRecord.Attached> photosOf(Member author, int bundle) {
+    return author.log().attachments().stream().filter(photo -> photo.bundle() == bundle);
   }
 
   private static List<Long> editsDue(Member author, int bundle) {

@@ -1,5 +1,8 @@
 package org.blindrelay.fleet.run;
 
+import java.util.List;
+import org.blindrelay.client.AttachmentInfo;
+import java.util.ArrayList;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.ByteArrayOutputStream;
@@ -13,19 +16,26 @@ import org.blindrelay.fleet.record.Fingerprints;
 import org.blindrelay.fleet.workload.Names;
 
 /** A whole document as a device read it, photos included. Boiling it down is a separate step. */
-record Reading(int space, long number, JsonObject value, long photos) {
+record Reading(int space, long number, JsonObject value, long photos, List<Integer> unsent) {
   private static final Set<String> NOT_FIELDS = Set.of(Names.TEXT, Names.LIST, Names.COUNTER);
 
-  static Reading read(Space from, int space, long number) {
+  /** Before the last reading, a photo may be missing if the device says that it was not sent. */
+  static Reading read(Space from, int space, long number, boolean isLast) {
     Document document = from.document(Names.document(number));
     JsonObject value = document.read();
     long photos = 0;
-    for (String name : document.attachments()) {
+    List<Integer> unsent = new ArrayList<>();
+    for (AttachmentInfo file : document.attachmentInfo()) {
+      String name = file.name();
+      if (file.status() == AttachmentInfo.Status.NOT_SENT && !isLast) {
+        unsent.add(Fingerprints.of(name));
+        continue;
+      }
       ByteArrayOutputStream photo = new ByteArrayOutputStream();
       document.attachment(name, photo);
       photos += Fingerprints.of(name, photo.toByteArray());
     }
-    return new Reading(space, number, value, photos);
+    return new Reading(space, number, value, photos, unsent);
   }
 
   Read digest(int mark) {
@@ -38,6 +48,6 @@ record Reading(int space, long number, JsonObject value, long photos) {
     }
     long counter = value.get(Names.COUNTER).getAsLong();
     return new Read(
-        space, number, mark, counter, fields, photos, Fingerprints.of(value.toString()));
+        space, number, mark, counter, fields, photos, unsent, Fingerprints.of(value.toString()));
   }
 }

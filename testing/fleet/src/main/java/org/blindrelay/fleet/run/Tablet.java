@@ -1,5 +1,6 @@
 package org.blindrelay.fleet.run;
 
+import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -151,12 +152,20 @@ final class Tablet implements AutoCloseable {
     syncs.add(
         new Sync(
             purpose,
-            new Times(due, started, watcher.lastAck, watcher.lastStore, completed, returned),
-            result.upToDate() ? null : String.join("; ", result.problems()),
+            new Times(due, started, watcher.lastAck, watcher.lastStore, completed, returned, watcher.textAcked, watcher.textStored),
+            failureOf(result),
             before,
             result.changesSent(),
             result.changesReceived()));
     return result.upToDate();
+  }
+
+  /** To leave anything out is to fail. */
+  private static @Nullable String failureOf(SyncResult result) {
+    if (!result.upToDate()) {
+      return String.join("; ", result.problems());
+    }
+    return result.leftOut().isEmpty() ? null : "it left out " + String.join(" and ", result.leftOut());
   }
 
   /** Syncs during the set-up. */
@@ -174,7 +183,7 @@ final class Tablet implements AutoCloseable {
   void readAfterArrival() {
     List<Reading> readings =
         kit.fleet().follows(number).subList(0, 2).stream()
-            .map(space -> Reading.read(space(space), space, 0))
+            .map(space -> Reading.read(space(space), space, 0, false))
             .toList();
     readsDone = Clock.now();
     readings.forEach(reading -> reads.add(reading.digest(mark)));
@@ -183,7 +192,7 @@ final class Tablet implements AutoCloseable {
   void readEverything() {
     for (int space : kit.fleet().follows(number)) {
       for (String name : space(space).documents()) {
-        reads.add(Reading.read(space(space), space, Names.documentNumber(name)).digest(mark));
+        reads.add(Reading.read(space(space), space, Names.documentNumber(name), true).digest(mark));
       }
     }
   }
@@ -198,7 +207,7 @@ final class Tablet implements AutoCloseable {
     usage = network.usage();
   }
 
-  /** The ids of the bundles that this device was told are saved, by space. */
+  /** The ids of the bundles and attachments that this device was told are saved, by space. */
   Map<Integer, Set<String>> acked() {
     return acked;
   }
@@ -237,6 +246,8 @@ final class Tablet implements AutoCloseable {
           requireNonNull(authors.get(bundle.context().author()), "a stranger wrote a bundle"),
           Fingerprints.of(bundle.id()),
           bundle.changes().stream().map(change -> Fingerprints.of(change.id())).toList());
+    } else if (item instanceof AttachmentHeader header) {
+      audit.attachment(requireNonNull(authors.get(header.author()), "a stranger attached a photo"), Fingerprints.of(header.id()));
     } else {
       audit.otherItem();
     }
@@ -264,7 +275,7 @@ final class Tablet implements AutoCloseable {
     @Override
     public void acked(Item item) {
       SpaceLog log = logs.get(item.space());
-      if (log != null && item instanceof Bundle) {
+      if (log != null && item.isContent()) {
         log.acked(Fingerprints.of(item.id()), Clock.now());
         acked
             .computeIfAbsent(log.space(), unused -> ConcurrentHashMap.newKeySet())
@@ -274,8 +285,19 @@ final class Tablet implements AutoCloseable {
 
     @Override
     public void stored(Item item) {
+      if (item instanceof Bundle) {
+        arrived(item);
+      }
+    }
+
+    @Override
+    public void downloaded(AttachmentHeader attachment) {
+      arrived(attachment);
+    }
+
+    private void arrived(Item item) {
       SpaceLog log = logs.get(item.space());
-      if (log != null && item instanceof Bundle && subscribed) {
+      if (log != null && subscribed) {
         log.stored(Fingerprints.of(item.id()), Clock.now());
       }
     }
@@ -286,17 +308,26 @@ final class Tablet implements AutoCloseable {
     private final SyncListener notes = subscribed ? new SyncListener() {} : new Notes();
     long lastAck;
     long lastStore;
+    long textAcked;
+    long textStored;
 
     @Override
     public void acked(Item item) {
       notes.acked(item);
-      if (item instanceof Bundle) {
+      if (item.isContent()) {
         lastAck = Clock.now();
+        textAcked = item instanceof Bundle ? lastAck : textAcked;
       }
     }
 
     @Override
     public void stored(Item item) {
+      lastStore = Clock.now();
+      textStored = item instanceof Bundle ? lastStore : textStored;
+    }
+
+    @Override
+    public void downloaded(AttachmentHeader attachment) {
       lastStore = Clock.now();
     }
   }

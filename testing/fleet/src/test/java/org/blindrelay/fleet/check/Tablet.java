@@ -74,7 +74,7 @@ final class Tablet {
   }
 
   void read(long document, long counter, Map<Integer, Integer> fields, long photos, int state) {
-    reads.add(new Read(0, document, mark, counter, fields, photos, state));
+    reads.add(new Read(0, document, mark, counter, fields, photos, List.of(), state));
   }
 
   DeviceRecord finish(Consumer<Violation> violations) {

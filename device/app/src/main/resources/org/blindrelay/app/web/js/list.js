@@ -4,7 +4,7 @@ import { call, path } from './api.js';
 import { button, count, h, icon, keyed, redraw, sentence } from './dom.js';
 import { asText, openFindings, titleOf } from './layout.js';
 import { search as find } from './search.js';
-import { badge } from './status.js';
+import { badge, isUnsaved } from './status.js';
 import { inOwnWords } from './warnings.js';
 
 const PAGE = 50;
@@ -149,7 +149,7 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     draw();
   }
 
-  const showsUnsaved = () => rows.some((row) => row.status === 'on_device');
+  const showsUnsaved = () => rows.some(({ status }) => isUnsaved(status));
   return { element, select, refresh, showsUnsaved, isLoading: () => loading };
 }
 

@@ -13,7 +13,7 @@ import { printReportsAsText } from './print.js';
 import { reportView } from './report.js';
 import { newName } from './search.js';
 import { acceptLink } from './session.js';
-import { syncStatus } from './status.js';
+import { isUnsaved, syncStatus } from './status.js';
 import { lastPlace, rememberPlace, unlockStorage } from './storage.js';
 import { ignoreSecondTaps } from './taps.js';
 import { spaceGone, unsentReports, unsentStatus, unsentWarnings } from './unsent.js';
@@ -141,7 +141,7 @@ function showStatus(latest) {
 /** A status that changes and changes back makes no event, but the page may have read it between. */
 function recheck() {
   if (!['up_to_date', 'slow_link'].includes(status?.sync.phase) || document.hidden) return;
-  if (view?.editor.status === 'on_device') view.editor.refresh();
+  if (isUnsaved(view?.editor.status)) view.editor.refresh();
   if (list.showsUnsaved()) list.refresh();
 }
 

@@ -3,6 +3,8 @@
 import { call, download } from './api.js';
 import { button, count, h, icon, keyed, saveAs, sentence, sheet } from './dom.js';
 import { captionOf } from './layout.js';
+import { openPhotoStorage } from './photo-storage.js';
+import { photoProgress } from './status.js';
 
 const MAX_FILE_BYTES = 1_000_000_000;
 const PICTURE = /\.(jpe?g|png|webp|gif|avif|bmp)$/i;
@@ -28,19 +30,64 @@ export function photosSection(editor) {
   });
   const adder = button('add', 'Add photo', () => picker.click(), 'camera');
   const progress = h('p.muted', { role: 'status' });
+  const sendFirst = () =>
+    call('POST', editor.path('send-first')).then(
+      () => (hurry.textContent = 'These photos go first'),
+      (error) => (problem.textContent = sentence(error.message)),
+    );
+  const hurry = button('plain', 'Send these photos first', sendFirst);
+  const storage = enabledButton('a.storage', () => openPhotoStorage(editor), 'Photo storage');
+  const tools = h('div.actions.photo-tools', {}, hurry, storage);
+  hurry.hidden = true;
   let tiles = [];
+  let described;
+  let asking = Promise.resolve();
+  const describe = async () => {
+    const now = JSON.stringify([editor.attachments, editor.status, photoProgress.key]);
+    if (now === described || tiles.length === 0) return;
+    const { attachments } = await call('GET', editor.path('attachments'));
+    described = now;
+    const byName = new Map(attachments.map((file) => [file.name, file]));
+    tiles.forEach((each) => byName.has(each.name) && each.describe(byName.get(each.name)));
+    hurry.hidden = !attachments.some((file) => file.status === 'on_device');
+  };
+  // On failure the tiles stay as they are until the next update.
+  const describeSoon = () => (asking = asking.then(describe).catch(() => {}));
+  photoProgress.addEventListener('change', describeSoon);
   const update = () => {
     tiles = show(editor.attachments.map((attachment) => JSON.stringify(attachment)));
+    tools.hidden = tiles.length === 0;
+    describeSoon();
     const waiting = editor.outbox.writes.filter((write) => write.photo).length;
     progress.hidden = waiting === 0;
     progress.textContent = `Storing ${count(waiting, 'photo')}…`;
   };
+  const heading = h('h2', {}, 'Photos');
   return {
-    element: h('section.card', {}, h('h2', {}, 'Photos'), grid, problem, adder, progress, picker),
+    element: h('section.card', {}, heading, grid, problem, adder, tools, progress, picker),
     update,
     loadAll: () => tiles.reduce((before, each) => before.then(each.load), Promise.resolve()),
-    dispose: () => show([]),
+    dispose: () => {
+      photoProgress.removeEventListener('change', describeSoon);
+      tiles = show([]);
+    },
   };
+}
+
+/** A reader's form is disabled, and so is every real button in it. */
+function enabledButton(selector, onclick, ...children) {
+  const onkeydown = (event) => {
+    if (event.key !== 'Enter' && event.key !== ' ') return;
+    event.preventDefault();
+    onclick();
+  };
+  return h(selector, { role: 'button', tabindex: 0, onclick, onkeydown }, ...children);
+}
+
+function whereIs({ status, downloaded }) {
+  if (status === 'not_sent') return 'Its author has not sent it yet';
+  if (status === 'on_device') return 'Not saved yet';
+  return downloaded ? '' : 'Not downloaded';
 }
 
 /** Cameras reuse names, and a second attachment of one name would replace the first. */
@@ -69,33 +116,47 @@ function tile(editor, name) {
   const target = editor.path('attachments', name);
   const reveal = () => (image.hidden = false);
   const image = h('img', { alt: '', hidden: true, onload: reveal });
-  const element = h(
-    'button.photo',
-    { type: 'button', onclick: open },
-    icon('camera'),
-    image,
-    h('span', {}, caption),
-  );
+  const note = h('small');
+  const label = h('span', {}, caption);
+  const element = enabledButton('div.photo', open, icon('camera'), image, label, note);
+  let isOriginal = false;
+  let isInView = false;
+  let state;
+  const showPicture = (bytes, whole) => {
+    if (!bytes || !element.isConnected || isOriginal) return;
+    URL.revokeObjectURL(image.src);
+    image.src = URL.createObjectURL(bytes);
+    isOriginal = whole;
+  };
   const load = async () => {
     if (!PICTURE.test(name)) return;
     // On failure the tile stays plain. It tries again when it next comes into view.
-    const bytes = !image.src && (await download(target).catch(() => null));
-    if (bytes && element.isConnected && !image.src) image.src = URL.createObjectURL(bytes);
+    if (!isOriginal) showPicture(await download(target).catch(() => null), true);
+    if (!image.src) showPicture(await download(`${target}/preview`).catch(() => null), false);
     await image.decode().then(reveal, () => {});
   };
-  const watcher = new IntersectionObserver((entries) => entries.at(-1).isIntersecting && load());
+  const describe = (file) => {
+    note.textContent = whereIs(file);
+    const now = `${file.downloaded} ${file.has_preview}`;
+    if (isInView && now !== state) load();
+    state = now;
+  };
+  const watcher = new IntersectionObserver((entries) => {
+    isInView = entries.at(-1).isIntersecting;
+    if (isInView) load();
+  });
   watcher.observe(element);
 
   function open() {
     const problem = h('p.problem', { role: 'alert' });
     const fail = (error) => (problem.textContent = sentence(error.message));
-    // A metered link may have left it on the cluster.
+    // Syncs may have left it on the cluster.
     const obtain = () =>
       download(target).catch(() => call('POST', `${target}/fetch`).then(() => download(target)));
     const save = () => obtain().then((bytes) => saveAs(caption, bytes), fail);
     const show = () =>
       obtain().then((bytes) => {
-        image.src = URL.createObjectURL(bytes);
+        showPicture(bytes, true);
         dialog.close();
       }, fail);
     const remove = () => {
@@ -105,13 +166,15 @@ function tile(editor, name) {
     const dialog = sheet(
       caption,
       !image.hidden && h('img.full', { src: image.src, alt: caption }),
+      note.textContent && h('p.muted', {}, `${note.textContent}.`),
       problem,
       h(
         'div.actions',
         {},
-        !image.src && PICTURE.test(name) && button('primary', 'Download', show),
+        !isOriginal && PICTURE.test(name) && button('primary', 'Download', show),
         button('plain', 'Save a copy', save),
-        button('danger', 'Remove from report', remove, 'trash'),
+        !element.closest('fieldset:disabled') &&
+          button('danger', 'Remove from report', remove, 'trash'),
       ),
     );
   }
@@ -120,5 +183,5 @@ function tile(editor, name) {
     watcher.disconnect();
     URL.revokeObjectURL(image.src);
   };
-  return { element, load, dispose };
+  return { name, element, load, describe, dispose };
 }

@@ -6,6 +6,7 @@ import { button, count, h, icon, redraw, sentence, sheet } from './dom.js';
 const BADGES = {
   saved: ['Saved', 'check'],
   on_device: ['On this device only', 'tablet'],
+  text_saved: ['Text saved, photos not yet', 'clock'],
   held: ['Held', 'lock'],
   storing: ['Storing…', 'clock'],
   unsent: ['Not stored yet', 'alert'],
@@ -17,6 +18,18 @@ const SILENT = {
   title: 'App not answering',
   detail: 'It is busy or stuck. This page carries on by itself once it answers.',
 };
+
+/** Fires `change`, with a new `key`, when any photo may have been sent, fetched or evicted. */
+export const photoProgress = new EventTarget();
+
+function announce({ attachments, sync }) {
+  const key = JSON.stringify([attachments, sync.current_as_of]);
+  if (key === photoProgress.key) return;
+  photoProgress.key = key;
+  photoProgress.dispatchEvent(new Event('change'));
+}
+
+export const isUnsaved = (status) => status === 'on_device' || status === 'text_saved';
 
 export function badge(status) {
   const [words, symbol] = BADGES[status];
@@ -30,15 +43,18 @@ export function syncStatus() {
   /** `unsent` is the badge of the page's own outboxes; `mayLack`, whether drafts are out of reach. */
   const update = (status, unsent, mayLack) => show(status, summarize(status, unsent, mayLack));
   const show = (status, { tone, title, detail }) => {
+    if (status) announce(status);
     pill.dataset.tone = tone;
     redraw(pill, title, () => [h('i'), h('span', {}, title)]);
     const notes = status ? [...status.sync.problems, ...noticesOf(status)] : [];
     const last = status?.sync.up_to_date_as_of;
     const current = status?.sync.current_as_of;
     const paused = status?.sync.phase === 'offline';
-    redraw(details, [title, detail, notes, last, current, status?.metered], () => [
+    const { bytes_to_send: left, total_bytes: max } = status?.attachments ?? {};
+    redraw(details, [title, detail, notes, last, current, status?.metered, left], () => [
       h('h3', {}, title),
       h('p', {}, detail),
+      left > 0 && h('progress', { max, value: max - left, 'aria-label': 'Photos sent' }),
       last && h('p.muted', {}, `Last up to date: ${new Date(last).toLocaleString()}`),
       current !== last &&
         h('p.muted', {}, `Has everything saved before ${new Date(current).toLocaleString()}`),
@@ -74,6 +90,11 @@ function meteredControls(metered) {
   ];
 }
 
+function photosToSend({ to_send: left, total, bytes_to_send: bytes }) {
+  if (left > 0) return `${left.toLocaleString()} of ${count(total, 'photo')} to send`;
+  return bytes > 0 && 'previews to send';
+}
+
 function summarize(status, unsent, mayLack) {
   if (!status) {
     return {
@@ -85,27 +106,33 @@ function summarize(status, unsent, mayLack) {
   const unstored = 'This page has edits that are not yet on the device’s disk.';
   if (unsent === 'unsent') return { tone: 'bad', title: 'Not stored yet', detail: unstored };
   const waiting = status.unacked_changes;
+  const photos = photosToSend(status.attachments);
+  const onlyPhotos = !unsent && waiting === 0 && photos && `text saved, ${photos}`;
   const facts = [
     unsent ? 'storing…' : waiting > 0 && `${waiting.toLocaleString()} to send`,
+    onlyPhotos,
     mayLack && 'edits may be missing',
     status.metered && 'metered',
     noticesOf(status).length > 0 && 'see notice',
   ];
   const titled = (title) => [title, ...facts.filter(Boolean)].join(' · ');
-  const stored =
-    waiting > 0
-      ? `On this device only: ${count(waiting, 'change')}. The next sync saves everything.`
-      : 'Nothing is waiting to be sent.';
+  const unsaved = [waiting > 0 && count(waiting, 'change'), photos].filter(Boolean).join(', and ');
+  const stored = unsaved
+    ? `On this device only: ${unsaved}. The next sync saves everything.`
+    : 'Nothing is waiting to be sent.';
   const detail = unsent ? unstored : stored;
   const { phase } = status.sync;
   if (phase === 'offline') return { tone: 'idle', title: titled('Working offline'), detail };
   if (phase === 'waiting') return { tone: 'idle', title: titled('Not synced'), detail };
-  if (phase === 'slow_link' && waiting === 0 && !unsent) {
+  if (phase === 'slow_link' && !unsaved && !unsent) {
     const time = new Date(status.sync.current_as_of).toLocaleTimeString();
     return { tone: 'idle', title: titled(`Current as of ${time}`), detail };
   }
-  if (phase !== 'up_to_date' || waiting > 0 || unsent)
-    return { tone: 'busy', title: 'Syncing…', detail };
+  if (phase !== 'up_to_date' || unsaved || unsent) {
+    const due = status.metered ? 0 : status.attachments.to_fetch;
+    const doing = onlyPhotos || (due > 0 && `${count(due, 'photo')} to fetch`);
+    return { tone: 'busy', title: doing ? `Syncing · ${doing}` : 'Syncing…', detail };
+  }
   if (facts.some(Boolean)) return { tone: 'idle', title: titled('Up to date'), detail };
   return { tone: 'good', title: 'Up to date', detail };
 }

@@ -14,6 +14,7 @@ import { sentence } from './dom.js';
 import { contentOf } from './drafts.js';
 import { captionOf } from './layout.js';
 import { mayBeMade } from './outbox.js';
+import { thumbnailOf } from './thumbnail.js';
 
 const GO_BACK_ANYWAY =
   'That version had a conflict, so its text may be a mix that nobody wrote. ' +
@@ -81,7 +82,10 @@ async function sendPhoto(editor, { photo, step, doubtful }) {
   if (!content) {
     return `The browser closed before the photo ${captionOf(photo.name)} was stored. Add it again.`;
   }
-  const { change } = await call('PUT', editor.path('attachments', photo.name), content);
+  const preview = await thumbnailOf(new Blob([content]));
+  const query = preview.size > 0 ? `?preview_bytes=${preview.size}` : '';
+  const target = editor.path('attachments', photo.name) + query;
+  const { change } = await call('PUT', target, query ? new Blob([preview, content]) : content);
   step.changes = [change];
   return undefined;
 }

@@ -1,0 +1,55 @@
+package org.blindrelay.app.api;
+
+import org.blindrelay.client.AttachmentPolicy;
+import java.io.IOException;
+import org.blindrelay.client.AttachmentProgress;
+import org.blindrelay.client.BackgroundSync;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.Fields;
+import org.blindrelay.app.http.Routes;
+
+/** Which attachments the device downloads and keeps. Each setting starts a sync. */
+final class AttachmentBudgetRoutes {
+  private static final String BUDGET = "/v1/attachment-budget";
+  private static final String POLICY = "/attachment-policy";
+  private static final long MEGABYTE = 1_000_000;
+
+  private record Policy(AttachmentPolicy policy) {}
+
+  private final Targets targets;
+  private final BackgroundSync sync;
+
+  AttachmentBudgetRoutes(Targets targets, BackgroundSync sync) {
+    this.targets = targets;
+    this.sync = sync;
+  }
+
+  void addTo(Routes routes) {
+    routes.add("PUT", BUDGET, call -> setBudget(bytesOf(call.fields("megabytes"))));
+    routes.add("DELETE", BUDGET, call -> setBudget(null));
+    routes.add("GET", Targets.SPACE + POLICY, call -> new Policy(targets.space(call).attachmentPolicy()));
+    routes.add("PUT", Targets.SPACE + POLICY, call -> setPolicy(call, targets.space(call)::setAttachmentPolicy));
+    routes.add("GET", Targets.DOCUMENT + POLICY, call -> new Policy(targets.existing(call).attachmentPolicy()));
+    routes.add("PUT", Targets.DOCUMENT + POLICY, call -> setPolicy(call, targets.existing(call)::setAttachmentPolicy));
+  }
+
+  private static long bytesOf(Fields body) {
+    body.required("megabytes");
+    return MEGABYTE * body.number("megabytes", 0, Integer.MAX_VALUE, 0);
+  }
+
+  private AttachmentProgress setBudget(@Nullable Long bytes) {
+    targets.device().setAttachmentBudget(bytes);
+    sync.syncNow();
+    return targets.device().attachmentProgress();
+  }
+
+  private Policy setPolicy(Call call, Consumer<AttachmentPolicy> setter) throws IOException {
+    AttachmentPolicy policy = call.fields("policy").constant("policy", AttachmentPolicy.class);
+    setter.accept(policy);
+    sync.syncNow();
+    return new Policy(policy);
+  }
+}
