@@ -45,7 +45,14 @@ final class LaterTyping {
     String result = apply(splices, base);
     Set<String> written = new HashSet<>(Words.split(own));
     written.addAll(Words.split(now));
-    return written.containsAll(Words.split(result)) ? result : withNewSentences(wording);
+    Set<String> sentences = new HashSet<>(Sentences.in(result));
+    boolean keepsNewSentences =
+        newSentences(union(merged, wording)).stream()
+            .filter(sentence -> isStop(sentence.to() - 1))
+            .allMatch(sentence -> sentences.containsAll(Sentences.in(text(present, sentence))));
+    return keepsNewSentences && written.containsAll(Words.split(result))
+        ? result
+        : withNewSentences(wording);
   }
 
   /** The wording exactly, and the whole sentences that were typed around it or into it. */
@@ -61,7 +68,7 @@ final class LaterTyping {
               .filter(i -> wording.get(i) && !isBlank(i))
               .findFirst()
               .orElse(own.to());
-      for (; !waiting.isEmpty() && waiting.getFirst().from() < start; followsNew = true) {
+      for (; !waiting.isEmpty() && goesBefore(waiting.getFirst(), start); followsNew = true) {
         appendNew(waiting.removeFirst(), text);
       }
       String sentence = text(wording, own);
@@ -73,6 +80,11 @@ final class LaterTyping {
     boolean followsNewSpace =
         first >= 0 && !merged.get(first) && isBlank(first) && text.length() > 0;
     return followsNewSpace ? spaced(text.toString(), ".") : text.toString();
+  }
+
+  /** An unfinished sentence goes last, or it would run into the next. */
+  private boolean goesBefore(Range sentence, int index) {
+    return sentence.from() < index && isStop(sentence.to() - 1);
   }
 
   /** The letters and digits with which the author has since gone on in words of their own. */
@@ -145,7 +157,7 @@ final class LaterTyping {
   }
 
   /** A sentence with the space that it needs after a text. */
-  private static String spaced(String sentence, CharSequence text) {
+  static String spaced(String sentence, CharSequence text) {
     char last = text.length() == 0 ? ' ' : text.charAt(text.length() - 1);
     boolean isApart =
         Sentences.isBlank(last)

@@ -34,6 +34,7 @@ final class CellLedger {
     final Kind kind;
     final Map<String, List<String>> wrote = new TreeMap<>();
     final Map<String, List<String>> was = new TreeMap<>();
+    final Set<String> doubledRows = new TreeSet<>();
     private final Set<Hash> past = new TreeSet<>();
 
     private Act(Hash change, Kind kind) {
@@ -44,6 +45,12 @@ final class CellLedger {
     void write(String cell, List<String> before, List<String> after) {
       was.put(cell, before);
       wrote.put(cell, after);
+    }
+
+    /** Whether its author had two copies of the cell's row, and added no value. */
+    private boolean thinnedCopies(String cell) {
+      return doubledRows.stream().anyMatch(row -> cell.startsWith(row + "/"))
+          && was.get(cell).containsAll(wrote.get(cell));
     }
 
     private boolean saw(Act other) {
@@ -72,12 +79,24 @@ final class CellLedger {
                 act.kind != Kind.UNDO && act.wrote.getOrDefault(cell, List.of()).contains(value));
   }
 
+  /**
+   * Whether a user who had every write of a cell has changed it by hand. Only that edit is owed.
+   */
+  boolean wasReplaced(Device device, String cell) {
+    List<Act> last =
+        last(knownTo(device).stream().filter(act -> act.wrote.containsKey(cell)).toList());
+    return last.size() == 1 && last.get(0).kind == Kind.EDIT;
+  }
+
   void check(Device device, CellView view) {
     List<Act> known = knownTo(device);
     Set<String> cells = new TreeSet<>(view.shown.names());
     known.forEach(act -> cells.addAll(act.wrote.keySet()));
     for (String cell : cells) {
       List<Act> writes = known.stream().filter(act -> act.wrote.containsKey(cell)).toList();
+      if (view.shown.get(cell).isEmpty() && wasRemovedFromEachCopy(cell, last(writes))) {
+        continue;
+      }
       if (!view.isDisputed(cell)) {
         List<String> shown = view.shown.get(cell);
         require(shown.size() < 2 || wereBothKept(cell, known), "doubled", cell);
@@ -114,6 +133,13 @@ final class CellLedger {
       require(last.stream().anyMatch(values -> values.contains(value)), "stale", cell);
     }
     require(!shown.isEmpty() || last.contains(List.of()) || Cells.isFragment(cell), "lost", cell);
+  }
+
+  /** This excuses only what was inside a row. The row itself must stay. */
+  private static boolean wasRemovedFromEachCopy(String cell, List<Act> last) {
+    return last.size() > 1
+        && last.stream().allMatch(act -> act.thinnedCopies(cell))
+        && last.stream().anyMatch(act -> act.wrote.get(cell).size() < act.was.get(cell).size());
   }
 
   private static boolean wereBothKept(String cell, List<Act> known) {
