@@ -43,7 +43,7 @@ public final class SyncFiles {
   public FileResult write(Path file, Collection<Space> whole) {
     try (FrameWriter out = new FrameWriter(file)) {
       FileOutcome written =
-          new FileOutput(core, out, null).write(whole.stream().map(Space::id).collect(toList()));
+          new FileOutput(core, out).write(whole.stream().map(Space::id).collect(toList()));
       out.finish();
       return result(FileResult.Kind.WORK, written);
     }

@@ -50,8 +50,14 @@ public final class FileOutput {
   private long changes;
   private long attachmentCount;
 
+  public FileOutput(SyncHost host, Consumer<Frame> out) {
+    this(host, out, null);
+  }
+
   /**
-   * @param keepTogether if the output is split, is told how many bytes had best go in one file
+   * For output that is split.
+   *
+   * @param keepTogether is told how many bytes had best go in one file
    */
   public FileOutput(SyncHost host, Consumer<Frame> out, @Nullable LongConsumer keepTogether) {
     this.keepTogether = keepTogether;

@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -88,6 +89,7 @@ final class ProofClaims {
     run.core.verifiedStore().access(space).records().stream()
         .filter(record -> record.action().requires() != Role.ADMIN)
         .forEach(record -> proved.add(record.id()));
+    items.stream().filter(id -> entry(id).item() instanceof AttachmentHeader).forEach(proved::add);
     for (int index = 0; index < items.size(); index++) {
       if (!unsaved.get(index + 1) && !proved.contains(items.get(index))) {
         throw new Violation(
