@@ -34,6 +34,9 @@ final class Reservations {
   /** Each arrival visits every wait. A device needs one for each frame of its offer. */
   private static final int MAX_WAITS_PER_DEVICE = 32;
 
+  /** Less than this, such as the text ahead of some photos, shows no rate. */
+  private static final int MIN_TIMED_BYTES = 16 << 10;
+
   private static final int CHECK_MILLIS = 500;
   private static final int FIRST_PATIENCE_MILLIS = 12_000;
   private static final int MIN_PATIENCE_MILLIS = 4000;
@@ -76,7 +79,7 @@ final class Reservations {
      */
     boolean hasLapsed(long now, int senders) {
       long patience =
-          deliveredBytes == 0
+          deliveredBytes < MIN_TIMED_BYTES
               ? (long) FIRST_PATIENCE_MILLIS * senders
               : MIN_PATIENCE_MILLIS + Item.MAX_BYTES * (deliveredAt - freeSince) / deliveredBytes;
       return waits.isEmpty() && now - deliveredAt > Math.min(patience, MAX_PATIENCE_MILLIS);

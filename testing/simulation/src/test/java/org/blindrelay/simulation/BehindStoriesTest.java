@@ -258,7 +258,7 @@ class BehindStoriesTest {
         };
 
     assertThat(quay.upToDate(quay.ben).bytesReceived()).isLessThan(6_000_000);
-    assertThat(ben.following().coverage().bareAfter(null, 1)).isNotEmpty();
+    assertThat(ben.outbox().attachments().wantedFiles()).isOne();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Disk.Rot.FAILS_CHECKSUM;
@@ -40,7 +41,7 @@ class DamageStoriesTest {
     List.of(quay.admin, quay.anna, quay.ben).forEach(quay::upToDate);
   }
 
-  /** The bodies that a disk gains while something is done. */
+  /** The bodies that a disk gains while something is done, chunks first. */
   private List<ByteString> gained(Disk disk, Runnable action) {
     quay.scheduler.sleep(4 * SECOND);
     Set<ByteString> before = Set.copyOf(disk.bodies());
@@ -48,12 +49,17 @@ class DamageStoriesTest {
     quay.scheduler.sleep(4 * SECOND);
     List<ByteString> gained = new ArrayList<>(disk.bodies());
     gained.removeAll(before);
+    gained.sort(Comparator.comparing(body -> body.byteAt(0) != 0));
     return gained;
   }
 
   private void photograph() {
     quay.attach(quay.anna, space, 100_000);
     core(quay.anna).seal();
+  }
+
+  private void photographInBundle() {
+    quay.attachInBundle(quay.anna, space, 100_000);
   }
 
   private List<ByteString> saved(Runnable work) {
@@ -231,7 +237,7 @@ class DamageStoriesTest {
   void workThatBuildsOnALostPhotoIsSavedAndThePhotoMayStillComeBack() {
     quay.scheduler.sleep(4 * SECOND);
     Runnable restore = quay.backUp();
-    ByteString chunk = saved(this::photograph).get(0);
+    ByteString chunk = saved(this::photographInBundle).get(0);
     core(quay.ben).following().coverage().setMetered(true);
     quay.upToDate(quay.ben);
     document(quay.ben, quay.anna.name).edit(edit -> edit.set("/hull", "cracked"));
@@ -249,7 +255,7 @@ class DamageStoriesTest {
 
   /** Returns the bodies of a saved photo and, last, of its bundle, which is all that Ben has. */
   private List<ByteString> photoThatBenLeftOut() {
-    List<ByteString> bodies = saved(this::photograph);
+    List<ByteString> bodies = saved(this::photographInBundle);
     core(quay.ben).following().coverage().setMetered(true);
     quay.upToDate(quay.ben);
     return bodies;
@@ -345,7 +351,7 @@ class DamageStoriesTest {
   void aPhotoThatWasGivenUpHoldsUpNoOtherMeteredDevice() {
     quay.scheduler.sleep(4 * SECOND);
     Runnable restore = quay.backUp();
-    saved(() -> quay.attach(quay.anna, space, 1_200_000));
+    saved(() -> quay.attachInBundle(quay.anna, space, 1_200_000));
     for (Tablet tablet : List.of(quay.ben, quay.admin)) {
       core(tablet).following().coverage().setMetered(true);
       quay.upToDate(tablet);
@@ -396,7 +402,7 @@ class DamageStoriesTest {
   @Test
   void aLogThatAnEarlierVersionSpoiledIsMendedWhenItIsOpened() {
     quay.edit(quay.anna, space, 3);
-    photograph();
+    photographInBundle();
     List<Item> bundles = new ArrayList<>(Quay.inOrder(quay.anna, space));
     bundles.removeIf(item -> !(item instanceof Bundle));
     Collections.reverse(bundles);

@@ -134,7 +134,7 @@ class DamageSweepTest {
       String kind =
           item instanceof Bundle
               ? item.parts().isEmpty() ? "bundle" : "bundle with a photo"
-              : item.isCache() ? "snapshot" : records.isEmpty() ? "record" : records.remove(0);
+              : item.isContent() ? "attachment" : item.isCache() ? "snapshot" : records.isEmpty() ? "record" : records.remove(0);
       kinds.putIfAbsent(kind, Wire.bytes(item.encoded()));
       for (Hash part : core(quay.admin).verifiedStore().reachableParts(item)) {
         if (item.isCache()) {
@@ -142,7 +142,7 @@ class DamageSweepTest {
         } else if (bens.holdsPart(part)) {
           boolean isLeaf = bens.partChildren(part).isEmpty();
           String name =
-              item instanceof Bundle ? isLeaf ? "chunk" : "index" : isLeaf ? "sheet" : "top sheet";
+              item.isContent() ? isLeaf ? "chunk" : "index" : isLeaf ? "sheet" : "top sheet";
           kinds.put(name, Wire.bytes(bens.part(part)));
         }
       }

@@ -65,12 +65,13 @@ class OnlineLinkStoriesTest {
   }
 
   @Test
-  void anEditThatFollowsThePhotosWaitsForThemAndHoldsNoOtherUp() {
+  void anEditThatFollowsThePhotosDoesNotWaitForThem() {
     BackgroundRun background = startMovingPhotos(quay.anna);
     Writer.edit(quay.anna.run(), new Edits.Place(photos, "report"));
     quay.scheduler.sleep(3 * SECOND);
 
-    assertThat(background.changesSent()).isZero();
+    assertThat(background.changesSent()).isEqualTo(2);
+    assertThat(background.isAtRest()).isFalse();
     assertThat(timeToSaveAnEdit(background, notes)).isLessThan(2 * ROUND_TRIP + QUEUE);
     assertThat(quay.scheduler.await(120 * SECOND, background::isAtRest)).isTrue();
     assertThat(background.changesSent()).isEqualTo(3);

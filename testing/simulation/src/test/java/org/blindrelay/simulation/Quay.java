@@ -1,5 +1,7 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.format.Encoder;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -140,6 +142,21 @@ final class Quay {
   void attach(Tablet tablet, Hash space, int bytes) {
     Reader.open(tablet.run(), new Edits.Place(space, tablet.name))
         .attach(Writer.ATTACHMENT, scheduler.bytes(bytes));
+  }
+
+  /** Seals an attachment into its bundle, by leaving the unsealed changes as 0.3.0 would. */
+  void attachInBundle(Tablet tablet, Hash space, int bytes) {
+    attach(tablet, space, bytes);
+    Core core = core(tablet);
+    core.run(
+        () -> {
+          Engine engine = core.verifiedStore().store().engine();
+          byte[] key = new Encoder().u8('u').u8('h').id(space).toBytes();
+          byte[] head = engine.get(Engine.Table.PRIVATE, key);
+          engine.write(new Batch().put(Engine.Table.PRIVATE, key, Arrays.copyOf(head, head.length - 1)));
+          core.documents().reload();
+          core.seal();
+        });
   }
 
   SyncResult upToDate(Tablet tablet) {

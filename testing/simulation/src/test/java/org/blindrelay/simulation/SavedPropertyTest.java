@@ -1,5 +1,8 @@
 package org.blindrelay.simulation;
 
+import org.jspecify.annotations.Nullable;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.simulation.check.Ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.blindrelay.simulation.Quay.core;
@@ -64,7 +67,7 @@ class SavedPropertyTest {
   }
 
   /** A document with one bundle. */
-  private record Report(String name, Tablet author, Item bundle) {
+  private record Report(String name, Tablet author, Item bundle, Ledger.Entry photo) {
     ByteString body() {
       return Wire.bytes(bundle.encoded());
     }
@@ -152,7 +155,8 @@ class SavedPropertyTest {
       core(tablet).seal();
       long position =
           stored(tablet).positions(core(tablet).keyring().topic(space, name), 0, 1).get(0);
-      reports.add(new Report(name, tablet, core(tablet).verifiedStore().item(space, position)));
+      Ledger.Entry photo = withPhoto ? quay.world.ledger.get(stored(tablet).entry(position - 1).id()) : null;
+      reports.add(new Report(name, tablet, core(tablet).verifiedStore().item(space, position), photo));
     }
 
     /** Half of them are cut off within a few round trips, and some lose all that they upload. */
@@ -161,6 +165,7 @@ class SavedPropertyTest {
       Duration timeout = Duration.ofMillis(random.nextBoolean() ? 30 + random.nextInt(150) : 3000);
       core(tablet).following().coverage().setMetered(random.nextInt(3) == 0);
       List<Report> before = held(tablet);
+      List<Report> withPhotos = before.stream().filter(report -> holdsUnsavedPhoto(tablet, report)).toList();
       List<Report> onTwo = reports.stream().filter(this::isOnTwoServers).toList();
       losesUploads = random.nextInt(4) == 0;
       List<SyncResult> results = new ArrayList<>();
@@ -175,12 +180,13 @@ class SavedPropertyTest {
         assertThat(held(tablet)).containsAll(onTwo);
         assertThat(before).allMatch(this::isOnTwoServers);
         assertThat(before).allMatch(report -> isSaved(tablet, report));
+        assertThat(withPhotos).noneMatch(report -> holdsUnsavedPhoto(tablet, report));
       }
     }
 
     private void free(Tablet tablet) {
       Core core = core(tablet);
-      boolean allSaved = held(tablet).stream().allMatch(report -> isSaved(tablet, report));
+      boolean allSaved = held(tablet).stream().allMatch(report -> isSaved(tablet, report) && !holdsUnsavedPhoto(tablet, report));
       if (succeeds(
           () -> core.run(() -> new SpaceEviction(core.workspace(), space).run()), "freed")) {
         assertThat(allSaved).as("freed").isTrue();
@@ -262,8 +268,18 @@ class SavedPropertyTest {
       return reports.stream().filter(report -> stored(tablet).holds(report.bundle.id())).toList();
     }
 
+    /** Whether its text is. */
     private boolean isSaved(Tablet tablet, Report report) {
-      return document(tablet, report.name).status() == DocumentStatus.SAVED;
+      DocumentStatus status = document(tablet, report.name).status();
+      if (status == DocumentStatus.SAVED && report.photo != null) {
+        assertThat(quay.world.durability.hasTwoFsyncs(report.photo)).as("its photo").isTrue();
+      }
+      return status == DocumentStatus.SAVED || (status == DocumentStatus.TEXT_SAVED && report.photo != null);
+    }
+
+    private boolean holdsUnsavedPhoto(Tablet tablet, Report report) {
+      return document(tablet, report.name).attachmentInfo().stream()
+          .anyMatch(file -> file.status() == AttachmentInfo.Status.ON_DEVICE);
     }
 
     private long copies(Report report) {

@@ -81,7 +81,7 @@ class SavedStoriesTest {
   @Test
   void whatAQuorumHasListedCanBeFreedThoughTheDownloadBrokeOff() {
     quay.edit(quay.anna, space, 1);
-    quay.attach(quay.anna, space, 3_000_000);
+    quay.attachInBundle(quay.anna, space, 3_000_000);
     quay.upToDate(quay.anna);
     quay.scheduler.sleep(3 * SECOND);
     quay.loses = (from, frame) -> Quay.sends(quay.ben, from) && frame.hasGet();

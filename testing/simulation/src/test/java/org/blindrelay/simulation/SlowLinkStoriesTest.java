@@ -93,7 +93,7 @@ class SlowLinkStoriesTest {
     quay.upToDate(quay.anna);
 
     assertThat(framesOfParts[0]).isBetween(41, 60);
-    assertThat(items).extracting(Objects.Body::getEncoded).hasSize(51).doesNotHaveDuplicates();
+    assertThat(items).extracting(Objects.Body::getEncoded).hasSize(52).doesNotHaveDuplicates();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.format.Item;
+import org.blindrelay.format.AttachmentHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,10 +101,10 @@ class AbandonedUploadTest {
   void aCopyFromMidUploadKeepsTheChunksOnceItHasTheChange() {
     Tablet[] copy = new Tablet[1];
     tablet.report().attach("film", photoThen(() -> copy[0] = tablet.backup()));
-    Bundle bundle = tablet.bundles().get(0);
+    Item header = Office.items(tablet.core, office.space).stream().filter(AttachmentHeader.class::isInstance).findAny().orElseThrow();
     SpaceStore from = tablet.core.verifiedStore().store().space(office.space);
     SpaceStore to = copy[0].core.verifiedStore().store().space(office.space);
-    for (Hash part : tablet.core.verifiedStore().reachableParts(bundle)) {
+    for (Hash part : tablet.core.verifiedStore().reachableParts(header)) {
       if (!to.holdsPart(part)) {
         to.addPart(Part.decode(from.part(part)));
       }

@@ -88,7 +88,9 @@ public final class SqliteSchema {
    */
   public static String countMisplaced(Table table) {
     String search = " FROM " + nameOf(table) + " b WHERE b.k >= a.k AND b.k <= a.k)";
-    String misplaced = "(SELECT count(*)" + search + " != 1";
+    // A key that has rotted into a neighbour's finds one row, but not its own.
+    String rows = table == Table.INDEX ? "count(*) + total(b.v != a.v)" : "count(*)";
+    String misplaced = "(SELECT " + rows + search + " != 1";
     return ("SELECT count(*) FROM " + nameOf(table))
         + (table == Table.INDEX
             ? " a WHERE " + misplaced

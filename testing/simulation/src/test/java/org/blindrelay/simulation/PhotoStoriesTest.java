@@ -1,0 +1,213 @@
+package org.blindrelay.simulation;
+
+import java.util.List;
+import java.io.ByteArrayInputStream;
+import org.blindrelay.client.AttachmentProgress;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.Document;
+import org.junit.jupiter.api.Test;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.client.internal.SpaceEviction;
+import org.blindrelay.client.AttachmentPolicy;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.format.Hash;
+import java.time.Duration;
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.client.AttachmentInfo.Status.NOT_SENT;
+import static org.blindrelay.client.AttachmentInfo.Status.ON_DEVICE;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Line;
+
+/** Text travels ahead of photos, and a tablet keeps the photos that fit. Times are simulated. */
+class PhotoStoriesTest {
+  private static final int MEGABYTE = 1_000_000;
+
+  private final Quay quay = new Quay(Scenario.Host.FORGETFUL, 3, 60 * MILLI);
+  private final Hash space = quay.found(quay.anna, quay.ben);
+
+  PhotoStoriesTest() {
+    quay.world.tablets.forEach(quay::upToDate);
+  }
+
+  @Test
+  void textWaitsForNoBacklogEitherWayAndThePhotosThenFillTheLink() {
+    List.of(quay.anna, quay.ben).forEach(this::throttle);
+    photograph("hull", 8, 3 * MEGABYTE);
+    report(quay.anna, "notes").put("{\"leak\": true}");
+
+    List<SyncResult> up = start(quay.anna);
+    quay.scheduler.sleep(SECOND / 2);
+    assertThat(report(quay.anna, "notes").status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+    quay.scheduler.sleep(6 * SECOND);
+    assertThat(progress(quay.anna).unsent()).isEqualTo("6 of 8 attachments to send");
+    assertThat(quay.scheduler.await(15 * SECOND, () -> !up.isEmpty())).isTrue();
+    assertThat(up.get(0).bytesSent()).isLessThan(24_300_000);
+    assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.SAVED);
+
+    List<SyncResult> down = start(quay.ben);
+    quay.scheduler.sleep(SECOND / 2);
+    assertThat(report(quay.ben, "notes").status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(here(quay.ben, "hull")).isEmpty();
+    quay.scheduler.sleep(SECOND);
+    assertThat(here(quay.ben, "hull")).containsExactly("7");
+    assertThat(quay.scheduler.await(6 * SECOND, () -> !down.isEmpty())).isTrue();
+    assertThat(here(quay.ben, "hull")).hasSize(8);
+  }
+
+  @Test
+  void aShortCallSavesTextAndPreviewsAndNothingSaysMore() {
+    throttle(quay.anna);
+    photograph("hull", 2, 3 * MEGABYTE);
+    List<SyncResult> cut = new ArrayList<>();
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(2)), cut::add);
+    quay.scheduler.sleep(5 * SECOND);
+
+    assertThat(cut.get(0).upToDate()).isFalse();
+    assertThat(report(quay.anna, "hull").attachmentInfo()).map(AttachmentInfo::status).containsExactly(ON_DEVICE, ON_DEVICE);
+    setBudget(quay.anna, 0);
+    assertThatThrownBy(() -> core(quay.anna).run(() -> new SpaceEviction(core(quay.anna).workspace(), space).run()))
+        .hasMessageContaining("nothing was deleted");
+    quay.upToDate(quay.ben);
+    assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+    assertThat(report(quay.ben, "hull").attachmentInfo()).hasSize(2).allMatch(file -> file.status() == NOT_SENT && file.hasPreview());
+
+    assertThat(quay.upToDate(quay.anna).bytesSent()).as("it resumes").isLessThan(5 * MEGABYTE);
+    quay.upToDate(quay.ben);
+    assertThat(here(quay.ben, "hull")).hasSize(2);
+  }
+
+  @Test
+  void aReportCanBeSentFirstWhileTheSyncRuns() {
+    throttle(quay.anna);
+    photograph("hull", 20, MEGABYTE);
+    photograph("urgent", 2, MEGABYTE);
+    start(quay.anna);
+    quay.scheduler.sleep(SECOND);
+
+    report(quay.anna, "urgent").sendFirst();
+
+    quay.scheduler.sleep(10 * SECOND);
+    assertThat(report(quay.anna, "urgent").status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(progress(quay.anna).toSend()).isGreaterThan(7);
+  }
+
+  @Test
+  void shipmatesWithOneBacklogSendItOnce() {
+    photograph("hull", 24, MEGABYTE);
+    quay.meet(quay.anna, quay.ben);
+    assertThat(progress(quay.ben).toSend()).isEqualTo(24);
+    List.of(quay.anna, quay.ben).forEach(this::throttle);
+
+    List<SyncResult> annas = start(quay.anna);
+    SyncResult bens = quay.upToDate(quay.ben);
+
+    assertThat(quay.scheduler.await(SECOND, () -> !annas.isEmpty())).isTrue();
+    assertThat(annas.get(0).bytesSent() + bens.bytesSent()).isLessThan(26 * MEGABYTE);
+  }
+
+  @Test
+  void aShipmateWhoGotOnlyTheTextSavesThat() {
+    photograph("hull", 1, MEGABYTE);
+    quay.loses = (from, frame) -> !frame.getGet().getParts().isEmpty();
+    quay.meet(quay.anna, quay.ben);
+    quay.loses = (from, frame) -> false;
+
+    assertThat(quay.upToDate(quay.ben).changesSent()).isOne();
+    assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+
+    quay.meet(quay.anna, quay.ben);
+    quay.upToDate(quay.ben);
+    assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  @Test
+  void aPhotoThatTheHostLostIsNotSavedUntilItsAuthorSendsItAgain() {
+    quay.scheduler.sleep(4 * SECOND);
+    Runnable restore = quay.backUp();
+    photograph("hull", 1, 5 * MEGABYTE);
+    setBudget(quay.ben, 0);
+    List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+    assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.SAVED);
+    quay.world.rolledBackAt = quay.scheduler.now();
+    restore.run();
+
+    assertThat(quay.upToDate(quay.ben).warnings()).anyMatch(one -> one.contains("lost an attachment"));
+    assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+
+    assertThat(quay.upToDate(quay.anna).losses()).hasSize(2);
+    quay.upToDate(quay.ben);
+    assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  @Test
+  void theNewestThatFitAreKeptAndPinnedOnesBesides() {
+    setBudget(quay.ben, 3_500_000);
+    photograph("old", 2, MEGABYTE);
+    photograph("hull", 4, MEGABYTE);
+    List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+    assertThat(here(quay.ben, "hull")).containsExactly("1", "2", "3");
+    assertThat(report(quay.ben, "old").attachmentInfo()).allMatch(file -> file.hasPreview() && !file.downloaded());
+
+    report(quay.ben, "old").setAttachmentPolicy(AttachmentPolicy.PINNED);
+    quay.upToDate(quay.ben);
+
+    assertThat(here(quay.ben, "old")).hasSize(2);
+    assertThat(here(quay.ben, "hull")).containsExactly("3");
+    assertThat(quay.upToDate(quay.ben).bytesReceived()).isLessThan(20_000);
+  }
+
+  @Test
+  void replacedAndDeletedPhotosStayOnTheClusterUntilTheyShowAgain() {
+    photograph("hull", 1, 3 * MEGABYTE);
+    photograph("hull", 1, MEGABYTE);
+    photograph("gone", 1, 3 * MEGABYTE);
+    report(quay.anna, "gone").delete();
+    quay.upToDate(quay.anna);
+    assertThat(quay.upToDate(quay.ben).bytesReceived()).isBetween(1_000_000L, 1_100_000L);
+
+    report(quay.ben, "gone").restore();
+    quay.upToDate(quay.ben);
+
+    assertThat(here(quay.ben, "gone")).hasSize(1);
+  }
+
+  private void photograph(String name, int photos, int bytes) {
+    for (int i = 0; i < photos; i++) {
+      report(quay.anna, name).attach("" + i, new ByteArrayInputStream(new byte[bytes]), new byte[5000]);
+    }
+  }
+
+  private void throttle(Tablet tablet) {
+    quay.throttle(tablet, new Line(quay.scheduler, 10_000, 100 * MILLI), new Line(quay.scheduler, 30_000, 100 * MILLI));
+  }
+
+  private static List<SyncResult> start(Tablet tablet) {
+    List<SyncResult> results = new ArrayList<>();
+    Uplink.sync(tablet.run(), SyncOptions.defaults(), results::add);
+    return results;
+  }
+
+  private static void setBudget(Tablet tablet, long bytes) {
+    core(tablet).run(() -> core(tablet).outbox().cache().setBudget(bytes));
+  }
+
+  private static AttachmentProgress progress(Tablet tablet) {
+    return core(tablet).with(parts -> parts.standing().attachments());
+  }
+
+  private List<String> here(Tablet tablet, String name) {
+    return report(tablet, name).attachmentInfo().stream().filter(AttachmentInfo::downloaded).map(AttachmentInfo::name).toList();
+  }
+
+  private Document report(Tablet tablet, String name) {
+    return Reader.open(tablet.run(), new Edits.Place(space, name));
+  }
+}
