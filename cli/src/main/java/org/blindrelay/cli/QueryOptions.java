@@ -9,11 +9,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.Stack;
 import java.util.function.Function;
+import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Group;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
+import org.blindrelay.client.Searchable;
+import org.blindrelay.client.SignOff;
 import org.blindrelay.client.Space;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
@@ -65,6 +68,15 @@ final class QueryOptions {
   boolean conflicts;
 
   @Option(
+      names = "--sign-off",
+      paramLabel = "STATE",
+      description = "unsigned, signed, amended or withdrawn.")
+  SignOff.@Nullable State signOff;
+
+  @Option(names = "--csv", description = "Print all that are found as CSV.")
+  boolean csv;
+
+  @Option(
       names = "--sort",
       paramLabel = "INDEX[:desc]",
       description = "Sort by it. Repeat to break ties; the last go by name.")
@@ -101,16 +113,30 @@ final class QueryOptions {
   }
 
   /** Prints the answer, once the device is closed again. */
-  void run(Home home, Function<Space, Filter> also) {
+  void run(Home home, Function<Searchable, Filter> also) {
     Query query = query();
     String group = countBy;
+    if (csv) {
+      if (group != null || report.json || limit != Query.DEFAULT_LIMIT) {
+        throw new Exit.UsageException("--csv does not go with --count-by, --json or --limit.");
+      }
+      home.run(
+          device -> {
+            Space space = device.space(spaceName);
+            space
+                .spreadsheets()
+                .exportQuery(query.where(also.apply(space)), Output.RESULTS)
+                .forEach(Output::warn);
+          });
+      return;
+    }
     if (group == null) {
       Listing listing = new Listing(report, "rows");
       end(
           listing,
           home.get(
               device -> {
-                Space space = device.space(spaceName);
+                Searchable space = IndexCommand.scope(device, spaceName);
                 return list(space, query.where(also.apply(space)), listing);
               }));
       return;
@@ -118,7 +144,7 @@ final class QueryOptions {
     List<Group> groups =
         home.get(
             device -> {
-              Space space = device.space(spaceName);
+              Searchable space = IndexCommand.scope(device, spaceName);
               space.query(Query.all().limit(0)).warnings().forEach(Output::warn);
               return space.countBy(group, Filter.and(query.filter(), also.apply(space)));
             });
@@ -141,12 +167,20 @@ final class QueryOptions {
   private record Listed(int rows, int total, @Nullable String next, Set<String> warnings) {}
 
   /** Asks for as many pages as it takes, since long values make a page short. */
-  private static Listed list(Space space, Query query, Listing listing) {
+  private static Listed list(Searchable space, Query query, Listing listing) {
     Listed listed = new Listed(0, 0, query.after(), new LinkedHashSet<>());
     do {
       QueryResult page = space.query(query.after(listed.next).limit(query.limit() - listed.rows));
       page.rows()
-          .forEach(row -> listing.add(row, () -> row.name() + "\t" + Json.print(row.value())));
+          .forEach(
+              row ->
+                  listing.add(
+                      row,
+                      () ->
+                          (space instanceof AllSpaces ? row.space() + "\t" : "")
+                              + row.name()
+                              + "\t"
+                              + Json.print(row.value())));
       listed.warnings.addAll(page.warnings());
       listed =
           new Listed(listed.rows + page.rows().size(), page.total(), page.next(), listed.warnings);
@@ -180,6 +214,9 @@ final class QueryOptions {
     present.forEach(index -> filters.add(Filter.has(index)));
     if (status != null) {
       filters.add(Filter.status(status));
+    }
+    if (signOff != null) {
+      filters.add(Filter.signOff(signOff));
     }
     if (conflicts) {
       filters.add(Filter.hasConflicts());

@@ -18,8 +18,6 @@ import org.blindrelay.merge.Attachments;
 final class AttachmentRoutes {
   private static final String PREVIEW_BYTES = "preview_bytes";
   private static final String PATH = Targets.DOCUMENT + "/attachments/{attachment}";
-  private static final Map<String, String> DOWNLOAD =
-      Map.of("Content-Type", "application/octet-stream", "Content-Disposition", "attachment");
 
   private final Targets targets;
 
@@ -70,7 +68,7 @@ final class AttachmentRoutes {
   }
 
   private void download(Call call) throws IOException {
-    OutputStream out = call.stream(DOWNLOAD);
+    OutputStream out = call.download();
     holder(call).attachment(call.name("attachment"), out);
     out.flush();
   }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.blindrelay.access.Role;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
@@ -42,10 +43,12 @@ final class Committer {
   private final DocumentSource.Shared shared;
   private final DocumentCache cache;
   private final PublicKey self;
+  private final AuthorClock clock;
   private boolean roomChecked;
   private long written;
 
-  Committer(DocumentSource.Shared shared, DocumentCache cache, PublicKey self) {
+  Committer(DocumentSource.Shared shared, DocumentCache cache, PublicKey self, AuthorClock clock) {
+    this.clock = clock;
     this.shared = shared;
     this.cache = cache;
     this.self = self;
@@ -139,6 +142,15 @@ final class Committer {
     return edit.id();
   }
 
+  /** Commits a change that has effect only if it is made under a grant of that role. */
+  Hash commitAs(Role role, Address address, Consumer<Transaction> edit) {
+    checkWritable(address.space());
+    ChangeContext context = shared.keyring().writeContext(address.space(), role);
+    narrowFrontier(address);
+    List<Request> request = List.of(new Request(address, edit, List.of(), true, null));
+    return cache.with(address, document -> prepare(request, context, document)).get(0).get();
+  }
+
   /** Makes an edit that is too large for one change, split on a copy. Returns its last change. */
   Hash commitInPieces(Address address, Function<Document, List<Consumer<Transaction>>> split) {
     List<Request> pieces =
@@ -181,7 +193,9 @@ final class Committer {
 
   private Edit encrypt(Draft draft, ChangeContext context, LoadedDocument document) {
     DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
-    return Edit.of(draft, shared.cipher(), key, context, document.source.address.topic());
+    Address address = document.source.address;
+    return clock.stamp(
+        address, draft, timed -> Edit.of(timed, shared.cipher(), key, context, address.topic()));
   }
 
   private Hash store(

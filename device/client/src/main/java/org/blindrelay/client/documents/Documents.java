@@ -3,6 +3,7 @@ package org.blindrelay.client.documents;
 import java.util.function.Predicate;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -42,6 +43,7 @@ public final class Documents {
   final DocumentSource.Shared shared;
   final DocumentCache cache;
   final Committer committer;
+  final AuthorClock clock;
   final Upkeep upkeep;
   final Previews previews;
   final Uploads uploads;
@@ -61,6 +63,7 @@ public final class Documents {
       Keyring keyring,
       Signer signer,
       Random random,
+      Supplier<@Nullable Instant> time,
       int bundleLimit) {
     Engine engine = verifiedStore.store().engine();
     UnsignedChanges backlog = new UnsignedChanges(verifiedStore, outbox, signer, bundleLimit);
@@ -68,7 +71,8 @@ public final class Documents {
         new DocumentSource.Shared(
             verifiedStore, outbox, keyring, new ChangeCipher(random), new BundleReader(), backlog);
     cache = new DocumentCache(shared);
-    committer = new Committer(shared, cache, signer.publicKey());
+    clock = new AuthorClock(time);
+    committer = new Committer(shared, cache, signer.publicKey(), clock);
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
     uploads = new Uploads(verifiedStore, signer.publicKey());
@@ -178,6 +182,7 @@ public final class Documents {
     for (Rows rows : kinds) {
       Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
     }
+    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
     upkeep.forget(space);
     reload();
   }
@@ -192,6 +197,7 @@ public final class Documents {
       batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
     }
     engine.write(batch);
+    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
     upkeep.forget(space);
     upkeep.takeUpDue();
   }
@@ -216,7 +222,7 @@ public final class Documents {
     return editing;
   }
 
-  void checkNotEditing() {
+  public void checkNotEditing() {
     if (editing) {
       throw new BlindrelayException(
           "an edit function called a document; use only the transaction that it is given");

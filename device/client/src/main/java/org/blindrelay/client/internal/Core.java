@@ -2,9 +2,11 @@ package org.blindrelay.client.internal;
 
 import org.blindrelay.format.Topic;
 import java.util.function.Predicate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.access.Credential;
@@ -53,6 +55,7 @@ public final class Core implements LoopHost {
   private @Nullable Workspace workspace;
   private volatile @Nullable Platform platform;
   private volatile long defaultAttachmentBudget = Long.MAX_VALUE;
+  private volatile @Nullable Supplier<Instant> clock;
 
   private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
     this.engine = engine;
@@ -171,7 +174,7 @@ public final class Core implements LoopHost {
   }
 
   /** Runs the observer, under the lock, at every write to the store, durable or not. */
-  public void observeWrites(Runnable observer) {
+  public void observeWrites(Consumer<Batch> observer) {
     engine.writeObservers.add(observer);
   }
 
@@ -312,6 +315,16 @@ public final class Core implements LoopHost {
   /** Zero, as for a disk of unknown size, sets no limit. */
   public void setDefaultAttachmentBudget(long bytes) {
     defaultAttachmentBudget = bytes > 0 ? bytes : Long.MAX_VALUE;
+  }
+
+  /** Gives changes their time from now on. Nothing else reads it. */
+  public void setClock(Supplier<Instant> source) {
+    clock = source;
+  }
+
+  private @Nullable Instant now() {
+    Supplier<Instant> source = clock;
+    return source == null ? null : source.get();
   }
 
   public void setPlatform(@Nullable Platform now) {
@@ -460,7 +473,7 @@ public final class Core implements LoopHost {
   }
 
   private Workspace newWorkspace(Organization organization) {
-    Workspace made = new Workspace(engine, identity, organization, random, bundleLimit, cluster::forDates);
+    Workspace made = new Workspace(engine, identity, organization, random, this::now, bundleLimit, cluster::forDates);
     made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
     return made;
   }

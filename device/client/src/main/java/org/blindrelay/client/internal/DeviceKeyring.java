@@ -41,6 +41,7 @@ public final class DeviceKeyring implements Keyring {
   private final Trust trust;
   private final Quarantine quarantine;
   private final MemberNames names;
+  private final Approvals approvals;
   private final Map<Hash, Choice> choices = new LruMap<>(MAX_CACHED_SPACES);
 
   private final Map<Hash, Facts> people = new LruMap<>(MAX_CACHED_SPACES);
@@ -61,6 +62,7 @@ public final class DeviceKeyring implements Keyring {
     this.recorder = recorder;
     this.quarantine = quarantine;
     this.names = new MemberNames(keys);
+    this.approvals = new Approvals(verifiedStore, keys, quarantine);
   }
 
   @Override
@@ -108,6 +110,17 @@ public final class DeviceKeyring implements Keyring {
       choices.put(space, choice);
     }
     return choice.context;
+  }
+
+  @Override
+  public ChangeContext writeContext(Hash space, Role role) {
+    Hash grant = recorder.authority(verifiedStore.access(space), role);
+    return ChangeContext.of(space, self, grant, writeContext(space).epoch());
+  }
+
+  @Override
+  public Approvals approvals() {
+    return approvals;
   }
 
   /** The context in which another writer, knowing what this device knows, would write. */

@@ -26,14 +26,15 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 
-/** A space's indexes, numbered: first the built-in ones, then the declared ones in order. */
-record Schema(List<Index> declared) {
+/** A catalog's indexes, numbered: first the built-in ones, then the declared ones in order. */
+record Schema(List<Index> declared, boolean isOfAllSpaces) {
   /** Rises when a value gives other terms than it did, so that indexes are made again. */
-  private static final int TERMS_VERSION = 1;
+  private static final int TERMS_VERSION = 2;
 
   static final int NAME = 0;
   static final int STATUS = 1;
   private static final int CONFLICTS = 2;
+  private static final int SIGN_OFF = 3;
 
   /** Lists the documents that no query can judge. They have a name, but no status. */
   static final int TOO_LARGE = 127;
@@ -41,10 +42,16 @@ record Schema(List<Index> declared) {
   /** Lists the deleted documents with edits that their deletion had not seen. */
   static final int CONTESTED_DELETIONS = 126;
 
+  /** In the catalog of all spaces, these list every document by its space's id, and by its name. */
+  static final int SPACE_ID = 125;
+
+  private static final int SPACE = 124;
+
   /** Each takes some 400 bytes of the heap while it is entered. */
   private static final long MAX_TERMS = Footprint.LIMIT / 400;
 
-  private static final List<String> BUILT_IN = List.of(Index.NAME, Index.STATUS, Index.CONFLICTS);
+  private static final List<String> BUILT_IN =
+      List.of(Index.NAME, Index.STATUS, Index.CONFLICTS, Index.SIGN_OFF);
 
   /** A damaged row counts as no declaration, so that declaring again mends it. */
   static Schema load(Engine engine, Hash space) {
@@ -59,7 +66,7 @@ record Schema(List<Index> declared) {
       }
       declared.add(new Index(name, kind, pointers));
     }
-    return new Schema(List.copyOf(declared));
+    return new Schema(List.copyOf(declared), space.equals(Queries.ALL_SPACES));
   }
 
   /** The spaces that have declared an index. */
@@ -97,7 +104,7 @@ record Schema(List<Index> declared) {
       throw new BlindrelayException(
           "A space may have " + Index.MAX_PER_SPACE + " indexes. Drop one first.");
     }
-    return new Schema(List.copyOf(next));
+    return new Schema(List.copyOf(next), isOfAllSpaces);
   }
 
   Schema without(String name) {
@@ -105,13 +112,14 @@ record Schema(List<Index> declared) {
     if (!next.removeIf(index -> index.name().equals(name))) {
       throw unknown(name);
     }
-    return new Schema(List.copyOf(next));
+    return new Schema(List.copyOf(next), isOfAllSpaces);
   }
 
   /** The number of an index, which must be of that kind. */
   int number(String name, Index.Kind wanted) {
     int place = placeOf(name);
-    if (place < 0 && !BUILT_IN.contains(name)) {
+    int builtIn = isOfAllSpaces && name.equals(Index.SPACE) ? SPACE : BUILT_IN.indexOf(name);
+    if (place < 0 && builtIn < 0) {
       throw unknown(name);
     }
     if (wanted != (place < 0 ? Index.Kind.FIELD : declared.get(place).kind())) {
@@ -119,7 +127,7 @@ record Schema(List<Index> declared) {
           ("'" + name + "' is no " + wanted.name().toLowerCase(Locale.ROOT) + " index.")
               + " Search in a text index; compare, sort and count by a field index.");
     }
-    return place < 0 ? BUILT_IN.indexOf(name) : BUILT_IN.size() + place;
+    return place < 0 ? builtIn : BUILT_IN.size() + place;
   }
 
   /**
@@ -144,6 +152,7 @@ record Schema(List<Index> declared) {
     terms.add(new Term(STATUS, new Bytes(Values.encode(Fields.valueOf(shown.status()))), true));
     byte[] conflicts = Values.encode(new JsonPrimitive(shown.hasConflicts()));
     terms.add(new Term(CONFLICTS, new Bytes(conflicts), true));
+    terms.add(new Term(SIGN_OFF, new Bytes(Values.encode(Fields.valueOf(shown.signOff()))), true));
     for (int i = 0; i < declared.size(); i++) {
       Index index = declared.get(i);
       if (index.kind() == Index.Kind.FIELD) {
@@ -154,6 +163,12 @@ record Schema(List<Index> declared) {
       }
     }
     return terms;
+  }
+
+  static List<Term> termsOfSpace(Hash id, String name) {
+    return List.of(
+        new Term(SPACE_ID, new Bytes(id.toBytes()), true),
+        new Term(SPACE, new Bytes(Values.encode(name)), true));
   }
 
   /** Visits what the text index with this number takes from a document. */
@@ -202,7 +217,10 @@ record Schema(List<Index> declared) {
 
   private BlindrelayException unknown(String name) {
     return new BlindrelayException(
-        ("This space has no declared index called '" + name + "' on this device")
+        ((isOfAllSpaces ? "The view of all spaces" : "This space")
+                + " has no declared index called '"
+                + name
+                + "' on this device")
             + (declared.isEmpty() ? "" : ", only " + String.join(", ", names()))
             + ". Declare it first.");
   }
