@@ -1,5 +1,9 @@
 package org.blindrelay.cli.port;
 
+import org.blindrelay.client.AttachmentPolicy;
+import java.util.Arrays;
+import org.blindrelay.client.AttachmentInfo;
+import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
@@ -136,6 +140,27 @@ class StorageControlTest extends WithPort {
   }
 
   @Test
+  void photosBeyondTheBudgetLeaveTheDiskAndComeBackOnDemand() {
+    Device author = port.writer("budget");
+    Device office = port.writer("budget");
+    office.space("budget").setAttachmentPolicy(AttachmentPolicy.ON_DEMAND);
+    author.setAttachmentBudget(FILM.length * 5L / 2);
+    Document log = author.space("budget").document("log");
+    List.of("1", "2", "3", "4", "5").forEach(name -> log.attach(name, FILM));
+
+    assertThat(sync(author).leftOut()).containsExactly("attachments that come on demand");
+    assertThat(log.attachments()).filteredOn(log::isDownloaded).containsExactly("4", "5");
+    assertThat(Arrays.stream(port.home(author.name()).toFile().listFiles()).mapToLong(File::length).sum()).isLessThan(3L * FILM.length);
+    assertThat(sync(office).bytesReceived()).isLessThan(50_000);
+
+    for (Device device : List.of(author, office)) {
+      device.fetchAttachment("budget", "log", "1", SYNC);
+      assertThat(read(device.space("budget").document("log"), "1")).isEqualTo(FILM);
+    }
+    assertThat(log.attachments()).filteredOn(log::isDownloaded).containsExactly("1", "5");
+  }
+
+  @Test
   void aSpaceThatIsFreedInMidDownloadComesBackWhole() {
     Device author = port.writer("midway");
     Device tablet = port.writer("midway");
@@ -147,7 +172,7 @@ class StorageControlTest extends WithPort {
     }
     sync(tablet);
     Space space = tablet.space("midway");
-    long whole = space.itemCount();
+    long whole = tablet.attachmentProgress().storedBytes();
     space.freeStorage();
     space.follow();
     List<Long> heldWhenFreed = new ArrayList<>();
@@ -156,7 +181,7 @@ class StorageControlTest extends WithPort {
           @Override
           public void stored(Item item) {
             if (heldWhenFreed.isEmpty()) {
-              heldWhenFreed.add(space.itemCount());
+              heldWhenFreed.add(tablet.attachmentProgress().storedBytes());
               space.unfollow();
               space.freeStorage();
               space.follow();
@@ -231,7 +256,7 @@ class StorageControlTest extends WithPort {
   }
 
   @Test
-  void aShipmateTakesNoBundleWithoutItsAttachmentButTakesTheRest() {
+  void aShipmateTakesTheTextWithoutItsAttachmentAndDoesNotCallThatSaved() {
     Device author = port.writer("relay");
     Device metered = port.writer("relay");
     Device shipmate = port.writer("relay");
@@ -240,14 +265,11 @@ class StorageControlTest extends WithPort {
     metered.setMetered(true);
     sync(metered);
     metered.space("relay").document("own").put("{\"n\": 1}");
-    assertThatThrownBy(() -> meet(shipmate, metered))
-        .hasMessageContaining("everything else was copied")
-        .hasMessageContaining("lacks one of its attachments");
-    assertThatThrownBy(() -> meet(metered, shipmate))
-        .hasMessageContaining("on the other device")
-        .hasMessageContaining("lacks one of its attachments");
-    assertThat(shipmate.space("relay").documents()).containsExactly("own");
-    assertThat(sync(shipmate).changesSent()).isEqualTo(1);
+    meet(shipmate, metered);
+    assertThat(shipmate.space("relay").documents()).containsExactly("log", "own");
+    assertThat(shipmate.space("relay").document("log").attachmentInfo()).singleElement()
+        .matches(file -> !file.downloaded() && file.status() != AttachmentInfo.Status.SAVED);
+    assertThat(sync(shipmate).changesSent()).isEqualTo(2);
     assertThat(read(shipmate.space("relay").document("log"), "photo")).isEqualTo(PHOTO);
   }
 

@@ -102,6 +102,28 @@ class SyncFilesTest extends WithPort {
     return copy;
   }
 
+  @Test
+  void splitFilesSaveTheTextFirstAndLaterOnesLeaveOutWhatIsSaved() throws IOException {
+    Device author = port.writer("split");
+    Device shipmate = port.writer("split");
+    Document log = author.space("split").document("log");
+    log.attach("film", FILM);
+    log.attach("longer than a file", new byte[3_000_000]);
+    List<Path> parts = new ArrayList<>();
+
+    assertThat(author.files().writeSplit(next(), List.of(), 2_000_000, parts::add).attachments()).isEqualTo(2);
+
+    assertThat(parts).hasSize(3).allMatch(part -> part.toFile().length() <= 2_000_000);
+    assertThat(author.files().read(receiptsFor(parts.get(0))).attachments()).isOne();
+    assertThat(log.status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+    assertThat(Files.size(written(author))).isBetween(3_000_000L, 3_100_000L);
+    parts.subList(1, 3).forEach(part -> author.files().read(receiptsFor(part)));
+    assertThat(log.status()).isEqualTo(DocumentStatus.SAVED);
+    parts.forEach(part -> assertThat(shipmate.files().read(part).problems()).isEmpty());
+    assertThat(film(shipmate.space("split").document("log"))).isEqualTo(FILM);
+    assertThat(shipmate.attachmentProgress().toSend()).isEqualTo(2);
+  }
+
   private static byte[] film(Document document) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     document.attachment("film", out);

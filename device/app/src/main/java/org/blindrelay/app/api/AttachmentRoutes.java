@@ -48,7 +48,7 @@ final class AttachmentRoutes {
   private void preview(Call call) throws IOException {
     byte[] preview = holder(call).preview(call.name("attachment"))
             .orElseThrow(() -> new HttpError(Code.NOT_FOUND, "this device has no preview of it"));
-    OutputStream out = call.stream(DOWNLOAD);
+    OutputStream out = call.download();
     out.write(preview);
     out.flush();
   }

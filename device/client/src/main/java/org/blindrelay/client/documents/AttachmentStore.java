@@ -35,7 +35,7 @@ final class AttachmentStore {
   }
 
   static Predicate<Hash> shownBy(LoadedDocument document) {
-    if (!document.hasReadAll() || document.source.isAccessDamaged() || !HeldWork.of(document.source).isEmpty()) {
+    if (!document.hasReadAll() || document.merged().mayBeSigned() || document.source.isAccessDamaged() || !HeldWork.of(document.source).isEmpty()) {
       return content -> true;
     }
     Set<Hash> shown = new HashSet<>();

@@ -94,7 +94,7 @@ public final class Documents {
     return locked(host, () -> shared.keyring().topic(space, new StoredDocument(this, host, space, document).spelling()));
   }
 
-  /** See {@link SyncHost#shownAttachments}. With held or unreadable edits, it may show any. */
+  /** See {@link SyncHost#shownAttachments}. With a sign-off, or held or unreadable edits, it may show any. */
   public Predicate<Hash> shownAttachments(Hash space, Topic document) {
     try {
       return cache.with(new Address(space, document), AttachmentStore::shownBy);

@@ -107,7 +107,12 @@ export function preview(editor, name) {
     URL.revokeObjectURL(image.src);
   };
   const show = (bytes) => (image.src = URL.createObjectURL(bytes));
-  if (PICTURE.test(name)) download(editor.path('attachments', name)).then(show, () => {});
+  const target = editor.path('attachments', name);
+  const smaller = () => download(`${target}/preview`);
+  if (PICTURE.test(name))
+    download(target)
+      .catch(smaller)
+      .then(show, () => {});
   return image;
 }
 
