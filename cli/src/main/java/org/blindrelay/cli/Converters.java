@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.time.Duration;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.PublicKey;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -40,6 +42,18 @@ final class Converters {
         throw new TypeConversionException("'" + text + "' is not a size such as 500MB or 1.5GB");
       }
       return Math.round(Double.parseDouble(size.group(1)) * Math.pow(1000, UNITS.indexOf(size.group(2))));
+    }
+  }
+
+  static final class DeviceId implements ITypeConverter<PublicKey> {
+    @Override
+    public PublicKey convert(String text) {
+      try {
+        return PublicKey.fromHex(text);
+      } catch (FormatException e) {
+        throw new TypeConversionException(
+            "'" + text + "' is not the device_id that 'status --json' shows on a device");
+      }
     }
   }
 

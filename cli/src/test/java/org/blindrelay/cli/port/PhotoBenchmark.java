@@ -17,7 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import org.blindrelay.access.Role;
-import org.blindrelay.fleet.host.Folders;
+import org.blindrelay.server.Disk;
 import org.blindrelay.fleet.net.DeviceNetwork;
 import org.blindrelay.fleet.net.Line;
 import org.blindrelay.fleet.net.Traffic;
@@ -37,7 +37,7 @@ class PhotoBenchmark extends WithPort {
 
   /** Syncs of one voyage's text, alternately without and with its photos. */
   @Test
-  void text() throws IOException {
+  void text() {
     for (int run = 0; run < RUNS; run++) {
       for (int photos : List.of(0, PHOTOS)) {
         String space = "run" + run + "-" + photos;
@@ -49,7 +49,7 @@ class PhotoBenchmark extends WithPort {
             assertThat(inPort.sync(SyncOptions.defaults()).problems()).isEmpty();
           }
         }
-        Folders.delete(port.home(author.name()));
+        Disk.deleteTree(port.home(author.name()));
       }
     }
     for (int run = 0; run < RUNS; run++) {
@@ -124,7 +124,7 @@ class PhotoBenchmark extends WithPort {
 
   private static Device onLink(Device device) {
     device.close();
-    DeviceNetwork link = new DeviceNetwork(new Traffic(List.of()), new Line(new Workload.Link(10, 30, 60, false)));
+    DeviceNetwork link = new DeviceNetwork(new Traffic(port.cluster.map().nodes().stream().map(node -> node.address()).toList()), new Line(new Workload.Link(10, 30, 60, false)));
     return port.open(device.name(), unused -> DeviceOptions.defaults().withSocketFactory(link));
   }
 }

@@ -1,5 +1,7 @@
 package org.blindrelay.chaos.cases;
 
+import org.blindrelay.format.AttachmentHeader;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.chaos.cases.Vessel.sync;
 
@@ -35,7 +37,12 @@ class RestoredHostTest {
     vessel.report(author).attach("photo", photo);
     sync(author);
     List<Bundle> bundles = vessel.bundles(author);
-    Hash acked = bundles.get(bundles.size() - 1).id();
+    List<Hash> acked = new ArrayList<>(List.of(bundles.get(bundles.size() - 1).id()));
+    author.space(vessel.name).inventory(item -> {
+      if (item instanceof AttachmentHeader) {
+        acked.add(item.id());
+      }
+    });
     vessel.countOne(gone);
     sync(gone);
     sync(witness);
@@ -53,8 +60,8 @@ class RestoredHostTest {
 
     SyncResult proof = sync(author);
     assertThat(proof.warnings()).anyMatch(warning -> warning.contains(vessel.name));
-    assertThat(proof.losses()).extracting(Loss::item).containsExactly(acked);
-    assertSignedByTwoReplicas(proof.losses().get(0), vessel.cluster.map());
+    assertThat(proof.losses()).extracting(Loss::item).hasSize(2).hasSameElementsAs(acked);
+    proof.losses().forEach(loss -> assertSignedByTwoReplicas(loss, vessel.cluster.map()));
     assertThat(sync(witness).warnings()).as("it holds the only copy of gone's edit").isNotEmpty();
     assertThat(sync(latecomer).warnings()).as("even its grant was lost").isNotEmpty();
 
