@@ -1,12 +1,12 @@
 package org.blindrelay.cli;
 
+import java.util.Map;
 import org.blindrelay.client.AttachmentPolicy;
-import org.blindrelay.client.Space;
 import org.blindrelay.client.AttachmentProgress;
 import org.blindrelay.client.Device;
-import org.jspecify.annotations.Nullable;
 import org.blindrelay.client.Document;
-import java.util.Map;
+import org.blindrelay.client.Space;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,7 +23,11 @@ final class AttachmentsCommand {
 
   @Command(description = "Show or set their room. Saved ones beyond it are evicted, oldest first.")
   void budget(
-      @Parameters(arity = "0..1", paramLabel = "SIZE", converter = Converters.Size.class, description = "Such as 20GB. With 0, all come on demand.")
+      @Parameters(
+              arity = "0..1",
+              paramLabel = "SIZE",
+              converter = Converters.Size.class,
+              description = "Such as 20GB. With 0, all come on demand.")
           @Nullable Long bytes,
       @Option(names = "--default", description = "Go back to a quarter of the disk.") boolean reset,
       @Mixin Report report) {
@@ -35,15 +39,30 @@ final class AttachmentsCommand {
         device.setAttachmentBudget(bytes);
       }
       AttachmentProgress now = device.attachmentProgress();
-      report.print(now, "Attachments take " + Output.megabytes(now.storedBytes()) + ", of a budget of " + Output.megabytes(now.budgetBytes()) + ".");
+      report.print(
+          now,
+          "Attachments take "
+              + Output.megabytes(now.storedBytes())
+              + ", of a budget of "
+              + Output.megabytes(now.budgetBytes())
+              + ".");
     }
   }
 
   @Command(description = "Show or set what syncs do with a space's or a document's attachments.")
   void policy(
-      @Parameters(index = "0", paramLabel = "SPACE", description = "The space's name.") String space,
-      @Parameters(index = "1", arity = "0..1", paramLabel = "DOC", description = "Only this document.") @Nullable String document,
-      @Option(names = "--set", paramLabel = "POLICY", description = "auto (within the budget), pinned (always kept) or on_demand.")
+      @Parameters(index = "0", paramLabel = "SPACE", description = "The space's name.")
+          String space,
+      @Parameters(
+              index = "1",
+              arity = "0..1",
+              paramLabel = "DOC",
+              description = "Only this document.")
+          @Nullable String document,
+      @Option(
+              names = "--set",
+              paramLabel = "POLICY",
+              description = "auto (within the budget), pinned (always kept) or on_demand.")
           @Nullable AttachmentPolicy policy,
       @Mixin Report report) {
     try (Device device = home.open()) {

@@ -1,10 +1,10 @@
 package org.blindrelay.cli;
 
-import java.util.Locale;
+import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.time.Duration;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.PublicKey;
 import picocli.CommandLine.ITypeConverter;
@@ -41,7 +41,8 @@ final class Converters {
       if (!size.matches()) {
         throw new TypeConversionException("'" + text + "' is not a size such as 500MB or 1.5GB");
       }
-      return Math.round(Double.parseDouble(size.group(1)) * Math.pow(1000, UNITS.indexOf(size.group(2))));
+      return Math.round(
+          Double.parseDouble(size.group(1)) * Math.pow(1000, UNITS.indexOf(size.group(2))));
     }
   }
 

@@ -1,14 +1,14 @@
 package org.blindrelay.cli;
 
-import java.util.Locale;
-import org.blindrelay.client.AttachmentInfo;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
@@ -193,7 +193,11 @@ final class DocCommand {
           String name,
       @Parameters(index = "3", paramLabel = "FILE", description = "Or - for standard input.")
           Path file,
-      @Option(names = "--preview", paramLabel = "FILE", description = "A thumbnail of up to 65 kB, which travels first.") @Nullable Path previewFile)
+      @Option(
+              names = "--preview",
+              paramLabel = "FILE",
+              description = "A thumbnail of up to 65 kB, which travels first.")
+          @Nullable Path previewFile)
       throws IOException {
     byte[] preview = previewFile == null ? new byte[0] : readPreview(previewFile);
     try (Input input = Input.open(file)) {
@@ -231,8 +235,12 @@ final class DocCommand {
   }
 
   @Command(description = "List a document's attachments.")
-  void attachments(@Mixin Target target,
-      @Option(names = "--long", description = "With each one's size and status, and whether it is here.") boolean isLong,
+  void attachments(
+      @Mixin Target target,
+      @Option(
+              names = "--long",
+              description = "With each one's size and status, and whether it is here.")
+          boolean isLong,
       @Mixin Report report) {
     if (isLong) {
       List<AttachmentInfo> files = read(target, Document::attachmentInfo);
@@ -244,7 +252,13 @@ final class DocCommand {
   }
 
   private static String lineOf(AttachmentInfo file) {
-    return String.format(Locale.ROOT, "%-9s  %-8s  %,13d  %s", Output.word(file.status()), file.downloaded() ? "here" : "not here", file.bytes(), file.name());
+    return String.format(
+        Locale.ROOT,
+        "%-9s  %-8s  %,13d  %s",
+        Output.word(file.status()),
+        file.downloaded() ? "here" : "not here",
+        file.bytes(),
+        file.name());
   }
 
   <T> T read(Target target, Function<Document, T> reader) {

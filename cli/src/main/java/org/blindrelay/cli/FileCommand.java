@@ -1,11 +1,11 @@
 package org.blindrelay.cli;
 
-import java.util.ArrayList;
 import static org.blindrelay.cli.Output.count;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.Courier;
 import org.blindrelay.client.Device;
@@ -34,14 +34,26 @@ final class FileCommand {
               paramLabel = "SPACE",
               description = "Also all of this space, for a shipmate who lacks its history.")
           @Nullable List<String> spaces,
-      @Option(names = "--split", paramLabel = "SIZE", converter = Converters.Size.class, description = "Write FILE, FILE.2 and so on, each of at most this size, such as 4GB.")
+      @Option(
+              names = "--split",
+              paramLabel = "SIZE",
+              converter = Converters.Size.class,
+              description = "Write FILE, FILE.2 and so on, each of at most this size, such as 4GB.")
           @Nullable Long maxBytes,
       @Mixin Report report) {
     try (Device device = home.open()) {
       List<Space> whole = spaces == null ? List.of() : spaces.stream().map(device::space).toList();
       List<String> files = new ArrayList<>();
-      FileResult result = maxBytes == null ? device.files().write(file, whole) : device.files().writeSplit(file, whole, maxBytes, each -> files.add(each.toString()));
-      String where = files.size() > 1 ? files.size() + " files, from " + file + " to " + files.get(files.size() - 1) : file.toString();
+      FileResult result =
+          maxBytes == null
+              ? device.files().write(file, whole)
+              : device
+                  .files()
+                  .writeSplit(file, whole, maxBytes, each -> files.add(each.toString()));
+      String where =
+          files.size() > 1
+              ? files.size() + " files, from " + file + " to " + files.get(files.size() - 1)
+              : file.toString();
       return finish(report, result, "Wrote " + changes(result) + " to " + where + ".");
     }
   }
@@ -90,7 +102,8 @@ final class FileCommand {
   }
 
   private static String changes(FileResult result) {
-    return count(result.changes(), "change") + (result.attachments() == 0 ? "" : " and " + count(result.attachments(), "attachment"));
+    return count(result.changes(), "change")
+        + (result.attachments() == 0 ? "" : " and " + count(result.attachments(), "attachment"));
   }
 
   private static int finish(Report report, FileResult result, String verdict) {

@@ -61,7 +61,10 @@ final class QueryOptions {
   @Option(names = "--has", paramLabel = "INDEX", description = "Only those with a value in it.")
   List<String> present = new ArrayList<>();
 
-  @Option(names = "--status", paramLabel = "STATUS", description = "on_device, text_saved, saved or held.")
+  @Option(
+      names = "--status",
+      paramLabel = "STATUS",
+      description = "on_device, text_saved, saved or held.")
   @Nullable DocumentStatus status;
 
   @Option(names = "--conflicts", description = "Only those with conflicts.")

@@ -1,9 +1,9 @@
 package org.blindrelay.cli;
 
-import org.blindrelay.client.AttachmentProgress;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.client.AttachmentProgress;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceStatus;
 import picocli.CommandLine.Command;
@@ -31,19 +31,33 @@ final class StatusCommand implements Runnable {
     json.addProperty("device", device.name());
     json.addProperty("device_id", device.id().toString());
     json.addProperty("joined", device.hasJoined());
-    AttachmentProgress attachments = device.hasJoined() ? device.attachmentProgress() : AttachmentProgress.NONE;
+    AttachmentProgress attachments =
+        device.hasJoined() ? device.attachmentProgress() : AttachmentProgress.NONE;
     json.add("attachments", Report.toTree(attachments));
     List<String> lines = new ArrayList<>();
     lines.add(device.name() + ", with " + Output.count(status.spaces(), "space") + ".");
-    lines.add(device.hasJoined() ? unsaved(status, attachments) : "It has not joined yet; see 'device --help'.");
+    lines.add(
+        device.hasJoined()
+            ? unsaved(status, attachments)
+            : "It has not joined yet; see 'device --help'.");
     lines.addAll(status.notices());
     report.print(json, lines);
   }
 
   private static String unsaved(DeviceStatus status, AttachmentProgress attachments) {
-    String files = attachments.unsent() == null ? "" : "; " + attachments.unsent() + " (" + Output.megabytes(attachments.bytesToSend()) + ")";
+    String files =
+        attachments.unsent() == null
+            ? ""
+            : "; "
+                + attachments.unsent()
+                + " ("
+                + Output.megabytes(attachments.bytesToSend())
+                + ")";
     if (status.unackedChanges() > 0) {
-      return "Not yet saved: " + Output.count(status.unackedChanges(), "change") + files + ". Run 'sync'.";
+      return "Not yet saved: "
+          + Output.count(status.unackedChanges(), "change")
+          + files
+          + ". Run 'sync'.";
     } else if (!files.isEmpty()) {
       return "Text saved" + files + ". Run 'sync'.";
     }

@@ -58,7 +58,12 @@ final class SyncCommand implements Callable<Integer> {
       description = "Leave others' attachments on the cluster, until a sync without this.")
   boolean metered;
 
-  @Option(names = "--first", arity = "2", paramLabel = "SPACE DOC", hideParamSyntax = true, description = "Send this document's attachments before the others.")
+  @Option(
+      names = "--first",
+      arity = "2",
+      paramLabel = "SPACE DOC",
+      hideParamSyntax = true,
+      description = "Send this document's attachments before the others.")
   @Nullable List<String> first;
 
   @Option(

@@ -1,11 +1,11 @@
 package org.blindrelay.cli;
 
-import org.blindrelay.client.Device;
-import org.blindrelay.client.AttachmentProgress;
-import org.blindrelay.format.Item;
-import org.blindrelay.format.AttachmentHeader;
-import org.blindrelay.client.SyncListener;
 import java.util.concurrent.TimeUnit;
+import org.blindrelay.client.AttachmentProgress;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Item;
 
 /** Tells on standard error, every few seconds, how far a long sync's attachments have got. */
 final class SyncProgress implements SyncListener {
@@ -40,7 +40,8 @@ final class SyncProgress implements SyncListener {
     toldAt = System.nanoTime();
     AttachmentProgress now = device.attachmentProgress();
     if (now.unsent() != null && device.status().unackedChanges() == 0) {
-      Output.note("Text saved; " + now.unsent() + " (" + Output.megabytes(now.bytesToSend()) + ").");
+      Output.note(
+          "Text saved; " + now.unsent() + " (" + Output.megabytes(now.bytesToSend()) + ").");
     }
     if (now.toFetch() > 0) {
       Output.note(Output.count(now.toFetch(), "attachment") + " to fetch.");

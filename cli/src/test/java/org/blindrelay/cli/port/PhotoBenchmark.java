@@ -1,27 +1,26 @@
 package org.blindrelay.cli.port;
 
-import org.blindrelay.format.Item;
-import java.util.List;
-import org.blindrelay.client.SyncOptions;
-import org.blindrelay.client.DeviceOptions;
-import org.blindrelay.client.AttachmentInfo;
-import java.util.Random;
-import java.util.Arrays;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import org.blindrelay.client.SyncListener;
-import org.blindrelay.client.Document;
-import java.io.IOException;
-import org.blindrelay.client.Device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import org.blindrelay.access.Role;
-import org.blindrelay.server.Disk;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.SyncListener;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.fleet.net.DeviceNetwork;
 import org.blindrelay.fleet.net.Line;
 import org.blindrelay.fleet.net.Traffic;
 import org.blindrelay.fleet.workload.Workload;
+import org.blindrelay.format.Item;
+import org.blindrelay.server.Disk;
+import org.junit.jupiter.api.Test;
 
 /** Prints the times in docs/attachments.md. It runs only by name, one method at a time. */
 class PhotoBenchmark extends WithPort {
@@ -31,7 +30,8 @@ class PhotoBenchmark extends WithPort {
   private static final int REPORTS = 50;
   private static final int RUNS = 3;
   private static final int VOYAGES = 20;
-  private static final SyncOptions SHORT_CALL = SyncOptions.defaults().withTimeout(Duration.ofSeconds(5));
+  private static final SyncOptions SHORT_CALL =
+      SyncOptions.defaults().withTimeout(Duration.ofSeconds(5));
 
   private final Random random = new Random(1);
 
@@ -77,10 +77,14 @@ class PhotoBenchmark extends WithPort {
         File[] files = port.home(follower.name()).toFile().listFiles();
         System.out.printf(
             "Voyage %d: %.2f s, %,d bytes on disk, %s%n",
-            voyage, (System.nanoTime() - start) / 1e9, Arrays.stream(files).mapToLong(File::length).sum(), follower.attachmentProgress());
+            voyage,
+            (System.nanoTime() - start) / 1e9,
+            Arrays.stream(files).mapToLong(File::length).sum(),
+            follower.attachmentProgress());
       }
       for (int report = 0; report < REPORTS; report++) {
-        assertThat(follower.space("ship").document(voyage + "-" + report).attachmentInfo()).allMatch(AttachmentInfo::downloaded);
+        assertThat(follower.space("ship").document(voyage + "-" + report).attachmentInfo())
+            .allMatch(AttachmentInfo::downloaded);
       }
     }
   }
@@ -118,13 +122,17 @@ class PhotoBenchmark extends WithPort {
       long start = System.nanoTime();
       linked.sync(SHORT_CALL.withListener(watch));
       assertThat(watch.changes).isEqualTo(EDITS + photos);
-      System.out.printf("Text %s beside %d photos: %.2f s%n", what, photos, (watch.lastAt - start) / 1e9);
+      System.out.printf(
+          "Text %s beside %d photos: %.2f s%n", what, photos, (watch.lastAt - start) / 1e9);
     }
   }
 
   private static Device onLink(Device device) {
     device.close();
-    DeviceNetwork link = new DeviceNetwork(new Traffic(port.cluster.map().nodes().stream().map(node -> node.address()).toList()), new Line(new Workload.Link(10, 30, 60, false)));
+    DeviceNetwork link =
+        new DeviceNetwork(
+            new Traffic(port.cluster.map().nodes().stream().map(node -> node.address()).toList()),
+            new Line(new Workload.Link(10, 30, 60, false)));
     return port.open(device.name(), unused -> DeviceOptions.defaults().withSocketFactory(link));
   }
 }

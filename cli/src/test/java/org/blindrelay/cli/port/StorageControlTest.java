@@ -1,26 +1,26 @@
 package org.blindrelay.cli.port;
 
-import org.blindrelay.client.AttachmentPolicy;
-import java.util.Arrays;
-import org.blindrelay.client.AttachmentInfo;
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
 import static org.blindrelay.cli.port.Port.sync;
 
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.client.AttachmentPolicy;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
@@ -150,7 +150,11 @@ class StorageControlTest extends WithPort {
 
     assertThat(sync(author).leftOut()).containsExactly("attachments that come on demand");
     assertThat(log.attachments()).filteredOn(log::isDownloaded).containsExactly("4", "5");
-    assertThat(Arrays.stream(port.home(author.name()).toFile().listFiles()).mapToLong(File::length).sum()).isLessThan(3L * FILM.length);
+    assertThat(
+            Arrays.stream(port.home(author.name()).toFile().listFiles())
+                .mapToLong(File::length)
+                .sum())
+        .isLessThan(3L * FILM.length);
     assertThat(sync(office).bytesReceived()).isLessThan(50_000);
 
     for (Device device : List.of(author, office)) {
@@ -267,7 +271,8 @@ class StorageControlTest extends WithPort {
     metered.space("relay").document("own").put("{\"n\": 1}");
     meet(shipmate, metered);
     assertThat(shipmate.space("relay").documents()).containsExactly("log", "own");
-    assertThat(shipmate.space("relay").document("log").attachmentInfo()).singleElement()
+    assertThat(shipmate.space("relay").document("log").attachmentInfo())
+        .singleElement()
         .matches(file -> !file.downloaded() && file.status() != AttachmentInfo.Status.SAVED);
     assertThat(sync(shipmate).changesSent()).isEqualTo(2);
     assertThat(read(shipmate.space("relay").document("log"), "photo")).isEqualTo(PHOTO);

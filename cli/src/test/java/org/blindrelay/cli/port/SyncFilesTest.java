@@ -111,7 +111,8 @@ class SyncFilesTest extends WithPort {
     log.attach("longer than a file", new byte[3_000_000]);
     List<Path> parts = new ArrayList<>();
 
-    assertThat(author.files().writeSplit(next(), List.of(), 2_000_000, parts::add).attachments()).isEqualTo(2);
+    assertThat(author.files().writeSplit(next(), List.of(), 2_000_000, parts::add).attachments())
+        .isEqualTo(2);
 
     assertThat(parts).hasSize(3).allMatch(part -> part.toFile().length() <= 2_000_000);
     assertThat(author.files().read(receiptsFor(parts.get(0))).attachments()).isOne();

@@ -120,7 +120,9 @@ public final class Browser implements AutoCloseable {
 
   /** Clicks the button whose label has these words. */
   public void press(String words) {
-    String path = "//*[self::button or @role='button'][contains(., '%1$s') or @aria-label='%1$s']".formatted(words);
+    String path =
+        "//*[self::button or @role='button'][contains(., '%1$s') or @aria-label='%1$s']"
+            .formatted(words);
     eventually(() -> shown(By.xpath(path)).click());
   }
 

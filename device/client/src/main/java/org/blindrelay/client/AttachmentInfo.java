@@ -1,6 +1,7 @@
 package org.blindrelay.client;
 
 import org.blindrelay.format.Hash;
+
 /**
  * One of a document's attachments.
  *

@@ -1,6 +1,7 @@
 package org.blindrelay.client;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * How far a device's attachments have got. Previews count towards the bytes, but not the numbers.
  *
@@ -10,7 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param storedBytes what the attachments on this device come to
  */
 public record AttachmentProgress(
-    long toSend, long total, long bytesToSend, long totalBytes, long toFetch, long storedBytes, long budgetBytes) {
+    long toSend,
+    long total,
+    long bytesToSend,
+    long totalBytes,
+    long toFetch,
+    long storedBytes,
+    long budgetBytes) {
   public static final AttachmentProgress NONE = new AttachmentProgress(0, 0, 0, 0, 0, 0, 0);
 
   /** Such as "12 of 250 attachments to send". Null if there is nothing to send. */
@@ -18,6 +25,8 @@ public record AttachmentProgress(
     if (bytesToSend == 0) {
       return null;
     }
-    return toSend == 0 ? "previews to send" : toSend + " of " + total + (total == 1 ? " attachment" : " attachments") + " to send";
+    return toSend == 0
+        ? "previews to send"
+        : toSend + " of " + total + (total == 1 ? " attachment" : " attachments") + " to send";
   }
 }

@@ -1,9 +1,5 @@
 package org.blindrelay.client;
 
-import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.FormatException;
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.format.Topic;
 import static java.util.stream.Collectors.toList;
 
 import java.net.InetSocketAddress;
@@ -25,12 +21,16 @@ import org.blindrelay.client.internal.RecoveryKit;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.store.Engine;
 import org.blindrelay.transport.PeerListener;
 import org.blindrelay.transport.TlsDialer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One device: its keys, its encrypted store and its spaces. Thread-safe. While it is open, no other
@@ -286,7 +286,9 @@ public final class Device implements AutoCloseable {
     return core.transact(() -> core.following().coverage().isMetered());
   }
 
-  /** Downloads an attachment that syncs have left on the cluster, or evicted. A new call resumes it. */
+  /**
+   * Downloads an attachment that syncs have left on the cluster, or evicted. A new call resumes it.
+   */
   public void fetchAttachment(
       String spaceName, String documentName, String attachmentName, SyncOptions syncOptions) {
     TimeLimit limit = new TimeLimit(syncOptions.timeout());
@@ -297,9 +299,13 @@ public final class Device implements AutoCloseable {
     } catch (FormatException e) {
       boolean isUnsent =
           space(spaceName).document(documentName).attachmentInfo().stream()
-              .anyMatch(file -> file.name().equals(attachmentName) && file.status() == AttachmentInfo.Status.NOT_SENT);
+              .anyMatch(
+                  file ->
+                      file.name().equals(attachmentName)
+                          && file.status() == AttachmentInfo.Status.NOT_SENT);
       String cause = (isUnsent ? "its author may not have sent it yet: " : "") + e.getMessage();
-      throw new BlindrelayException("could not download the attachment: " + cause + "; try again later", e);
+      throw new BlindrelayException(
+          "could not download the attachment: " + cause + "; try again later", e);
     }
     Topic document = core.documents().topicOf(core, space, documentName);
     core.run(() -> core.outbox().cache().fetched(space, document, roots));
@@ -311,8 +317,8 @@ public final class Device implements AutoCloseable {
   }
 
   /**
-   * Sets how many bytes of attachments this device keeps, and evicts saved ones beyond that. Unsaved
-   * and pinned ones always stay. Null stands for the default, a quarter of the disk.
+   * Sets how many bytes of attachments this device keeps, and evicts saved ones beyond that.
+   * Unsaved and pinned ones always stay. Null stands for the default, a quarter of the disk.
    */
   public void setAttachmentBudget(@Nullable Long bytes) {
     if (bytes != null && bytes < 0) {

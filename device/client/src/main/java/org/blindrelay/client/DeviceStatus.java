@@ -5,8 +5,10 @@ import java.util.List;
 /**
  * Where a device stands.
  *
- * @param unackedChanges edits held here, this device's or a shipmate's, that are not yet saved. Their attachments may be saved later; see {@link Device#attachmentProgress}.
- * @param unackedItems bundles, attachments, access records, revocations and enrolments that are not yet saved
+ * @param unackedChanges edits held here, this device's or a shipmate's, that are not yet saved.
+ *     Their attachments may be saved later; see {@link Device#attachmentProgress}.
+ * @param unackedItems bundles, attachments, access records, revocations and enrolments that are not
+ *     yet saved
  * @param heldChanges edits without effect: all in this device's spaces, and its own in those it
  *     left
  * @param notices what the user should know of removals, held edits and missing keys

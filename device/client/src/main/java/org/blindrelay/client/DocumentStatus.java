@@ -9,7 +9,10 @@ public enum DocumentStatus {
    */
   ON_DEVICE,
 
-  /** Every edit that this device has of it is on two replicas and in effect, and its attachments are saved too. */
+  /**
+   * Every edit that this device has of it is on two replicas and in effect, and its attachments are
+   * saved too.
+   */
   SAVED,
 
   /**
@@ -17,6 +20,8 @@ public enum DocumentStatus {
    * saved.
    */
   HELD,
-  /** Its edits are saved, but an attachment is not: this device, or its author, has yet to send it. */
+  /**
+   * Its edits are saved, but an attachment is not: this device, or its author, has yet to send it.
+   */
   TEXT_SAVED
 }

@@ -1,7 +1,5 @@
 package org.blindrelay.client;
 
-import org.blindrelay.client.coverage.AttachmentPolicies;
-import org.blindrelay.format.Topic;
 import static java.util.stream.Collectors.toList;
 
 import java.io.InputStream;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.coverage.AttachmentPolicies;
 import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.client.internal.Core;
@@ -27,6 +26,7 @@ import org.blindrelay.client.query.NameList;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**

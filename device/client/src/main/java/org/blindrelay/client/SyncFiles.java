@@ -1,15 +1,15 @@
 package org.blindrelay.client;
 
-import java.util.function.Consumer;
-import org.blindrelay.client.files.SplitWriter;
 import static java.util.stream.Collectors.toList;
 
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.client.files.FrameReader;
 import org.blindrelay.client.files.FrameWriter;
+import org.blindrelay.client.files.SplitWriter;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
@@ -55,10 +55,12 @@ public final class SyncFiles {
    *
    * @param written is told of each file, once all are written
    */
-  public FileResult writeSplit(Path file, Collection<Space> whole, long maxBytes, Consumer<Path> written) {
+  public FileResult writeSplit(
+      Path file, Collection<Space> whole, long maxBytes, Consumer<Path> written) {
     try (SplitWriter out = new SplitWriter(file, maxBytes)) {
       FileOutcome outcome =
-          new FileOutput(core, out, out::keepTogether).write(whole.stream().map(Space::id).collect(toList()));
+          new FileOutput(core, out, out::keepTogether)
+              .write(whole.stream().map(Space::id).collect(toList()));
       out.finish().forEach(written);
       return result(FileResult.Kind.WORK, outcome);
     }

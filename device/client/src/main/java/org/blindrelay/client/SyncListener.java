@@ -9,7 +9,10 @@ import org.blindrelay.sync.SyncObserver;
  * that it makes is on the disk when that call returns.
  */
 public interface SyncListener extends SyncObserver {
-  /** Two replicas have given matching receipts for the item: it is saved. A bundle's attachments are items of their own. */
+  /**
+   * Two replicas have given matching receipts for the item: it is saved. A bundle's attachments are
+   * items of their own.
+   */
   @Override
   default void acked(Item item) {}
 

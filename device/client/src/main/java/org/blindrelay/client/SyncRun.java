@@ -1,6 +1,5 @@
 package org.blindrelay.client;
 
-import org.blindrelay.sync.AttachmentIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -12,6 +11,7 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.Hash;
+import org.blindrelay.sync.AttachmentIndex;
 import org.blindrelay.sync.Coverage;
 
 /** What a device does around a sync with the cluster, and its account of what that covered. */
@@ -46,7 +46,8 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
     }
     AttachmentIndex index = core.outbox().attachments();
     if (!coverage.bareAfter(null, 1).isEmpty()
-        || index.rows(AttachmentIndex.State.WANTED).stream().anyMatch(row -> coverage.isFollowed(row.space()))) {
+        || index.rows(AttachmentIndex.State.WANTED).stream()
+            .anyMatch(row -> coverage.isFollowed(row.space()))) {
       leftOut.add("some attachments");
     }
     if (index.hasAny(AttachmentIndex.State.LEFT)) {

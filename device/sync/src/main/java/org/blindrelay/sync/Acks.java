@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.store.PositionSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import org.blindrelay.format.Invariant;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.PositionSet;
 import org.blindrelay.sync.Outbox.Entry;
 import org.blindrelay.sync.Outbox.State;
 import org.blindrelay.wire.Receipt;
@@ -326,8 +326,7 @@ final class Acks {
             !isConfirmed(entry)
                 || (left.contains(entry.space()) && entry.kind() != Outbox.Kind.CACHE)
                 || (entry.kind() == Outbox.Kind.NOTICE && grantsWait)
-                || (entry.isContent()
-                    && !(bundlesToo && coverage.isFollowed(entry.space()))));
+                || (entry.isContent() && !(bundlesToo && coverage.isFollowed(entry.space()))));
     retire(retired);
     retired.forEach(entry -> confirmed.remove(entry.id()));
   }

@@ -1,8 +1,8 @@
 package org.blindrelay.sync;
 
-import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Engine;
 
@@ -12,8 +12,6 @@ import org.blindrelay.store.Engine;
  */
 final class Arrivals {
   private static final int MAX_UNREPORTED_BYTES = 8 * 1024 * 1024;
-
-  
 
   private final Engine engine;
   private final Deque<Runnable> unreported = new ArrayDeque<>();

@@ -1,13 +1,13 @@
 package org.blindrelay.sync;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
-import java.util.List;
-import java.util.ArrayList;
 import org.blindrelay.sync.Outbox.Entry;
+import org.jspecify.annotations.Nullable;
 
 /** The attachments that wait for one round's text to be acked. They go up a batch at a time. */
 final class AttachmentBacklog {
@@ -52,7 +52,10 @@ final class AttachmentBacklog {
     Hash space = waiting.element().space();
     List<Entry> batch = new ArrayList<>();
     long bytes = 0;
-    while (bytes < BATCH_BYTES && batch.size() < MAX_BATCH_ITEMS && !waiting.isEmpty() && waiting.element().space().equals(space)) {
+    while (bytes < BATCH_BYTES
+        && batch.size() < MAX_BATCH_ITEMS
+        && !waiting.isEmpty()
+        && waiting.element().space().equals(space)) {
       Entry next = waiting.remove();
       batch.add(next);
       bytes += next.state() == Outbox.State.ACKED ? 0 : next.attachmentBytes();

@@ -1,30 +1,28 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.format.AttachmentHeader;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.LongSupplier;
-import java.util.Map;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.format.Part;
-import org.blindrelay.store.Batch;
-import org.blindrelay.reconcile.VerifiedStore;
-import java.util.function.Function;
-import java.util.Set;
-import java.util.HashSet;
-import org.blindrelay.format.Hash;
-import org.blindrelay.format.Encoder;
-import org.blindrelay.store.Engine;
-import org.blindrelay.format.Topic;
-import org.blindrelay.format.Decoder;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.HashMap;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import org.blindrelay.sync.AttachmentIndex.Row;
 import org.blindrelay.sync.AttachmentIndex.State;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which attachments a device downloads and keeps. One that is unsaved or pinned is never
@@ -79,7 +77,12 @@ public final class AttachmentCache {
 
   /** Null stands for the default. */
   public void setBudget(@Nullable Long bytes) {
-    engine().write(bytes == null ? new Batch().delete(PRIVATE, BUDGET) : new Batch().put(PRIVATE, BUDGET, new Encoder().fixed(bytes, Long.BYTES).toBytes()));
+    engine()
+        .write(
+            bytes == null
+                ? new Batch().delete(PRIVATE, BUDGET)
+                : new Batch()
+                    .put(PRIVATE, BUDGET, new Encoder().fixed(bytes, Long.BYTES).toBytes()));
     reconsider(index.rows(State.LEFT));
     trim();
   }
@@ -92,13 +95,22 @@ public final class AttachmentCache {
   public void setPolicy(Hash space, Topic document, Policy policy) {
     byte[] key = AttachmentIndex.key(POLICY).id(space).id(document).toBytes();
     byte[] name = new Encoder().string(policy.name()).toBytes();
-    engine().write(policy == Policy.AUTO ? new Batch().delete(PRIVATE, key) : new Batch().put(PRIVATE, key, name));
+    engine()
+        .write(
+            policy == Policy.AUTO
+                ? new Batch().delete(PRIVATE, key)
+                : new Batch().put(PRIVATE, key, name));
     policies = null;
-    reconsider(document.equals(Topic.ACCESS) ? index.rows(State.LEFT, space) : index.rows(space, document));
+    reconsider(
+        document.equals(Topic.ACCESS)
+            ? index.rows(State.LEFT, space)
+            : index.rows(space, document));
   }
 
   private void reconsider(List<Row> rows) {
-    rows.stream().filter(row -> row.state() == State.LEFT).forEach(row -> index.move(row, State.WANTED, false));
+    rows.stream()
+        .filter(row -> row.state() == State.LEFT)
+        .forEach(row -> index.move(row, State.WANTED, false));
   }
 
   private Policy policyOf(Row row) {
@@ -109,12 +121,16 @@ public final class AttachmentCache {
   private Map<Topic, Policy> policies(Hash space) {
     if (policies == null) {
       Map<Hash, Map<Topic, Policy>> all = new HashMap<>();
-      engine().scan(PRIVATE, AttachmentIndex.key(POLICY).toBytes(), (key, value) -> {
-            Decoder ids = new Decoder(key, 2, key.length - 2);
-            all.computeIfAbsent(ids.hash(), unused -> new HashMap<>())
-                .put(ids.topic(), Policy.valueOf(new Decoder(value).string()));
-            return true;
-          });
+      engine()
+          .scan(
+              PRIVATE,
+              AttachmentIndex.key(POLICY).toBytes(),
+              (key, value) -> {
+                Decoder ids = new Decoder(key, 2, key.length - 2);
+                all.computeIfAbsent(ids.hash(), unused -> new HashMap<>())
+                    .put(ids.topic(), Policy.valueOf(new Decoder(value).string()));
+                return true;
+              });
       policies = all;
     }
     return policies.getOrDefault(space, Map.of());
@@ -122,7 +138,8 @@ public final class AttachmentCache {
 
   /** Whether a few attachments of a space may come behind its text, before anything is decided. */
   boolean takesUnasked(Hash space) {
-    return budget() >= AttachmentBacklog.BATCH_BYTES && !policies(space).containsValue(Policy.ON_DEMAND);
+    return budget() >= AttachmentBacklog.BATCH_BYTES
+        && !policies(space).containsValue(Policy.ON_DEMAND);
   }
 
   /** The attachments that are yet to be decided on, once those whose parts have come are held. */
@@ -147,7 +164,8 @@ public final class AttachmentCache {
   /** The parts under these roots were fetched on demand. */
   public void fetched(Hash space, Topic document, List<Hash> roots) {
     for (Row row : index.rows(space, document)) {
-      if (row.content().equals(AttachmentIndex.contentOf(roots)) && settle(row, true, header -> {})) {
+      if (row.content().equals(AttachmentIndex.contentOf(roots))
+          && settle(row, true, header -> {})) {
         inUse = row.id();
       }
     }
@@ -162,9 +180,12 @@ public final class AttachmentCache {
     for (Row row : wanted) {
       Policy policy = policyOf(row);
       Place place = new Place(row.space(), row.document());
-      if ((policy == Policy.ON_DEMAND && !row.isPreview()) || (policy != Policy.PINNED && row.bytes() > budget)) {
+      if ((policy == Policy.ON_DEMAND && !row.isPreview())
+          || (policy != Policy.PINNED && row.bytes() > budget)) {
         index.move(row, State.LEFT, false);
-      } else if (!shown.computeIfAbsent(place, at -> host.shownAttachments(at.space, at.document)).test(row.content())) {
+      } else if (!shown
+          .computeIfAbsent(place, at -> host.shownAttachments(at.space, at.document))
+          .test(row.content())) {
         index.move(row, State.UNUSED, false);
       } else {
         chosen.add(row);
@@ -219,8 +240,13 @@ public final class AttachmentCache {
     Map<Hash, Set<Hash>> unsaved = new HashMap<>();
     List<Row> evictable = new ArrayList<>(all);
     evictable.removeIf(
-        row -> policyOf(row) == Policy.PINNED || row.id().equals(inUse)
-            || (row.state() == State.HELD && unsaved.computeIfAbsent(row.space(), saved::awaitingCluster).contains(row.id())));
+        row ->
+            policyOf(row) == Policy.PINNED
+                || row.id().equals(inUse)
+                || (row.state() == State.HELD
+                    && unsaved
+                        .computeIfAbsent(row.space(), saved::awaitingCluster)
+                        .contains(row.id())));
     evictable.sort(DEAREST_FIRST);
     long excess = AttachmentIndex.bytesOf(all) - bytes;
     int kept = evictable.size();

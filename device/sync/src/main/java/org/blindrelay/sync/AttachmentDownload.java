@@ -1,27 +1,27 @@
 package org.blindrelay.sync;
 
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Deque;
-import org.blindrelay.format.Hash;
-import org.blindrelay.reconcile.Wire;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import org.blindrelay.format.Part;
-import java.util.function.Function;
-import org.blindrelay.format.AttachmentHeader;
-import org.blindrelay.store.SpaceStore;
-import org.blindrelay.format.FormatException;
 import static org.blindrelay.format.FormatException.check;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
 import org.blindrelay.reconcile.Source;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.AttachmentIndex.Row;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the parts of attachments whose headers are stored, in the order given, within one window
@@ -74,7 +74,9 @@ final class AttachmentDownload {
     }
 
     boolean sharesGetWith(Want other) {
-      return source.equals(other.source) && recheck == other.recheck && job.row.space().equals(other.job.row.space());
+      return source.equals(other.source)
+          && recheck == other.recheck
+          && job.row.space().equals(other.job.row.space());
     }
   }
 

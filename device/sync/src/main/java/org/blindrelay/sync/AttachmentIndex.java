@@ -1,25 +1,26 @@
 package org.blindrelay.sync;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Collection;
-import org.blindrelay.format.Hash;
-import org.blindrelay.format.Encoder;
-import org.blindrelay.store.Engine;
-import org.blindrelay.format.Topic;
-import org.blindrelay.format.Decoder;
-import java.util.List;
-import java.util.ArrayList;
-import org.blindrelay.store.Batch;
-import org.blindrelay.reconcile.VerifiedStore;
-import org.blindrelay.format.Item;
-import org.blindrelay.store.PartUses;
-import java.util.HashMap;
-import org.blindrelay.format.AttachmentHeader;
-import org.blindrelay.store.SpaceStore;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.PartUses;
+import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says, for each {@link AttachmentHeader} in a device's logs, whether its parts are here, and if
@@ -57,7 +58,14 @@ public final class AttachmentIndex {
    * @param content see {@link #contentOf}
    */
   public record Row(
-      Hash space, Topic document, Hash id, State state, long arrival, int bytes, boolean isPreview, Hash content) {}
+      Hash space,
+      Topic document,
+      Hash id,
+      State state,
+      long arrival,
+      int bytes,
+      boolean isPreview,
+      Hash content) {}
 
   private final VerifiedStore verifiedStore;
 
@@ -192,14 +200,26 @@ public final class AttachmentIndex {
   private void move(Batch batch, Row row, State state, long arrival) {
     batch.delete(PRIVATE, key(row.state.tag, row));
     count(row, -1);
-    put(batch, new Row(row.space, row.document, row.id, state, arrival, row.bytes, row.isPreview, row.content));
+    put(
+        batch,
+        new Row(
+            row.space,
+            row.document,
+            row.id,
+            state,
+            arrival,
+            row.bytes,
+            row.isPreview,
+            row.content));
   }
 
   /** Deletes an attachment's parts. The caller must know that it is saved. */
   void evict(Row row, State state) {
     Item header = header(row);
     if (header != null && move(row, state, false)) {
-      verifiedStore.reachableParts(header).forEach(new PartUses(verifiedStore.store(), row.space)::drop);
+      verifiedStore
+          .reachableParts(header)
+          .forEach(new PartUses(verifiedStore.store(), row.space)::drop);
     }
   }
 
@@ -219,7 +239,8 @@ public final class AttachmentIndex {
     reload();
     SpaceStore stored = verifiedStore.store().space(space);
     for (long position = 1; position <= stored.end().position(); position++) {
-      Item item = stored.entry(position).isAttachment() ? verifiedStore.item(space, position) : null;
+      Item item =
+          stored.entry(position).isAttachment() ? verifiedStore.item(space, position) : null;
       if (item != null) {
         boolean held = verifiedStore.missingParts(item).stream().allMatch(stored::isDamaged);
         engine().write(adding(item, held, new Batch()));
@@ -246,13 +267,23 @@ public final class AttachmentIndex {
 
   private static Row rowOf(AttachmentHeader header, State state, long arrival) {
     Hash content = contentOf(header.parts());
-    return new Row(header.space(), header.document(), header.id(), state, arrival, header.contentBytes(), header.isPreview(), content);
+    return new Row(
+        header.space(),
+        header.document(),
+        header.id(),
+        state,
+        arrival,
+        header.contentBytes(),
+        header.isPreview(),
+        content);
   }
 
   private void put(Batch batch, Row row) {
     Encoder value = new Encoder().string(row.state.name()).varint(row.arrival).varint(row.bytes);
     byte[] encoded = value.u8(row.isPreview ? 1 : 0).id(row.content).toBytes();
-    batch.put(PRIVATE, key(BY_DOCUMENT, row), encoded).put(PRIVATE, key(row.state.tag, row), encoded);
+    batch
+        .put(PRIVATE, key(BY_DOCUMENT, row), encoded)
+        .put(PRIVATE, key(row.state.tag, row), encoded);
     count(row, 1);
     if (row.state == State.UNUSED) {
       noteUnused(row);
@@ -276,7 +307,15 @@ public final class AttachmentIndex {
   private static Row decode(byte[] key, byte[] value) {
     Decoder ids = new Decoder(key, 2, key.length - 2);
     Decoder in = new Decoder(value);
-    return new Row(ids.hash(), ids.topic(), ids.hash(), State.valueOf(in.string()), in.varint(), in.varint(Integer.MAX_VALUE), in.u8() == 1, in.hash());
+    return new Row(
+        ids.hash(),
+        ids.topic(),
+        ids.hash(),
+        State.valueOf(in.string()),
+        in.varint(),
+        in.varint(Integer.MAX_VALUE),
+        in.u8() == 1,
+        in.hash());
   }
 
   private static byte[] key(int kind, Row row) {

@@ -1,12 +1,12 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Loop;
 import org.jspecify.annotations.Nullable;

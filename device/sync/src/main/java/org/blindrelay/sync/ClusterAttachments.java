@@ -1,18 +1,18 @@
 package org.blindrelay.sync;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
-import org.blindrelay.store.PositionSet;
-import java.util.Set;
-import org.blindrelay.format.Hash;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.HashMap;
-import org.blindrelay.format.AttachmentHeader;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Source;
+import org.blindrelay.store.PositionSet;
 import org.blindrelay.sync.AttachmentIndex.Row;
+import org.jspecify.annotations.Nullable;
 
 /** One round's download of the attachments that its replicas have listed. */
 final class ClusterAttachments implements AttachmentDownload.Events {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The port sync. On each link it first moves the bulk both ways, and then runs one {@link Pass}
- * after another, until a pass needs nothing but its answers. Usually the first is the last.
- * A backlog of attachments waits for the first pass, and then makes a second bulk.
+ * after another, until a pass needs nothing but its answers. Usually the first is the last. A
+ * backlog of attachments waits for the first pass, and then makes a second bulk.
  *
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
  */
@@ -281,7 +281,10 @@ public final class ClusterSync {
       troubles.clear();
       troubles.addAll(round.troubles);
       findings.asksAll |= !round.troubles.isEmpty();
-      if (round.troubles.isEmpty() && wasTextFirst && !findings.textFirst && AttachmentBacklog.existsIn(acks.pending(false))) {
+      if (round.troubles.isEmpty()
+          && wasTextFirst
+          && !findings.textFirst
+          && AttachmentBacklog.existsIn(acks.pending(false))) {
         moveBulk();
       } else if (round.troubles.isEmpty()) {
         startPass();
@@ -325,7 +328,8 @@ public final class ClusterSync {
     written.retainAll(pending.stream().map(Entry::space).collect(toSet()));
     ClusterIntake intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     Prefetch prefetch =
-        new Prefetch(round, intake, written, findings.textFirst, () -> round.soon(() -> bulkMoved(round)));
+        new Prefetch(
+            round, intake, written, findings.textFirst, () -> round.soon(() -> bulkMoved(round)));
     Upload upload = send(round, pending, () -> round.soon(prefetch::stop));
     prefetch.start(keptUp.getAsBoolean() ? Set.of() : spaces, upload);
   }

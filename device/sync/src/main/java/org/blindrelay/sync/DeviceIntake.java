@@ -1,8 +1,8 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.format.Bundle;
 import java.util.List;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
@@ -10,7 +10,10 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Intake;
 import org.blindrelay.reconcile.VerifiedStore;
 
-/** What a device wants with an item: its own wrapped keys, and the attachments of a bundle from before 0.4.0. Other attachments are left to an {@link AttachmentDownload}. */
+/**
+ * What a device wants with an item: its own wrapped keys, and the attachments of a bundle from
+ * before 0.4.0. Other attachments are left to an {@link AttachmentDownload}.
+ */
 abstract class DeviceIntake implements Intake {
   private static final int WINDOW_BYTES = 4 * 1024 * 1024;
 

@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.format.FormatException.check;
 
@@ -16,8 +15,8 @@ import java.util.function.Supplier;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;

@@ -1,9 +1,5 @@
 package org.blindrelay.sync;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongConsumer;
-import org.blindrelay.store.LogEntry;
-import org.blindrelay.format.AttachmentHeader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -15,9 +11,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.access.RevocationList;
-import org.blindrelay.format.Bundle;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
@@ -25,18 +22,21 @@ import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.UploadTokens;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Outbox.Entry;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.ReceiptQuorum;
 import org.blindrelay.wire.Revocations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a device's work as the Puts that would upload it, each with a waybill: notices first, and
  * in each space the access records first. Ahead of those go the revocation list, and the removals
  * that the cluster has, in case its host hides them from the reader. The receipts that it keeps for
- * a space's items follow those. Attachments come last, but for those that a courier has saved. Call it without the lock, which it takes in short turns.
+ * a space's items follow those. Attachments come last, but for those that a courier has saved. Call
+ * it without the lock, which it takes in short turns.
  */
 public final class FileOutput {
   private static final int ITEMS_PER_TURN = 64;
@@ -113,7 +113,8 @@ public final class FileOutput {
             entry.state() == Outbox.State.ACKED
                 && entry.kind() == Outbox.Kind.BUNDLE
                 && !followed.contains(entry.space()));
-    entries.removeIf(entry -> entry.state() == Outbox.State.ACKED && entry.kind() == Outbox.Kind.ATTACHMENT);
+    entries.removeIf(
+        entry -> entry.state() == Outbox.State.ACKED && entry.kind() == Outbox.Kind.ATTACHMENT);
     entries.sort(Comparator.comparing(Entry::kind));
     Map<Hash, Set<Long>> positions = new LinkedHashMap<>();
     for (Entry entry : entries) {
@@ -142,7 +143,8 @@ public final class FileOutput {
           List<Hash> ids = new ArrayList<>();
           for (long position : ordered) {
             LogEntry entry = stored(space).entry(position);
-            if (entry.isAttachment() && host.verifiedStore().item(space, position) instanceof AttachmentHeader header) {
+            if (entry.isAttachment()
+                && host.verifiedStore().item(space, position) instanceof AttachmentHeader header) {
               putOff(header);
             } else {
               ids.add(entry.id());
@@ -168,7 +170,8 @@ public final class FileOutput {
 
   private void writeSpace(Hash space, List<Hash> ids, boolean fromCluster) {
     Set<Hash> plannedParts = new HashSet<>();
-    boolean partial = keepTogether != null || host.transact(() -> host.following().coverage().isBehind(space));
+    boolean partial =
+        keepTogether != null || host.transact(() -> host.following().coverage().isBehind(space));
     for (List<Hash> some : Chunks.of(ids, ITEMS_PER_TURN)) {
       PutPlan plan = host.transact(() -> plan(space, some, plannedParts));
       while (!plan.isEmpty()) {
@@ -208,7 +211,7 @@ public final class FileOutput {
         parts.removeIf(part -> !stored(space).holdsPart(part) || !plannedParts.add(part));
         plan.add(item, parts);
         changes += item.changeCount();
-attachmentCount += item.attachmentCount();
+        attachmentCount += item.attachmentCount();
       }
     }
     plan.release();

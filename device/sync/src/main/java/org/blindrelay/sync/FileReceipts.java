@@ -105,7 +105,10 @@ public final class FileReceipts {
                 : "some work had receipts before this device was upgraded, or before a sync missed"
                     + " it on the cluster; only a sync can confirm that it is still there");
       }
-      attachments += entries.stream().filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT && !entry.isPreview()).count();
+      attachments +=
+          entries.stream()
+              .filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT && !entry.isPreview())
+              .count();
       acks.acked(entries, ack.receipts());
     }
     return tally.changesSent;

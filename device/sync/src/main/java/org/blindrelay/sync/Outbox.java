@@ -1,21 +1,21 @@
 package org.blindrelay.sync;
 
-import java.util.Map;
-import java.util.Comparator;
-import java.util.Collection;
-import java.util.HashMap;
-import org.blindrelay.format.AttachmentHeader;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -75,11 +75,19 @@ public final class Outbox {
   private static final List<State> STATES =
       List.of(State.UNSENT, State.DOUBTED, State.ACKED, State.LOST, State.UNCONFIRMED);
 
-  record Entry(Hash space, Hash id, Kind kind, int changes, int attachmentBytes, boolean isPreview, State state) {
+  record Entry(
+      Hash space,
+      Hash id,
+      Kind kind,
+      int changes,
+      int attachmentBytes,
+      boolean isPreview,
+      State state) {
     static Entry of(Item item, State state) {
       int bytes = item instanceof AttachmentHeader header ? header.contentBytes() : 0;
       boolean isPreview = item instanceof AttachmentHeader header && header.isPreview();
-      return new Entry(item.space(), item.id(), kindOf(item), item.changeCount(), bytes, isPreview, state);
+      return new Entry(
+          item.space(), item.id(), kindOf(item), item.changeCount(), bytes, isPreview, state);
     }
 
     private static Kind kindOf(Item item) {
@@ -143,7 +151,12 @@ public final class Outbox {
     record Ranked(Entry entry, int rank, long position) {}
     Map<Hash, Set<Hash>> first = new HashMap<>();
     return entries.stream()
-        .map(entry -> new Ranked(entry, rank(entry, first), verifiedStore.store().space(entry.space).position(entry.id)))
+        .map(
+            entry ->
+                new Ranked(
+                    entry,
+                    rank(entry, first),
+                    verifiedStore.store().space(entry.space).position(entry.id)))
         .sorted(
             Comparator.comparing((Ranked one) -> one.entry.kind)
                 .thenComparing(Ranked::rank)
@@ -160,7 +173,13 @@ public final class Outbox {
     } else if (entry.state == State.ACKED) {
       return 3;
     }
-    Set<Hash> first = urgentBySpace.computeIfAbsent(entry.space, space -> attachments.rows(space, urgent).stream().map(AttachmentIndex.Row::id).collect(toSet()));
+    Set<Hash> first =
+        urgentBySpace.computeIfAbsent(
+            entry.space,
+            space ->
+                attachments.rows(space, urgent).stream()
+                    .map(AttachmentIndex.Row::id)
+                    .collect(toSet()));
     return first.contains(entry.id) ? 0 : entry.isPreview ? 1 : 2;
   }
 
@@ -189,7 +208,8 @@ public final class Outbox {
 
   /** Queues an attachment whose last part has come from a shipmate, unless it is known as saved. */
   void carry(AttachmentHeader header) {
-    if (!contains(header.space(), header.id()) && !saved.wasVouchedFor(header.space(), header.id())) {
+    if (!contains(header.space(), header.id())
+        && !saved.wasVouchedFor(header.space(), header.id())) {
       queueAgain(header.space(), header.id(), State.UNSENT);
     }
   }
@@ -321,7 +341,9 @@ public final class Outbox {
   public void forEachAttachment(AttachmentVisitor visitor) {
     entries().stream()
         .filter(entry -> entry.kind == Kind.ATTACHMENT && entry.state != State.UNCONFIRMED)
-        .forEach(entry -> visitor.visit(entry.attachmentBytes, entry.isPreview, entry.state == State.ACKED));
+        .forEach(
+            entry ->
+                visitor.visit(entry.attachmentBytes, entry.isPreview, entry.state == State.ACKED));
   }
 
   /** Whether any work waits for its ack. What is only being confirmed does not. */
@@ -427,7 +449,8 @@ public final class Outbox {
     int changes = in.varint(Item.MAX_BYTES);
     State state = STATES.get(in.u8());
     int bytes = kind == Kind.ATTACHMENT ? in.varint(Integer.MAX_VALUE) : 0;
-    return new Entry(ids.hash(), ids.hash(), kind, changes, bytes, bytes > 0 && in.u8() == 1, state);
+    return new Entry(
+        ids.hash(), ids.hash(), kind, changes, bytes, bytes > 0 && in.u8() == 1, state);
   }
 
   private static byte[] key(Hash space, Hash id) {

@@ -184,7 +184,10 @@ final class Pass implements Download.Events {
             && revocations.isSettled()
             && spaces.containsAll(followed())
             && acks.pending(false).isEmpty();
-    boolean complete = download.spaces().stream().allMatch(SpaceDownload::isComplete) && attachments.isComplete() && !leftBacklog;
+    boolean complete =
+        download.spaces().stream().allMatch(SpaceDownload::isComplete)
+            && attachments.isComplete()
+            && !leftBacklog;
     if (settled && complete && leaseMillis > 0 && !accounted) {
       acks.doubtConfirmed();
       events.unfinished(round);

@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.format.FormatException.check;
@@ -18,6 +17,7 @@ import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -307,13 +307,16 @@ public final class PeerSync implements Link.Listener {
         new AttachmentDownload.Events() {
           @Override
           public void arrived(AttachmentHeader header) {
-carry(header);
+            carry(header);
           }
 
           @Override
           public void failed(AttachmentDownload.Job job) {
             if (job.isDamaged || job.denials == 0) {
-              leftOut(job.row.space(), job.row.id(), "the source has no readable copy of one of its parts");
+              leftOut(
+                  job.row.space(),
+                  job.row.id(),
+                  "the source has no readable copy of one of its parts");
             }
           }
 
@@ -322,7 +325,8 @@ carry(header);
             then.run();
           }
         };
-    new AttachmentDownload(host, outcome).start(cache.choose(wanted, host), space -> List.of(requests));
+    new AttachmentDownload(host, outcome)
+        .start(cache.choose(wanted, host), space -> List.of(requests));
   }
 
   private void carry(AttachmentHeader header) {
@@ -351,7 +355,9 @@ carry(header);
             }
             problems.add("space " + host.describe(space) + ": " + ended.failure());
           }
-          if (topic == null && (ended.outcome() == Pull.Outcome.COMPLETE || ended.outcome() == Pull.Outcome.INCOMPLETE)) {
+          if (topic == null
+              && (ended.outcome() == Pull.Outcome.COMPLETE
+                  || ended.outcome() == Pull.Outcome.INCOMPLETE)) {
             pulled.add(space);
           }
           if (topic == null

@@ -16,8 +16,8 @@ import org.blindrelay.store.ReadMark;
 /**
  * The bulk of a download, beside the upload: one replica of each space streams its log from the
  * device's cursor. Nothing is signed and nothing is decided. If that replica fails or is spared,
- * one other is tried. Whatever is still missing is left to the leased round.
- * Attachments follow the text of all spaces.
+ * one other is tried. Whatever is still missing is left to the leased round. Attachments follow the
+ * text of all spaces.
  *
  * <p>While the upload is held up it reads again. Shipmates are then uploading too, and the link's
  * other direction would stand idle.
@@ -49,7 +49,12 @@ final class Prefetch {
   private boolean finished;
 
   /** {@code written} are the spaces to read again. */
-  Prefetch(Round round, ClusterIntake intake, Collection<Hash> written, boolean textFirst, Runnable done) {
+  Prefetch(
+      Round round,
+      ClusterIntake intake,
+      Collection<Hash> written,
+      boolean textFirst,
+      Runnable done) {
     this.textFirst = textFirst;
     this.attachments = new ClusterAttachments(round);
     this.round = round;

@@ -95,7 +95,9 @@ final class ProvedItems {
         });
     // No decision rests on an attachment's proof, so it is not looked at again.
     BitSet attachments = new BitSet();
-    entries.stream().filter(LogEntry::isAttachment).forEach(entry -> attachments.set(Math.toIntExact(entry.position())));
+    entries.stream()
+        .filter(LogEntry::isAttachment)
+        .forEach(entry -> attachments.set(Math.toIntExact(entry.position())));
     if (!attachments.isEmpty() && in(id).size() > 0) {
       add(id, attachments);
     }

@@ -253,7 +253,9 @@ public final class Saved {
   /** An attachment was left out of the count while it lacked parts. */
   void gotParts(Hash space, Hash header) {
     Counted earlier = counted.get(space);
-    if (earlier != null && stored(space).position(header) <= earlier.upTo && !wasVouchedFor(space, header)) {
+    if (earlier != null
+        && stored(space).position(header) <= earlier.upTo
+        && !wasVouchedFor(space, header)) {
       counted.put(space, new Counted(earlier.upTo, earlier.count.plus(new Count(1, 0))));
     }
   }

@@ -198,7 +198,8 @@ final class SpaceDownload {
     PositionSet positions = new PositionSet();
     for (Hash id : items) {
       long position = stored.position(id);
-      if (stored.entry(position).isAttachment() && attachments.lacksParts(intake.verifiedStore().item(space, position))) {
+      if (stored.entry(position).isAttachment()
+          && attachments.lacksParts(intake.verifiedStore().item(space, position))) {
         positions.add(position);
       }
     }

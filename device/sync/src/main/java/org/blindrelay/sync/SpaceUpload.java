@@ -5,9 +5,7 @@ import static java.util.stream.Collectors.toList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -187,7 +185,8 @@ final class SpaceUpload {
     for (Entry entry : new ArrayList<>(unacked.values())) {
       boolean lacking = everything || lacked.contains(entry.id());
       Item item = lacking ? upload.acks.itemToSend(entry) : null;
-      if (item != null && item.isContent()
+      if (item != null
+          && item.isContent()
           && verifiedStore.missingParts(item).stream().anyMatch(lacked::contains)
           && !(item instanceof Bundle && givesUpParts(item))) {
         refusals.add(whyItsAttachmentIsAwaited(item));

@@ -1,14 +1,13 @@
 package org.blindrelay.sync;
 
-import java.util.function.Predicate;
-import java.util.function.Function;
-import org.blindrelay.format.Topic;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,13 @@
 package org.blindrelay.sync;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Fragments;

@@ -1,6 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.client.AttachmentInfo;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -238,7 +238,9 @@ final class Calm {
           due.removeIf(entry -> entry.item().space().equals(notice.grantedSpace()));
         }
       }
-      Freshness.missing(due, onDisk).stream().filter(entry -> !new AttachmentClaims(tablet.run()).mayLackParts(entry)).forEach(e -> troubles.add(tablet + " lacks " + e.name()));
+      Freshness.missing(due, onDisk).stream()
+          .filter(entry -> !new AttachmentClaims(tablet.run()).mayLackParts(entry))
+          .forEach(e -> troubles.add(tablet + " lacks " + e.name()));
     }
     if (troubles.isEmpty()) {
       onEveryTablet((run, done) -> compare(run, world.edits.within(survivors), done));
@@ -265,9 +267,11 @@ final class Calm {
 
   private void readAttachments(Tablet.Run run, Document document) {
     try {
-      for (AttachmentInfo file : document.exists() ? document.attachmentInfo() : List.<AttachmentInfo>of()) {
+      for (AttachmentInfo file :
+          document.exists() ? document.attachmentInfo() : List.<AttachmentInfo>of()) {
         // One that any member or server has is among the survivors, and so is on this disk.
-        if (file.downloaded() || !(run.tablet().hasSmallBudget || file.status() == AttachmentInfo.Status.NOT_SENT)) {
+        if (file.downloaded()
+            || !(run.tablet().hasSmallBudget || file.status() == AttachmentInfo.Status.NOT_SENT)) {
           document.attachment(file.name(), OutputStream.nullOutputStream());
         }
       }

@@ -1,6 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.Set;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;

@@ -1,16 +1,16 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.format.AttachmentHeader;
-import org.blindrelay.simulation.machine.Disk;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Ledger;
+import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
@@ -78,7 +78,8 @@ final class SavedClaims {
     Ledger.Entry entry = world.ledger.get(item);
     return entry == null
         || !(entry.item() instanceof AttachmentHeader)
-        || entry.hasCopyAmong(world.scenario.host().keepsAcks() ? disk.everFsynced() : disk.bodies());
+        || entry.hasCopyAmong(
+            world.scenario.host().keepsAcks() ? disk.everFsynced() : disk.bodies());
   }
 
   boolean isStored(Hash space, Hash item) {

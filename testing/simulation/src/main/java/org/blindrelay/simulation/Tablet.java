@@ -49,6 +49,7 @@ final class Tablet {
 
   private final String host;
   private final List<Image> backups = new ArrayList<>();
+
   /** Whether it has room for only a few attachments. */
   boolean hasSmallBudget;
 

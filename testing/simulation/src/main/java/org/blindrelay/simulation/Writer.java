@@ -1,13 +1,13 @@
 package org.blindrelay.simulation;
 
-import java.util.Arrays;
-import java.io.ByteArrayInputStream;
 import static org.blindrelay.simulation.check.Shown.MARKS;
 import static org.blindrelay.simulation.check.Shown.TRAIL;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
+import java.io.ByteArrayInputStream;
+import java.util.Arrays;
 import org.blindrelay.client.Document;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;

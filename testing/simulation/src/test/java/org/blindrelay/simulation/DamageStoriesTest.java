@@ -1,6 +1,5 @@
 package org.blindrelay.simulation;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Disk.Rot.FAILS_CHECKSUM;
@@ -9,6 +8,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.client.Document;

@@ -134,7 +134,9 @@ class DamageSweepTest {
       String kind =
           item instanceof Bundle
               ? item.parts().isEmpty() ? "bundle" : "bundle with a photo"
-              : item.isContent() ? "attachment" : item.isCache() ? "snapshot" : records.isEmpty() ? "record" : records.remove(0);
+              : item.isContent()
+                  ? "attachment"
+                  : item.isCache() ? "snapshot" : records.isEmpty() ? "record" : records.remove(0);
       kinds.putIfAbsent(kind, Wire.bytes(item.encoded()));
       for (Hash part : core(quay.admin).verifiedStore().reachableParts(item)) {
         if (item.isCache()) {

@@ -1,19 +1,5 @@
 package org.blindrelay.simulation;
 
-import java.util.List;
-import java.io.ByteArrayInputStream;
-import org.blindrelay.client.AttachmentProgress;
-import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.Document;
-import org.junit.jupiter.api.Test;
-import org.blindrelay.client.SyncOptions;
-import org.blindrelay.client.AttachmentInfo;
-import org.blindrelay.client.internal.SpaceEviction;
-import org.blindrelay.client.AttachmentPolicy;
-import org.blindrelay.client.DocumentStatus;
-import org.blindrelay.format.Hash;
-import java.time.Duration;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.client.AttachmentInfo.Status.NOT_SENT;
@@ -22,8 +8,22 @@ import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.client.AttachmentPolicy;
+import org.blindrelay.client.AttachmentProgress;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.internal.SpaceEviction;
+import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Line;
+import org.junit.jupiter.api.Test;
 
 /** Text travels ahead of photos, and a tablet keeps the photos that fit. Times are simulated. */
 class PhotoStoriesTest {
@@ -67,17 +67,25 @@ class PhotoStoriesTest {
     throttle(quay.anna);
     photograph("hull", 2, 3 * MEGABYTE);
     List<SyncResult> cut = new ArrayList<>();
-    Uplink.sync(quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(2)), cut::add);
+    Uplink.sync(
+        quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofSeconds(2)), cut::add);
     quay.scheduler.sleep(5 * SECOND);
 
     assertThat(cut.get(0).upToDate()).isFalse();
-    assertThat(report(quay.anna, "hull").attachmentInfo()).map(AttachmentInfo::status).containsExactly(ON_DEVICE, ON_DEVICE);
+    assertThat(report(quay.anna, "hull").attachmentInfo())
+        .map(AttachmentInfo::status)
+        .containsExactly(ON_DEVICE, ON_DEVICE);
     setBudget(quay.anna, 0);
-    assertThatThrownBy(() -> core(quay.anna).run(() -> new SpaceEviction(core(quay.anna).workspace(), space).run()))
+    assertThatThrownBy(
+            () ->
+                core(quay.anna)
+                    .run(() -> new SpaceEviction(core(quay.anna).workspace(), space).run()))
         .hasMessageContaining("nothing was deleted");
     quay.upToDate(quay.ben);
     assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
-    assertThat(report(quay.ben, "hull").attachmentInfo()).hasSize(2).allMatch(file -> file.status() == NOT_SENT && file.hasPreview());
+    assertThat(report(quay.ben, "hull").attachmentInfo())
+        .hasSize(2)
+        .allMatch(file -> file.status() == NOT_SENT && file.hasPreview());
 
     assertThat(quay.upToDate(quay.anna).bytesSent()).as("it resumes").isLessThan(5 * MEGABYTE);
     quay.upToDate(quay.ben);
@@ -139,7 +147,8 @@ class PhotoStoriesTest {
     quay.world.rolledBackAt = quay.scheduler.now();
     restore.run();
 
-    assertThat(quay.upToDate(quay.ben).warnings()).anyMatch(one -> one.contains("lost an attachment"));
+    assertThat(quay.upToDate(quay.ben).warnings())
+        .anyMatch(one -> one.contains("lost an attachment"));
     assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
 
     assertThat(quay.upToDate(quay.anna).losses()).hasSize(2);
@@ -154,7 +163,8 @@ class PhotoStoriesTest {
     photograph("hull", 4, MEGABYTE);
     List.of(quay.anna, quay.ben).forEach(quay::upToDate);
     assertThat(here(quay.ben, "hull")).containsExactly("1", "2", "3");
-    assertThat(report(quay.ben, "old").attachmentInfo()).allMatch(file -> file.hasPreview() && !file.downloaded());
+    assertThat(report(quay.ben, "old").attachmentInfo())
+        .allMatch(file -> file.hasPreview() && !file.downloaded());
 
     report(quay.ben, "old").setAttachmentPolicy(AttachmentPolicy.PINNED);
     quay.upToDate(quay.ben);
@@ -181,12 +191,16 @@ class PhotoStoriesTest {
 
   private void photograph(String name, int photos, int bytes) {
     for (int i = 0; i < photos; i++) {
-      report(quay.anna, name).attach("" + i, new ByteArrayInputStream(new byte[bytes]), new byte[5000]);
+      report(quay.anna, name)
+          .attach("" + i, new ByteArrayInputStream(new byte[bytes]), new byte[5000]);
     }
   }
 
   private void throttle(Tablet tablet) {
-    quay.throttle(tablet, new Line(quay.scheduler, 10_000, 100 * MILLI), new Line(quay.scheduler, 30_000, 100 * MILLI));
+    quay.throttle(
+        tablet,
+        new Line(quay.scheduler, 10_000, 100 * MILLI),
+        new Line(quay.scheduler, 30_000, 100 * MILLI));
   }
 
   private static List<SyncResult> start(Tablet tablet) {
@@ -204,7 +218,10 @@ class PhotoStoriesTest {
   }
 
   private List<String> here(Tablet tablet, String name) {
-    return report(tablet, name).attachmentInfo().stream().filter(AttachmentInfo::downloaded).map(AttachmentInfo::name).toList();
+    return report(tablet, name).attachmentInfo().stream()
+        .filter(AttachmentInfo::downloaded)
+        .map(AttachmentInfo::name)
+        .toList();
   }
 
   private Document report(Tablet tablet, String name) {

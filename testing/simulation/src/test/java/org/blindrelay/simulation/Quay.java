@@ -1,13 +1,12 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.format.Encoder;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Edits;
@@ -153,7 +153,8 @@ final class Quay {
           Engine engine = core.verifiedStore().store().engine();
           byte[] key = new Encoder().u8('u').u8('h').id(space).toBytes();
           byte[] head = engine.get(Engine.Table.PRIVATE, key);
-          engine.write(new Batch().put(Engine.Table.PRIVATE, key, Arrays.copyOf(head, head.length - 1)));
+          engine.write(
+              new Batch().put(Engine.Table.PRIVATE, key, Arrays.copyOf(head, head.length - 1)));
           core.documents().reload();
           core.seal();
         });

@@ -1,8 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.jspecify.annotations.Nullable;
-import org.blindrelay.client.AttachmentInfo;
-import org.blindrelay.simulation.check.Ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.blindrelay.simulation.Quay.core;
@@ -19,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
@@ -30,6 +28,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.FileOutput;
@@ -155,8 +154,10 @@ class SavedPropertyTest {
       core(tablet).seal();
       long position =
           stored(tablet).positions(core(tablet).keyring().topic(space, name), 0, 1).get(0);
-      Ledger.Entry photo = withPhoto ? quay.world.ledger.get(stored(tablet).entry(position - 1).id()) : null;
-      reports.add(new Report(name, tablet, core(tablet).verifiedStore().item(space, position), photo));
+      Ledger.Entry photo =
+          withPhoto ? quay.world.ledger.get(stored(tablet).entry(position - 1).id()) : null;
+      reports.add(
+          new Report(name, tablet, core(tablet).verifiedStore().item(space, position), photo));
     }
 
     /** Half of them are cut off within a few round trips, and some lose all that they upload. */
@@ -165,7 +166,8 @@ class SavedPropertyTest {
       Duration timeout = Duration.ofMillis(random.nextBoolean() ? 30 + random.nextInt(150) : 3000);
       core(tablet).following().coverage().setMetered(random.nextInt(3) == 0);
       List<Report> before = held(tablet);
-      List<Report> withPhotos = before.stream().filter(report -> holdsUnsavedPhoto(tablet, report)).toList();
+      List<Report> withPhotos =
+          before.stream().filter(report -> holdsUnsavedPhoto(tablet, report)).toList();
       List<Report> onTwo = reports.stream().filter(this::isOnTwoServers).toList();
       losesUploads = random.nextInt(4) == 0;
       List<SyncResult> results = new ArrayList<>();
@@ -186,7 +188,9 @@ class SavedPropertyTest {
 
     private void free(Tablet tablet) {
       Core core = core(tablet);
-      boolean allSaved = held(tablet).stream().allMatch(report -> isSaved(tablet, report) && !holdsUnsavedPhoto(tablet, report));
+      boolean allSaved =
+          held(tablet).stream()
+              .allMatch(report -> isSaved(tablet, report) && !holdsUnsavedPhoto(tablet, report));
       if (succeeds(
           () -> core.run(() -> new SpaceEviction(core.workspace(), space).run()), "freed")) {
         assertThat(allSaved).as("freed").isTrue();
@@ -274,7 +278,8 @@ class SavedPropertyTest {
       if (status == DocumentStatus.SAVED && report.photo != null) {
         assertThat(quay.world.durability.hasTwoFsyncs(report.photo)).as("its photo").isTrue();
       }
-      return status == DocumentStatus.SAVED || (status == DocumentStatus.TEXT_SAVED && report.photo != null);
+      return status == DocumentStatus.SAVED
+          || (status == DocumentStatus.TEXT_SAVED && report.photo != null);
     }
 
     private boolean holdsUnsavedPhoto(Tablet tablet, Report report) {

@@ -1,14 +1,14 @@
 package org.blindrelay.app.api;
 
-import org.blindrelay.client.AttachmentPolicy;
 import java.io.IOException;
-import org.blindrelay.client.AttachmentProgress;
-import org.blindrelay.client.BackgroundSync;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.AttachmentPolicy;
+import org.blindrelay.client.AttachmentProgress;
+import org.blindrelay.client.BackgroundSync;
+import org.jspecify.annotations.Nullable;
 
 /** Which attachments the device downloads and keeps. Each setting starts a sync. */
 final class AttachmentBudgetRoutes {
@@ -29,10 +29,20 @@ final class AttachmentBudgetRoutes {
   void addTo(Routes routes) {
     routes.add("PUT", BUDGET, call -> setBudget(bytesOf(call.fields("megabytes"))));
     routes.add("DELETE", BUDGET, call -> setBudget(null));
-    routes.add("GET", Targets.SPACE + POLICY, call -> new Policy(targets.space(call).attachmentPolicy()));
-    routes.add("PUT", Targets.SPACE + POLICY, call -> setPolicy(call, targets.space(call)::setAttachmentPolicy));
-    routes.add("GET", Targets.DOCUMENT + POLICY, call -> new Policy(targets.existing(call).attachmentPolicy()));
-    routes.add("PUT", Targets.DOCUMENT + POLICY, call -> setPolicy(call, targets.existing(call)::setAttachmentPolicy));
+    routes.add(
+        "GET", Targets.SPACE + POLICY, call -> new Policy(targets.space(call).attachmentPolicy()));
+    routes.add(
+        "PUT",
+        Targets.SPACE + POLICY,
+        call -> setPolicy(call, targets.space(call)::setAttachmentPolicy));
+    routes.add(
+        "GET",
+        Targets.DOCUMENT + POLICY,
+        call -> new Policy(targets.existing(call).attachmentPolicy()));
+    routes.add(
+        "PUT",
+        Targets.DOCUMENT + POLICY,
+        call -> setPolicy(call, targets.existing(call)::setAttachmentPolicy));
   }
 
   private static long bytesOf(Fields body) {

@@ -46,7 +46,9 @@ final class AttachmentRoutes {
   }
 
   private void preview(Call call) throws IOException {
-    byte[] preview = holder(call).preview(call.name("attachment"))
+    byte[] preview =
+        holder(call)
+            .preview(call.name("attachment"))
             .orElseThrow(() -> new HttpError(Code.NOT_FOUND, "this device has no preview of it"));
     OutputStream out = call.download();
     out.write(preview);
@@ -75,7 +77,8 @@ final class AttachmentRoutes {
 
   /** The body may start with a preview. */
   private Written upload(Call call) throws IOException {
-    int length = call.parameters(PREVIEW_BYTES).number(PREVIEW_BYTES, 0, Document.MAX_PREVIEW_BYTES, 0);
+    int length =
+        call.parameters(PREVIEW_BYTES).number(PREVIEW_BYTES, 0, Document.MAX_PREVIEW_BYTES, 0);
     InputStream content = call.body(Document.MAX_ATTACHMENT_BYTES + length);
     byte[] preview = content.readNBytes(length);
     if (preview.length < length) {

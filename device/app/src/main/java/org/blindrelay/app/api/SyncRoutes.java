@@ -1,6 +1,5 @@
 package org.blindrelay.app.api;
 
-import org.blindrelay.client.AttachmentProgress;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,6 +11,7 @@ import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.HttpError.Code;
 import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.AttachmentProgress;
 import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceStatus;

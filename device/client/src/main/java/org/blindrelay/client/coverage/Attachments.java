@@ -42,14 +42,19 @@ public final class Attachments {
     bytesReceived += bytes;
   }
 
-  /** Downloads one attachment, on any link. Throws {@link FormatException} if no replica sends it. */
+  /**
+   * Downloads one attachment, on any link. Throws {@link FormatException} if no replica sends it.
+   */
   public void fetch(Hash space, List<Hash> roots) {
     try (PartFetch fetch = new PartFetch(host, syncers.get(), space, limit, this::count)) {
       fetch.fetch(roots, () -> true);
     }
   }
 
-  /** Downloads those of bundles from before 0.4.0, while that is wanted and the link is not metered. Returns failures. */
+  /**
+   * Downloads those of bundles from before 0.4.0, while that is wanted and the link is not metered.
+   * Returns failures.
+   */
   public List<String> fetchAll(BooleanSupplier stillWanted) {
     BooleanSupplier wanted =
         () -> !host.transact(coverage::isMetered) && stillWanted.getAsBoolean();

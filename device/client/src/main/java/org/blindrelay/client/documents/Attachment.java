@@ -1,22 +1,23 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.format.FormatException;
+import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.Document;
-import java.util.ArrayList;
-import org.blindrelay.format.Hash;
-import org.blindrelay.sync.AttachmentIndex;
-import org.jspecify.annotations.Nullable;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ChunkCipher;
+import org.blindrelay.sync.AttachmentIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a document holds of an attached file: a key of its own, and where its chunks are.
  *
  * @param hasHeader false if it was attached before 0.4.0, and so is saved with its change
  */
-record Attachment(ChunkCipher cipher, Blob content, boolean hasHeader, @Nullable Attachment preview) {
+record Attachment(
+    ChunkCipher cipher, Blob content, boolean hasHeader, @Nullable Attachment preview) {
   Attachment(ChunkCipher cipher, Blob content) {
     this(cipher, content, true, null);
   }
@@ -54,7 +55,9 @@ record Attachment(ChunkCipher cipher, Blob content, boolean hasHeader, @Nullable
     boolean hasHeader = in.remaining() > 0;
     Attachment preview = hasHeader && in.varint(1) == 1 ? decodeFile(in) : null;
     in.finish();
-    FormatException.check(preview == null || preview.content.bytes() <= Document.MAX_PREVIEW_BYTES, "its preview is too large");
+    FormatException.check(
+        preview == null || preview.content.bytes() <= Document.MAX_PREVIEW_BYTES,
+        "its preview is too large");
     return new Attachment(file.cipher, file.content, hasHeader, preview);
   }
 
@@ -67,6 +70,7 @@ record Attachment(ChunkCipher cipher, Blob content, boolean hasHeader, @Nullable
   }
 
   private static Attachment decodeFile(Decoder in) {
-    return new Attachment(ChunkCipher.fromSecretBytes(in.raw(ChunkCipher.KEY_BYTES)), Blob.decode(in));
+    return new Attachment(
+        ChunkCipher.fromSecretBytes(in.raw(ChunkCipher.KEY_BYTES)), Blob.decode(in));
   }
 }

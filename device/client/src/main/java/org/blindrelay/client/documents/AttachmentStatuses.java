@@ -1,15 +1,17 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.client.AttachmentInfo;
 import java.util.HashSet;
 import java.util.Set;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.DocumentStatus;
-import org.blindrelay.sync.AttachmentIndex;
 import org.blindrelay.format.Hash;
-import org.jspecify.annotations.Nullable;
 import org.blindrelay.merge.Document;
+import org.blindrelay.sync.AttachmentIndex;
+import org.jspecify.annotations.Nullable;
 
-/** Which of one document's attachments are saved. It is made under the lock, and then needs none. */
+/**
+ * Which of one document's attachments are saved. It is made under the lock, and then needs none.
+ */
 final class AttachmentStatuses {
   private final Set<Hash> saved = new HashSet<>();
   private final DocumentStatus ofText;
@@ -19,7 +21,9 @@ final class AttachmentStatuses {
     this.ofText = ofText;
     for (AttachmentIndex.Row row : index.rows(address.space(), address.topic())) {
       long position = index.position(row);
-      if (position != 0 && position <= view.end() && !view.unsaved().get(Math.toIntExact(position))) {
+      if (position != 0
+          && position <= view.end()
+          && !view.unsaved().get(Math.toIntExact(position))) {
         saved.add(row.content());
       } else {
         holdsUnsaved |= row.state() == AttachmentIndex.State.HELD;
@@ -33,7 +37,9 @@ final class AttachmentStatuses {
     }
     boolean areSaved =
         merged.isDeleted()
-            || merged.attachments().values().stream().map(Attachment::decodeOrNull).allMatch(this::isSaved);
+            || merged.attachments().values().stream()
+                .map(Attachment::decodeOrNull)
+                .allMatch(this::isSaved);
     return areSaved && !holdsUnsaved ? DocumentStatus.SAVED : DocumentStatus.TEXT_SAVED;
   }
 

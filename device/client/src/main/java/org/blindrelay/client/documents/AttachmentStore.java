@@ -1,19 +1,19 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.client.AttachmentInfo;
-import java.util.HashSet;
 import java.io.ByteArrayOutputStream;
-import org.blindrelay.format.Encoder;
-import java.util.function.Predicate;
-import java.util.Set;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.access.Chunks;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
@@ -35,12 +35,17 @@ final class AttachmentStore {
   }
 
   static Predicate<Hash> shownBy(LoadedDocument document) {
-    if (!document.hasReadAll() || document.merged().mayBeSigned() || document.source.isAccessDamaged() || !HeldWork.of(document.source).isEmpty()) {
+    if (!document.hasReadAll()
+        || document.merged().mayBeSigned()
+        || document.source.isAccessDamaged()
+        || !HeldWork.of(document.source).isEmpty()) {
       return content -> true;
     }
     Set<Hash> shown = new HashSet<>();
     for (byte[] reference : document.merged().attachments().values()) {
-      for (Attachment each = Attachment.decodeOrNull(reference); each != null; each = each.preview()) {
+      for (Attachment each = Attachment.decodeOrNull(reference);
+          each != null;
+          each = each.preview()) {
         shown.add(each.contentId());
       }
     }

@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import java.util.function.Predicate;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.time.Instant;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Keyring;
@@ -91,10 +91,18 @@ public final class Documents {
 
   /** A document's id. It takes the host's lock. */
   public Topic topicOf(SyncHost host, Hash space, String document) {
-    return locked(host, () -> shared.keyring().topic(space, new StoredDocument(this, host, space, document).spelling()));
+    return locked(
+        host,
+        () ->
+            shared
+                .keyring()
+                .topic(space, new StoredDocument(this, host, space, document).spelling()));
   }
 
-  /** See {@link SyncHost#shownAttachments}. With a sign-off, or held or unreadable edits, it may show any. */
+  /**
+   * See {@link SyncHost#shownAttachments}. With a sign-off, or held or unreadable edits, it may
+   * show any.
+   */
   public Predicate<Hash> shownAttachments(Hash space, Topic document) {
     try {
       return cache.with(new Address(space, document), AttachmentStore::shownBy);

@@ -1,14 +1,11 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.reconcile.VerifiedStore;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.Change;
@@ -20,6 +17,7 @@ import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
@@ -125,7 +123,9 @@ final class OpenBundle {
 
   /** Commits a change, unless it does not fit with those already here. */
   boolean append(Change change, List<Hash> sources, List<Hash> parts) {
-    if (version != FormatVersion.CURRENT || attachments.size() >= MAX_ATTACHMENTS || !add(change, sources, parts)) {
+    if (version != FormatVersion.CURRENT
+        || attachments.size() >= MAX_ATTACHMENTS
+        || !add(change, sources, parts)) {
       return false;
     }
     Batch batch = new Batch();
@@ -205,8 +205,8 @@ final class OpenBundle {
     builder = next;
     changes.add(change);
     if (!parts.isEmpty()) {
- attachments.addAll(UnsealedAttachment.of(change, parts));
-}
+      attachments.addAll(UnsealedAttachment.of(change, parts));
+    }
     byDocument.computeIfAbsent(change.document(), unused -> new ArrayList<>()).add(change);
     return true;
   }

@@ -2,8 +2,6 @@ package org.blindrelay.client.documents;
 
 import static java.util.stream.Collectors.toList;
 
-import org.blindrelay.format.Item;
-import org.blindrelay.format.AttachmentHeader;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,11 +18,13 @@ import java.util.function.Supplier;
 import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SignOff;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
@@ -399,7 +399,11 @@ public final class SpaceReader {
   }
 
   AttachmentStatuses statuses(Topic document, LogView view) {
-    return new AttachmentStatuses(shared.outbox().attachments(), new Address(space, document), view, statusOfText(document, view));
+    return new AttachmentStatuses(
+        shared.outbox().attachments(),
+        new Address(space, document),
+        view,
+        statusOfText(document, view));
   }
 
   private DocumentStatus statusOfText(Topic document, LogView view) {

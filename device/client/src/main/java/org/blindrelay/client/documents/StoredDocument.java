@@ -1,11 +1,8 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.client.AttachmentInfo;
-import java.io.ByteArrayInputStream;
-import org.blindrelay.client.coverage.AttachmentPolicies;
-import org.blindrelay.client.AttachmentPolicy;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -25,6 +22,8 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.client.AttachmentPolicy;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
@@ -36,6 +35,7 @@ import org.blindrelay.client.Revision;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.Version;
+import org.blindrelay.client.coverage.AttachmentPolicies;
 import org.blindrelay.client.lines.Pieces;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
@@ -466,11 +466,15 @@ final class StoredDocument implements Document {
   @Override
   public Hash attach(String attachmentName, InputStream content, byte[] preview) {
     if (preview.length > MAX_PREVIEW_BYTES) {
-      throw new BlindrelayException("a preview may have at most " + MAX_PREVIEW_BYTES + " bytes, so nothing was attached");
+      throw new BlindrelayException(
+          "a preview may have at most " + MAX_PREVIEW_BYTES + " bytes, so nothing was attached");
     }
     try (Upload upload = new Upload(documents, host, space)) {
       Attachment file = upload.encrypt(attachmentName, content);
-      Attachment attachment = preview.length == 0 ? file : file.withPreview(upload.encrypt(attachmentName, new ByteArrayInputStream(preview)));
+      Attachment attachment =
+          preview.length == 0
+              ? file
+              : file.withPreview(upload.encrypt(attachmentName, new ByteArrayInputStream(preview)));
       return locked(() -> upload.commit(() -> commit(attaching(attachmentName, attachment))));
     }
   }

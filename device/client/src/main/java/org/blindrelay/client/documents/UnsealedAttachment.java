@@ -1,13 +1,14 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.format.Signer;
-import org.blindrelay.format.Part;
-import java.util.List;
-import org.blindrelay.format.Change;
-import org.blindrelay.format.AttachmentHeader;
-import org.blindrelay.format.Hash;
 import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.Signer;
 import org.blindrelay.reconcile.VerifiedStore;
+
 /** A file or preview of an unsealed change. It gets its header when that is sealed. */
 record UnsealedAttachment(Change change, boolean isPreview, List<Hash> roots) {
   /** Among a change's parts, it stands between the file's and the preview's. */
@@ -33,6 +34,7 @@ record UnsealedAttachment(Change change, boolean isPreview, List<Hash> roots) {
   }
 
   AttachmentHeader sign(Signer author, VerifiedStore verifiedStore) {
-    return AttachmentHeader.sign(change.context(), author, change.document(), isPreview, bytes(verifiedStore), roots);
+    return AttachmentHeader.sign(
+        change.context(), author, change.document(), isPreview, bytes(verifiedStore), roots);
   }
 }

@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.reconcile.VerifiedStore;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.Outbox;
@@ -80,7 +80,9 @@ final class UnsignedChanges {
 
   void forEachAttachment(Outbox.AttachmentVisitor visitor) {
     for (Hash space : spaces()) {
-      open(space).attachments().forEach(each -> visitor.visit(each.bytes(verifiedStore), each.isPreview(), false));
+      open(space)
+          .attachments()
+          .forEach(each -> visitor.visit(each.bytes(verifiedStore), each.isPreview(), false));
     }
   }
 

@@ -1,18 +1,18 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.format.AttachmentHeader;
-import org.blindrelay.format.Item;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -38,7 +38,9 @@ final class Uploads {
     this.engine = verifiedStore.store().engine();
     verifiedStore.observe(
         item -> {
-          if (item instanceof Bundle bundle ? bundle.context().author().equals(self) : item instanceof AttachmentHeader header && header.author().equals(self)) {
+          if (item instanceof Bundle bundle
+              ? bundle.context().author().equals(self)
+              : item instanceof AttachmentHeader header && header.author().equals(self)) {
             arrived(item);
           }
         });
@@ -66,8 +68,7 @@ final class Uploads {
 
   /** A copy of a device that was made in mid-upload may get the change from its original. */
   private void arrived(Item item) {
-    List<byte[]> listed =
-        item.parts().isEmpty() ? List.of() : keys(Rows.UPLOAD.key(item.space()));
+    List<byte[]> listed = item.parts().isEmpty() ? List.of() : keys(Rows.UPLOAD.key(item.space()));
     if (!listed.isEmpty()) {
       Set<Hash> named = new HashSet<>(verifiedStore.reachableParts(item));
       for (byte[] key : listed) {

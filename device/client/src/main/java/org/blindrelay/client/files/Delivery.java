@@ -151,7 +151,7 @@ public final class Delivery {
   void acked(@Nullable Item item) {
     if (item != null && acked.add(item.id())) {
       changes += item.changeCount();
-attachments += item.attachmentCount();
+      attachments += item.attachmentCount();
       progressed();
     }
   }

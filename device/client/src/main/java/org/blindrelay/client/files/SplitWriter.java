@@ -1,10 +1,10 @@
 package org.blindrelay.client.files;
 
-import org.blindrelay.format.BlindrelayException;
-import java.util.function.Consumer;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.wire.Frame;
 
 /**
@@ -71,7 +71,8 @@ public final class SplitWriter implements Consumer<Frame>, AutoCloseable {
   private void write(Frame frame) {
     bytes += sizeOf(frame);
     if (bytes > maxBytes) {
-      throw new BlindrelayException("The revocations fill a file of that size. Allow a larger one.");
+      throw new BlindrelayException(
+          "The revocations fill a file of that size. Allow a larger one.");
     }
     out.accept(frame);
   }

@@ -1,13 +1,12 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.Topic;
-import java.util.function.Predicate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.DeviceKeys;
@@ -23,6 +22,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
@@ -473,7 +473,9 @@ public final class Core implements LoopHost {
   }
 
   private Workspace newWorkspace(Organization organization) {
-    Workspace made = new Workspace(engine, identity, organization, random, this::now, bundleLimit, cluster::forDates);
+    Workspace made =
+        new Workspace(
+            engine, identity, organization, random, this::now, bundleLimit, cluster::forDates);
     made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
     return made;
   }

@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.AttachmentHeader;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -53,7 +53,9 @@ public final class Erasure {
       long changes = unsavedChanges(space);
       throw new BlindrelayException(
           state.label()
-              + (changes > 0 ? " has changes (" + changes + ")" : " has attachments, grants, removals or keys")
+              + (changes > 0
+                  ? " has changes (" + changes + ")"
+                  : " has attachments, grants, removals or keys")
               + " that may exist only on this device. Sync, or look at them with 'status' and"
               + " 'space held --show'; 'space erase --force' destroys them.");
     }
@@ -184,7 +186,16 @@ public final class Erasure {
   private boolean hasOwnUnsaved(Hash space) {
     return workspace.outbox.saved().unsavedPositions(space).stream()
         .mapToObj(position -> workspace.verifiedStore.item(space, position))
-        .filter(item -> workspace.identity.id().equals(item instanceof AttachmentHeader header && !workspace.outbox.attachments().lacksParts(header) ? header.author() : LateBundles.authorOf(item)))
+        .filter(
+            item ->
+                workspace
+                    .identity
+                    .id()
+                    .equals(
+                        item instanceof AttachmentHeader header
+                                && !workspace.outbox.attachments().lacksParts(header)
+                            ? header.author()
+                            : LateBundles.authorOf(item)))
         .anyMatch(
             item ->
                 !(item instanceof Statement record)

@@ -1,6 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.blindrelay.client.documents.BacklogSalvage;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -270,7 +270,10 @@ final class LogSalvage {
     return new Encoder().raw(ASIDE).id(space).varint(position).toBytes();
   }
 
-  /** A sync uploads a bundle without the chunks that are absent, but waits for damaged ones. It leaves out an attachment that lacks some. */
+  /**
+   * A sync uploads a bundle without the chunks that are absent, but waits for damaged ones. It
+   * leaves out an attachment that lacks some.
+   */
   private void giveUpChunks(Item item) {
     List<Hash> lost = giveUp(workspace.verifiedStore.reachableParts(item));
     if (!lost.isEmpty()) {

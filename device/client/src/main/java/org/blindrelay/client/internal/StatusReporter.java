@@ -1,8 +1,5 @@
 package org.blindrelay.client.internal;
 
-import org.blindrelay.sync.Outbox;
-import org.blindrelay.sync.AttachmentIndex;
-import org.blindrelay.client.AttachmentProgress;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,10 +8,13 @@ import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.AttachmentProgress;
 import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.Outbox;
 import org.blindrelay.sync.Saved;
 
 /** Tells the user of removals, held edits, disputes and missing keys. */
@@ -90,7 +90,14 @@ public final class StatusReporter {
     AttachmentIndex index = workspace.outbox.attachments();
     long stored = sums.totalBytes + index.heldBytes();
     workspace.outbox.forEachAttachment(sums);
-    return new AttachmentProgress(sums.toSend, sums.total, sums.bytesToSend, sums.totalBytes, index.wantedFiles(), stored, workspace.outbox.cache().budget());
+    return new AttachmentProgress(
+        sums.toSend,
+        sums.total,
+        sums.bytesToSend,
+        sums.totalBytes,
+        index.wantedFiles(),
+        stored,
+        workspace.outbox.cache().budget());
   }
 
   /** Whether an edit, a grant, an enrolment or a shipmate's work waits to be sent. */

@@ -1,7 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.format.Item;
-import org.blindrelay.format.AttachmentHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,8 +10,9 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.client.internal.SpaceEviction;
-import org.blindrelay.format.Bundle;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.SpaceStore;
@@ -101,7 +100,11 @@ class AbandonedUploadTest {
   void aCopyFromMidUploadKeepsTheChunksOnceItHasTheChange() {
     Tablet[] copy = new Tablet[1];
     tablet.report().attach("film", photoThen(() -> copy[0] = tablet.backup()));
-    Item header = Office.items(tablet.core, office.space).stream().filter(AttachmentHeader.class::isInstance).findAny().orElseThrow();
+    Item header =
+        Office.items(tablet.core, office.space).stream()
+            .filter(AttachmentHeader.class::isInstance)
+            .findAny()
+            .orElseThrow();
     SpaceStore from = tablet.core.verifiedStore().store().space(office.space);
     SpaceStore to = copy[0].core.verifiedStore().store().space(office.space);
     for (Hash part : tablet.core.verifiedStore().reachableParts(header)) {

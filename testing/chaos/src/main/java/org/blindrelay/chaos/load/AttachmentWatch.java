@@ -1,14 +1,14 @@
 package org.blindrelay.chaos.load;
 
-import org.blindrelay.format.Hash;
-import java.util.Iterator;
 import java.util.ArrayList;
-import org.blindrelay.format.Item;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.AttachmentHeader;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 
 /** One device's attachments, from when their headers are held until their parts are too. */
 final class AttachmentWatch {

@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import org.blindrelay.chaos.load.Reports.Copy;
 import org.blindrelay.chaos.record.Event.Saved;
 import org.blindrelay.chaos.record.RecordFile;
-import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 
 /**
@@ -101,8 +100,7 @@ abstract class Extra {
   }
 
   private void read(Copy copy) {
-    tablet.observe(
-() -> Optional.of(setting.reports.read(copy, false)));
+    tablet.observe(() -> Optional.of(setting.reports.read(copy, false)));
   }
 
   /** The status is asked last, so it covers at least the tokens. */
@@ -159,7 +157,6 @@ abstract class Extra {
             });
     return copies;
   }
-
 
   static <T> T pick(List<T> choices, Random random) {
     return choices.get(random.nextInt(choices.size()));

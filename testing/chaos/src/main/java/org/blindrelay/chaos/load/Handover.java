@@ -1,18 +1,14 @@
 package org.blindrelay.chaos.load;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.internal.Core;
-import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.Coverage;
 
 /** What a metered device and a shipmate hold before they meet, and so what each must get. */
 final class Handover {
@@ -22,7 +18,6 @@ final class Handover {
   private final Map<Hash, Item> theirs;
   private final Map<Hash, List<Integer>> shared;
 
-
   Handover(Core metered, Core shipmate) {
     this.metered = metered;
     this.shipmate = shipmate;
@@ -31,7 +26,6 @@ final class Handover {
     own = items(metered);
     theirs = items(shipmate);
   }
-
 
   /** It passes over a space in which either device has meanwhile heard of a removal. */
   void requireCopied() {

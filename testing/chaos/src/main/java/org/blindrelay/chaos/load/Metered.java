@@ -1,22 +1,18 @@
 package org.blindrelay.chaos.load;
 
-import org.blindrelay.client.Document;
-import org.blindrelay.client.AttachmentInfo;
 import java.util.List;
 import java.util.Random;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.blindrelay.chaos.load.Reports.Copy;
 import org.blindrelay.chaos.record.Event.Viewed;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.Hash;
 
 /** Mostly syncs on a metered link, and fetches some of the attachments that this leaves out. */
 final class Metered extends Extra {
   static final String NAME = "metered";
-
 
   Metered(Setting setting) {
     super(setting, setting.open(NAME));

@@ -1,6 +1,5 @@
 package org.blindrelay.chaos.load;
 
-import org.blindrelay.format.AttachmentHeader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import org.blindrelay.chaos.record.Event.Described;
 import org.blindrelay.chaos.record.Event.Described.Kind;
 import org.blindrelay.chaos.record.Event.Founded;
 import org.blindrelay.chaos.record.RecordFile;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;

@@ -1,18 +1,18 @@
 package org.blindrelay.chaos.load;
 
-import java.util.Map;
-import java.util.Arrays;
-import java.io.ByteArrayInputStream;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -56,7 +56,9 @@ final class Reports {
 
   Reports(RecordFile record) {
     this.record = record;
-    record.events(Wrote.class).stream().map(Wrote::token).filter(token -> token.contains(":"))
+    record.events(Wrote.class).stream()
+        .map(Wrote::token)
+        .filter(token -> token.contains(":"))
         .forEach(token -> attachmentTokens.put(token.substring(0, token.indexOf(':')), token));
     this.tokens =
         new AtomicLong(
@@ -97,7 +99,11 @@ final class Reports {
     String token = attachmentToken(name, content);
     attachmentTokens.put(name, token);
     byte[] preview = Arrays.copyOf(content, bytes % 2 * bytes / PREVIEW_FRACTION);
-    write(copy, token, 0, () -> copy.document.attach(name, new ByteArrayInputStream(content), preview));
+    write(
+        copy,
+        token,
+        0,
+        () -> copy.document.attach(name, new ByteArrayInputStream(content), preview));
   }
 
   Read read(Copy copy, boolean last) {
@@ -107,7 +113,10 @@ final class Reports {
     if (value.has("log")) {
       shown.addAll(value.getAsJsonObject("log").keySet());
       for (String name : document.attachments()) {
-        shown.add(last || document.isDownloaded(name) ? readToken(document, name) : attachmentTokens.getOrDefault(name, name));
+        shown.add(
+            last || document.isDownloaded(name)
+                ? readToken(document, name)
+                : attachmentTokens.getOrDefault(name, name));
       }
     }
     return new Read(

@@ -1,6 +1,5 @@
 package org.blindrelay.chaos.load;
 
-import org.blindrelay.format.AttachmentHeader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -27,6 +26,7 @@ import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;

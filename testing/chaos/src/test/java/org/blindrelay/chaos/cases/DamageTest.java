@@ -90,7 +90,12 @@ class DamageTest {
 
   private static Hash leafOfPhoto(Vessel vessel, Device device) {
     Store store = device.core().verifiedStore().store();
-    Hash part = device.core().documents().attachmentRoots(device.core(), vessel.space.id(), Vessel.REPORT, "photo").get(0);
+    Hash part =
+        device
+            .core()
+            .documents()
+            .attachmentRoots(device.core(), vessel.space.id(), Vessel.REPORT, "photo")
+            .get(0);
     List<Hash> children = store.space(vessel.space.id()).partChildren(part);
     return children.isEmpty() ? part : children.get(0);
   }

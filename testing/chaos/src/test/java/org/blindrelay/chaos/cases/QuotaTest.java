@@ -1,6 +1,5 @@
 package org.blindrelay.chaos.cases;
 
-import org.blindrelay.client.DocumentStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.chaos.cases.Vessel.sync;
 
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;

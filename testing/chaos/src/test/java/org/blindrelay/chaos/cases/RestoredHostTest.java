@@ -1,16 +1,16 @@
 package org.blindrelay.chaos.cases;
 
-import org.blindrelay.format.AttachmentHeader;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.chaos.cases.Vessel.sync;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Loss;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
@@ -38,11 +38,14 @@ class RestoredHostTest {
     sync(author);
     List<Bundle> bundles = vessel.bundles(author);
     List<Hash> acked = new ArrayList<>(List.of(bundles.get(bundles.size() - 1).id()));
-    author.space(vessel.name).inventory(item -> {
-      if (item instanceof AttachmentHeader) {
-        acked.add(item.id());
-      }
-    });
+    author
+        .space(vessel.name)
+        .inventory(
+            item -> {
+              if (item instanceof AttachmentHeader) {
+                acked.add(item.id());
+              }
+            });
     vessel.countOne(gone);
     sync(gone);
     sync(witness);

@@ -81,7 +81,10 @@ final class ReadCheck {
       Write write = held.write;
       edits.merge(held.device(), 1, Integer::sum);
       counter += write.kind() == Kind.COUNTER ? write.value() : 0;
-      photos += write.kind() == Kind.PHOTO && !read.unsentPhotos().contains(write.field()) ? write.value() : 0;
+      photos +=
+          write.kind() == Kind.PHOTO && !read.unsentPhotos().contains(write.field())
+              ? write.value()
+              : 0;
       if (write.kind() == Kind.FIELD) {
         fieldWrites.computeIfAbsent(write.field(), unused -> new ArrayList<>()).add(held);
       }

@@ -1,8 +1,5 @@
 package org.blindrelay.fleet.check;
 
-import org.blindrelay.fleet.record.SpaceRecord;
-import java.util.HashSet;
-import java.util.Set;
 import static org.blindrelay.fleet.check.Violations.millis;
 import static org.blindrelay.fleet.record.Violation.Kind.FAILED_SYNC;
 import static org.blindrelay.fleet.record.Violation.Kind.FALSE_UP_TO_DATE;
@@ -10,14 +7,17 @@ import static org.blindrelay.fleet.record.Violation.Kind.MISSED_DEADLINE;
 import static org.blindrelay.fleet.record.Violation.Kind.REPORTED_LOSS;
 import static org.blindrelay.fleet.record.Violation.Kind.WRONG_STORE;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.blindrelay.fleet.check.SpaceLedger.Member;
 import org.blindrelay.fleet.record.DeviceRecord;
 import org.blindrelay.fleet.record.DeviceRecord.Meeting;
 import org.blindrelay.fleet.record.DeviceRecord.Sync;
 import org.blindrelay.fleet.record.DeviceRecord.Times;
 import org.blindrelay.fleet.record.Holding;
+import org.blindrelay.fleet.record.SpaceRecord;
 
 /** Compares every "up to date" with the acks that anyone had seen, and with the device's store. */
 final class SyncCheck {
@@ -68,7 +68,11 @@ final class SyncCheck {
 
   void check(SpaceLedger ledger) {
     List<Member> members = ledger.members();
-    List<SpaceRecord.Attached> attachments = members.stream().flatMap(one -> one.log().attachments().stream()).filter(one -> one.bundle() >= 0).toList();
+    List<SpaceRecord.Attached> attachments =
+        members.stream()
+            .flatMap(one -> one.log().attachments().stream())
+            .filter(one -> one.bundle() >= 0)
+            .toList();
     for (Member member : members) {
       List<Sync> syncs = member.device().syncs();
       for (Sync sync : syncs) {
@@ -156,7 +160,8 @@ final class SyncCheck {
   }
 
   /** The same both ways for attachments. That their parts are here too, the reads check. */
-  private void checkAttachments(SpaceLedger ledger, List<SpaceRecord.Attached> all, Member member, Sync sync, String claim) {
+  private void checkAttachments(
+      SpaceLedger ledger, List<SpaceRecord.Attached> all, Member member, Sync sync, String claim) {
     long completed = sync.times().completed();
     int ashore = member.device().syncs().get(0).mark();
     int sealed = member.chain().bundlesFor(member.log().verifiedStore().get(sync.mark()).edits());
@@ -165,11 +170,14 @@ final class SyncCheck {
       boolean isOwed = one.bundle() >= 0 ? one.bundle() < sealed : one.mark() <= ashore;
       if (isOwed && ledger.ackedAt(one) > completed + allowanceNanos) {
         violations.add(FALSE_UP_TO_DATE, claim + " before a photo that it held was acked");
-      } else if (one.mark() <= sync.mark() + 1 && member.stored().getOrDefault(one.id(), 0L) <= completed) {
+      } else if (one.mark() <= sync.mark() + 1
+          && member.stored().getOrDefault(one.id(), 0L) <= completed) {
         held.add(one.id());
       }
     }
-    if (all.stream().anyMatch(one -> !held.contains(one.id()) && ledger.ackedAt(one) < completed - allowanceNanos)) {
+    if (all.stream()
+        .anyMatch(
+            one -> !held.contains(one.id()) && ledger.ackedAt(one) < completed - allowanceNanos)) {
       violations.add(FALSE_UP_TO_DATE, claim + " without a photo that was acked earlier");
     }
   }

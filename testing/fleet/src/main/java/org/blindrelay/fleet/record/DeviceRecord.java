@@ -62,9 +62,17 @@ public record DeviceRecord(
    * @param textStored as {@code lastStore}, of bundles alone
    */
   public record Times(
-      long due, long started, long lastAck, long lastStore, long completed, long returned, long textAcked, long textStored) {
+      long due,
+      long started,
+      long lastAck,
+      long lastStore,
+      long completed,
+      long returned,
+      long textAcked,
+      long textStored) {
     /** For a sync without attachments. */
-    public Times(long due, long started, long lastAck, long lastStore, long completed, long returned) {
+    public Times(
+        long due, long started, long lastAck, long lastStore, long completed, long returned) {
       this(due, started, lastAck, lastStore, completed, returned, lastAck, lastStore);
     }
   }

@@ -90,7 +90,8 @@ public final class SpaceLog {
     public void attachment(int author, long id) {
       passMarks(items++);
       boolean sealedInRun = author == device && !verifiedStore.isEmpty();
-      attachments.add(new SpaceRecord.Attached(id, verifiedStore.size(), sealedInRun ? bundles.size() : -1));
+      attachments.add(
+          new SpaceRecord.Attached(id, verifiedStore.size(), sealedInRun ? bundles.size() : -1));
     }
 
     public void bundle(int author, long bundle, List<Long> changes) {
@@ -116,7 +117,8 @@ public final class SpaceLog {
                 "device " + device + " no longer holds all that it had in space " + space));
         passMarks(Long.MAX_VALUE);
       }
-      return new SpaceRecord(space, verifiedStore, bundles, writes, acks, stored, attachments, editsDue);
+      return new SpaceRecord(
+          space, verifiedStore, bundles, writes, acks, stored, attachments, editsDue);
     }
 
     private void passMarks(long position) {

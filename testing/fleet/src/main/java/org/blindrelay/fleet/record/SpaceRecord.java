@@ -31,7 +31,6 @@ public record SpaceRecord(
    */
   public record Attached(long id, int mark, int bundle) {}
 
-
   /**
    * One of the device's own bundles.
    *

@@ -81,7 +81,8 @@ final class ArrivalResults {
   }
 
   JsonObject textReceived() {
-    return samples(arrival -> Math.max(0, arrival.times.textStored() - arrival.times.due())).times();
+    return samples(arrival -> Math.max(0, arrival.times.textStored() - arrival.times.due()))
+        .times();
   }
 
   JsonObject read() {

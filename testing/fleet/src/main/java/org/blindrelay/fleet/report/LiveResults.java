@@ -1,13 +1,13 @@
 package org.blindrelay.fleet.report;
 
-import org.blindrelay.fleet.record.SpaceRecord;
-import java.util.stream.Stream;
 import com.google.gson.JsonObject;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.blindrelay.fleet.check.Chain;
 import org.blindrelay.fleet.check.SpaceLedger;
 import org.blindrelay.fleet.check.SpaceLedger.Member;
+import org.blindrelay.fleet.record.SpaceRecord;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.workload.Fleet;
 
@@ -24,7 +24,8 @@ final class LiveResults {
     SpaceLedger.forEach(
         records,
         ledger ->
-            results.add(ledger,
+            results.add(
+                ledger,
                 ledger.members().stream()
                     .filter(member -> fleet.role(member.device().device()) == Fleet.Role.LIVE)
                     .toList()));
@@ -39,7 +40,10 @@ final class LiveResults {
     for (Member member : live) {
       Chain chain = member.chain();
       for (int bundle = 0; bundle < chain.bundles().size(); bundle++) {
-        long at = photosOf(member, bundle).mapToLong(ledger::ackedAt).reduce(chain.ackedAt(bundle), Math::max);
+        long at =
+            photosOf(member, bundle)
+                .mapToLong(ledger::ackedAt)
+                .reduce(chain.ackedAt(bundle), Math::max);
         if (at != Chain.NEVER) {
           editsDue(member, bundle).forEach(due -> acked.add(at - due));
         }
@@ -54,7 +58,10 @@ final class LiveResults {
   private void addDeliveries(Member author, Map<Long, Long> received) {
     for (int bundle = 0; bundle < author.chain().bundles().size(); bundle++) {
       long text = received.getOrDefault(author.chain().bundles().get(bundle).bundle(), Chain.NEVER);
-      long at = photosOf(author, bundle).mapToLong(photo -> received.getOrDefault(photo.id(), Chain.NEVER)).reduce(text, Math::max);
+      long at =
+          photosOf(author, bundle)
+              .mapToLong(photo -> received.getOrDefault(photo.id(), Chain.NEVER))
+              .reduce(text, Math::max);
       if (at == Chain.NEVER) {
         neverStored += editsDue(author, bundle).size();
       } else {

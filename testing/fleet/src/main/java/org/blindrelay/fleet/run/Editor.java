@@ -68,7 +68,8 @@ final class Editor {
   private Made attach(Document target) {
     byte[] photo = stream.edit(Edit.Kind.PHOTO, 0).photo();
     String name = Names.photo(tablet.number(), made);
-    return new Made(target.attach(name, photo), Fingerprints.of(name), Fingerprints.of(name, photo));
+    return new Made(
+        target.attach(name, photo), Fingerprints.of(name), Fingerprints.of(name, photo));
   }
 
   private Made change(Document target, Edit.Kind kind) {

@@ -1,14 +1,14 @@
 package org.blindrelay.fleet.run;
 
-import java.util.List;
-import org.blindrelay.client.AttachmentInfo;
-import java.util.ArrayList;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Space;
 import org.blindrelay.fleet.record.DeviceRecord.Read;

@@ -1,6 +1,5 @@
 package org.blindrelay.fleet.run;
 
-import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -36,6 +35,7 @@ import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Names;
 import org.blindrelay.fleet.workload.Workload;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -152,7 +152,15 @@ final class Tablet implements AutoCloseable {
     syncs.add(
         new Sync(
             purpose,
-            new Times(due, started, watcher.lastAck, watcher.lastStore, completed, returned, watcher.textAcked, watcher.textStored),
+            new Times(
+                due,
+                started,
+                watcher.lastAck,
+                watcher.lastStore,
+                completed,
+                returned,
+                watcher.textAcked,
+                watcher.textStored),
             failureOf(result),
             before,
             result.changesSent(),
@@ -165,7 +173,9 @@ final class Tablet implements AutoCloseable {
     if (!result.upToDate()) {
       return String.join("; ", result.problems());
     }
-    return result.leftOut().isEmpty() ? null : "it left out " + String.join(" and ", result.leftOut());
+    return result.leftOut().isEmpty()
+        ? null
+        : "it left out " + String.join(" and ", result.leftOut());
   }
 
   /** Syncs during the set-up. */
@@ -247,7 +257,9 @@ final class Tablet implements AutoCloseable {
           Fingerprints.of(bundle.id()),
           bundle.changes().stream().map(change -> Fingerprints.of(change.id())).toList());
     } else if (item instanceof AttachmentHeader header) {
-      audit.attachment(requireNonNull(authors.get(header.author()), "a stranger attached a photo"), Fingerprints.of(header.id()));
+      audit.attachment(
+          requireNonNull(authors.get(header.author()), "a stranger attached a photo"),
+          Fingerprints.of(header.id()));
     } else {
       audit.otherItem();
     }

@@ -8,7 +8,6 @@ import java.util.Set;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
@@ -46,7 +45,8 @@ public final class Freshness {
     List<Ledger.Entry> missing = new ArrayList<>(due);
     missing.removeIf(
         entry ->
-            entry.item().isContent() ? onDisk.containsAll(entry.bodies())
+            entry.item().isContent()
+                ? onDisk.containsAll(entry.bodies())
                 : onDisk.contains(entry.body()));
     return missing;
   }

@@ -1,6 +1,5 @@
 package org.blindrelay.simulation.check;
 
-import org.blindrelay.format.AttachmentHeader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -33,7 +33,9 @@ public final class Ledger {
 
     /** An attachment's header is no copy without its parts. */
     public boolean hasCopyAmong(Set<ByteString> onDisk) {
-      return item instanceof AttachmentHeader ? onDisk.containsAll(bodies()) : onDisk.contains(body);
+      return item instanceof AttachmentHeader
+          ? onDisk.containsAll(bodies())
+          : onDisk.contains(body);
     }
 
     public String name() {
