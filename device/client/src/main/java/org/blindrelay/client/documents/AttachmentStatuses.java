@@ -56,8 +56,9 @@ final class AttachmentStatuses {
   }
 
   private boolean isSaved(@Nullable Attachment file) {
-    return file == null || !file.hasHeader() || file.content().roots().isEmpty()
-        ? ofText != DocumentStatus.ON_DEVICE
-        : saved.contains(file.contentId());
+    if (file == null || !file.hasHeader() || file.content().roots().isEmpty()) {
+      return ofText != DocumentStatus.ON_DEVICE;
+    }
+    return saved.contains(file.contentId());
   }
 }

@@ -37,7 +37,8 @@ final class AttachmentWatch {
       Item header = all.next();
       if (!header.space().equals(space)) {
         continue;
-      } else if (downloadedAt.getOrDefault(header.id(), moment) <= moment
+      }
+      if (downloadedAt.getOrDefault(header.id(), moment) <= moment
           && core.transact(() -> core.verifiedStore().missingParts(header).isEmpty())) {
         all.remove();
       } else if (observer.attachmentAcks.getOrDefault(header.id(), moment) < moment) {
