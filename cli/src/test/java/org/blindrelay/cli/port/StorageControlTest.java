@@ -6,17 +6,21 @@ import static org.blindrelay.cli.port.Port.SYNC;
 import static org.blindrelay.cli.port.Port.sync;
 
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.client.AttachmentPolicy;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
@@ -136,6 +140,31 @@ class StorageControlTest extends WithPort {
   }
 
   @Test
+  void photosBeyondTheBudgetLeaveTheDiskAndComeBackOnDemand() {
+    Device author = port.writer("budget");
+    Device office = port.writer("budget");
+    office.space("budget").setAttachmentPolicy(AttachmentPolicy.ON_DEMAND);
+    author.setAttachmentBudget(FILM.length * 5L / 2);
+    Document log = author.space("budget").document("log");
+    List.of("1", "2", "3", "4", "5").forEach(name -> log.attach(name, FILM));
+
+    assertThat(sync(author).leftOut()).containsExactly("attachments that come on demand");
+    assertThat(log.attachments()).filteredOn(log::isDownloaded).containsExactly("4", "5");
+    assertThat(
+            Arrays.stream(port.home(author.name()).toFile().listFiles())
+                .mapToLong(File::length)
+                .sum())
+        .isLessThan(3L * FILM.length);
+    assertThat(sync(office).bytesReceived()).isLessThan(50_000);
+
+    for (Device device : List.of(author, office)) {
+      device.fetchAttachment("budget", "log", "1", SYNC);
+      assertThat(read(device.space("budget").document("log"), "1")).isEqualTo(FILM);
+    }
+    assertThat(log.attachments()).filteredOn(log::isDownloaded).containsExactly("1", "5");
+  }
+
+  @Test
   void aSpaceThatIsFreedInMidDownloadComesBackWhole() {
     Device author = port.writer("midway");
     Device tablet = port.writer("midway");
@@ -147,7 +176,7 @@ class StorageControlTest extends WithPort {
     }
     sync(tablet);
     Space space = tablet.space("midway");
-    long whole = space.itemCount();
+    long whole = tablet.attachmentProgress().storedBytes();
     space.freeStorage();
     space.follow();
     List<Long> heldWhenFreed = new ArrayList<>();
@@ -156,7 +185,7 @@ class StorageControlTest extends WithPort {
           @Override
           public void stored(Item item) {
             if (heldWhenFreed.isEmpty()) {
-              heldWhenFreed.add(space.itemCount());
+              heldWhenFreed.add(tablet.attachmentProgress().storedBytes());
               space.unfollow();
               space.freeStorage();
               space.follow();
@@ -231,7 +260,7 @@ class StorageControlTest extends WithPort {
   }
 
   @Test
-  void aShipmateTakesNoBundleWithoutItsAttachmentButTakesTheRest() {
+  void aShipmateTakesTheTextWithoutItsAttachmentAndDoesNotCallThatSaved() {
     Device author = port.writer("relay");
     Device metered = port.writer("relay");
     Device shipmate = port.writer("relay");
@@ -240,14 +269,12 @@ class StorageControlTest extends WithPort {
     metered.setMetered(true);
     sync(metered);
     metered.space("relay").document("own").put("{\"n\": 1}");
-    assertThatThrownBy(() -> meet(shipmate, metered))
-        .hasMessageContaining("everything else was copied")
-        .hasMessageContaining("lacks one of its attachments");
-    assertThatThrownBy(() -> meet(metered, shipmate))
-        .hasMessageContaining("on the other device")
-        .hasMessageContaining("lacks one of its attachments");
-    assertThat(shipmate.space("relay").documents()).containsExactly("own");
-    assertThat(sync(shipmate).changesSent()).isEqualTo(1);
+    meet(shipmate, metered);
+    assertThat(shipmate.space("relay").documents()).containsExactly("log", "own");
+    assertThat(shipmate.space("relay").document("log").attachmentInfo())
+        .singleElement()
+        .matches(file -> !file.downloaded() && file.status() != AttachmentInfo.Status.SAVED);
+    assertThat(sync(shipmate).changesSent()).isEqualTo(2);
     assertThat(read(shipmate.space("relay").document("log"), "photo")).isEqualTo(PHOTO);
   }
 

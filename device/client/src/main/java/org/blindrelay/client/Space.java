@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.coverage.AttachmentPolicies;
 import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.client.internal.Core;
@@ -25,6 +26,7 @@ import org.blindrelay.client.query.NameList;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -288,6 +290,15 @@ public final class Space implements Searchable {
    */
   public void freeStorage() {
     core.run(() -> new SpaceEviction(core.workspace(), id).run());
+  }
+
+  public AttachmentPolicy attachmentPolicy() {
+    return AttachmentPolicies.get(core, id, Topic.ACCESS);
+  }
+
+  /** Says which of its attachments this device downloads and keeps, from the next sync on. */
+  public void setAttachmentPolicy(AttachmentPolicy policy) {
+    AttachmentPolicies.set(core, id, Topic.ACCESS, policy);
   }
 
   /** Gives effect to held bundles, on every device. Needs the admin role. */
