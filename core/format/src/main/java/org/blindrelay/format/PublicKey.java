@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An Ed25519 public key, which is also the id of a device, a node or an organization. Libraries
- * disagree on which signatures are valid, so this is the only verifier on every node and device.
+ * disagree on which signatures are valid, so on every node and device the valid ones are those that
+ * BouncyCastle accepts. A native library, which accepts only some of those, is asked first.
  */
 public final class PublicKey extends FixedBytes<PublicKey> {
   public static final int BYTES = 32;
@@ -14,6 +15,8 @@ public final class PublicKey extends FixedBytes<PublicKey> {
 
   /** Validation costs as much as a signature check, so whoever checks many keeps one instance. */
   private volatile Ed25519.@Nullable PublicPoint validated;
+
+  private volatile java.security.@Nullable PublicKey parsed;
 
   PublicKey(byte[] bytes) {
     super(bytes, BYTES);
@@ -40,7 +43,20 @@ public final class PublicKey extends FixedBytes<PublicKey> {
     }
     return point != null
         && signature.length == SIGNATURE_BYTES
-        && Ed25519.verify(signature, 0, point, hash.bytes, 0, Hash.BYTES);
+        && (isAcceptedNatively(hash, signature)
+            || Ed25519.verify(signature, 0, point, hash.bytes, 0, Hash.BYTES));
+  }
+
+  private boolean isAcceptedNatively(Hash hash, byte[] signature) {
+    if (!Primitives.hasProvider()) {
+      return false;
+    }
+    java.security.PublicKey key = parsed;
+    if (key == null) {
+      key = Primitives.parse(bytes);
+      parsed = key;
+    }
+    return Primitives.accepts(key, hash, signature);
   }
 
   /** The partial validation decodes the same point, and leaves out only the test of its order. */

@@ -5,11 +5,11 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Primitives;
 import org.conscrypt.Conscrypt;
 
-/** A node's TLS and signing. Being native, they are at full speed from the first call. */
+/** A node's TLS and Ed25519. Being native, they are at full speed from the first call. */
 final class BoringSsl {
   private BoringSsl() {}
 
-  /** Loads the library, and has this process sign with it. */
+  /** Loads the library, and has this process sign and check with it. */
   static Provider load() {
     try {
       Conscrypt.checkAvailability();
@@ -20,7 +20,7 @@ final class BoringSsl {
           e);
     }
     Provider provider = Conscrypt.newProvider();
-    Primitives.signWith(provider);
+    Primitives.use(provider);
     return provider;
   }
 }
