@@ -31,6 +31,9 @@ class LauncherTest {
     shell.ok("cd 'a checkout'; rm broken; ln -s $$ target/launcher/lock");
     assertThat(shell.ok("blindrelay --version")).isEqualTo("hello --version\n");
     assertThat(Files.readAllLines(builds)).hasSize(3);
+
+    shell.ok("mkdir -p 'a checkout/core/format/src/main'; blindrelay --version");
+    assertThat(Files.readAllLines(builds)).as("a module within a group").hasSize(4);
   }
 
   /** Stands in for the product, whose start-up training would take seconds at each build. */

@@ -22,11 +22,6 @@ public interface Loop extends Executor {
    */
   long nowMillis();
 
-  /** The calendar's time, in seconds since 1970. It is for people to read, and decides nothing. */
-  default long unixSeconds() {
-    return System.currentTimeMillis() / 1000;
-  }
-
   /** Starts to count milliseconds for a lease. In doubt it counts too many, never too few. */
   default LongSupplier leaseTimer() {
     long start = nowMillis();

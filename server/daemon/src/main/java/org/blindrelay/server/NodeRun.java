@@ -52,7 +52,13 @@ final class NodeRun {
               engine,
               fsyncWatermark,
               new NodeEnvironment(
-                  gateway, shards, loops.add("disk"), tracked, new SecureRandom(), events));
+                  gateway,
+                  shards,
+                  loops.add("disk"),
+                  tracked,
+                  new SecureRandom(),
+                  () -> System.currentTimeMillis() / 1000,
+                  events));
     } catch (RuntimeException e) {
       stop(); // It may have queued tasks, which must not outlive the engine.
       throw e;

@@ -57,6 +57,7 @@ class PeersTest {
               return link;
             },
             random,
+            () -> 0,
             new NodeEvents() {
               @Override
               public void log(String line) {}

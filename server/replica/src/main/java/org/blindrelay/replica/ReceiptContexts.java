@@ -47,7 +47,7 @@ final class ReceiptContexts {
       return known.context;
     }
     // Messages that are joined end to end are read as one.
-    long now = replica.shard.loop.unixSeconds();
+    long now = replica.shard.unixSeconds.getAsLong();
     return known.context.concat(
         ReceiptContext.newBuilder().setUnixSeconds(now).build().toByteString());
   }

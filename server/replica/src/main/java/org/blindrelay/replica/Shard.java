@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -67,7 +68,10 @@ final class Shard {
   final Lanes lanes;
   private long deviceRequests;
 
-  Shard(Host host, Loop loop, Engine engine, DiskSyncer syncer) {
+  final LongSupplier unixSeconds;
+
+  Shard(Host host, Loop loop, Engine engine, DiskSyncer syncer, LongSupplier unixSeconds) {
+    this.unixSeconds = unixSeconds;
     this.host = host;
     this.loop = loop;
     this.disk = new GroupCommit(engine, syncer, loop);

@@ -92,7 +92,10 @@ public final class Shards {
             grants);
     DiskSyncer syncer = new DiskSyncer(engine, environment.disk());
     this.syncer = syncer;
-    environment.shards().forEach(loop -> shards.add(new Shard(host, loop, engine, syncer)));
+    environment
+        .shards()
+        .forEach(
+            loop -> shards.add(new Shard(host, loop, engine, syncer, environment.unixSeconds())));
     leftOver = new HashSet<>(Erasure.partitionsOn(engine));
     standing.adopt(maps.current());
     leftOver.forEach(partition -> standing.found(partition, maps.current()));

@@ -111,7 +111,7 @@ final class LeaseCost {
 
   private void editAndSync(Tablet.Run run, Hash space) {
     Scheduler scheduler = run.tablet().world.scheduler;
-    Writer.edit(run, new Edits.Place(space, "report" + syncs.size()));
+    Writer.editOnce(run, new Edits.Place(space, "report" + syncs.size()));
     long start = scheduler.now();
     SyncListener timer =
         new SyncListener() {

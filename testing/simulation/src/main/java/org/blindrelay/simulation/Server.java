@@ -366,6 +366,7 @@ final class Server implements Durability.Replica {
               new TaskLoop(program, this::guard),
               world.network.dialer(program),
               world.newRandom(),
+              () -> TaskLoop.unixSeconds(world.scheduler),
               this);
       node = new Node(config, disk.open(program), memory, environment);
       Hash tlsPin = config.map().nodes().get(node()).tlsPin();

@@ -37,8 +37,14 @@ final class Writer {
 
   private Writer() {}
 
-  /** Throws {@code BlindrelayException} if the device refuses. */
-  static void edit(Tablet.Run run, Edits.Place place) {
+  private record Made(Edits.Edit edit, int where) {}
+
+  /** Makes exactly one change. Throws {@code BlindrelayException} if the device refuses. */
+  static void editOnce(Tablet.Run run, Edits.Place place) {
+    Made unused = change(run, place);
+  }
+
+  private static Made change(Tablet.Run run, Edits.Place place) {
     World world = run.tablet().world;
     Shown before = Reader.read(run, place);
     Edits.Edit edit = world.edits.begin(place, run.tablet().id, before);
@@ -47,6 +53,15 @@ final class Writer {
     world.edits.made(edit, document.edit(transaction -> write(transaction, edit.mark(), where)));
     run.image.ownEdits().add(edit);
     world.note("edit", run.tablet() + " " + edit.mark() + " in " + place.space().brief());
+    return new Made(edit, where);
+  }
+
+  /** Makes a change, and now and then goes on as a user might. */
+  static void edit(Tablet.Run run, Edits.Place place) {
+    Made made = change(run, place);
+    Edits.Edit edit = made.edit();
+    int where = made.where();
+    Document document = Reader.open(run, place);
     if (where % EDITS_PER_SLIP == 0) {
       slip(run, document, edit.mark());
     }

@@ -45,7 +45,7 @@ class OnlineLinkStoriesTest {
   private long timeToSaveAnEdit(BackgroundRun background, Hash space) {
     long start = quay.scheduler.now();
     long before = background.changesSent();
-    Writer.edit(quay.anna.run(), new Edits.Place(space, "report"));
+    Writer.editOnce(quay.anna.run(), new Edits.Place(space, "report"));
     quay.scheduler.await(300 * SECOND, () -> background.changesSent() > before);
     return quay.scheduler.now() - start;
   }
@@ -67,7 +67,7 @@ class OnlineLinkStoriesTest {
   @Test
   void anEditThatFollowsThePhotosDoesNotWaitForThem() {
     BackgroundRun background = startMovingPhotos(quay.anna);
-    Writer.edit(quay.anna.run(), new Edits.Place(photos, "report"));
+    Writer.editOnce(quay.anna.run(), new Edits.Place(photos, "report"));
     quay.scheduler.sleep(3 * SECOND);
 
     assertThat(background.changesSent()).isEqualTo(2);
@@ -88,7 +88,7 @@ class OnlineLinkStoriesTest {
     BackgroundRun background = goOnline();
 
     for (int edit = 0; edit < 40; edit++) {
-      Writer.edit(quay.anna.run(), new Edits.Place(notes, "report"));
+      Writer.editOnce(quay.anna.run(), new Edits.Place(notes, "report"));
       quay.scheduler.sleep(SECOND / 2);
     }
 

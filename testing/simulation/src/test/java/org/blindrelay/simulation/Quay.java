@@ -111,7 +111,7 @@ final class Quay {
   /** Makes that many bundles of one edit. */
   void edit(Tablet tablet, Hash space, int bundles) {
     for (int i = 0; i < bundles; i++) {
-      Writer.edit(tablet.run(), new Edits.Place(space, "report"));
+      Writer.editOnce(tablet.run(), new Edits.Place(space, "report"));
       core(tablet).seal();
     }
   }

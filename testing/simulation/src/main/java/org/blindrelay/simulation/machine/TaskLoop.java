@@ -74,8 +74,8 @@ public final class TaskLoop implements Loop {
     return program.clockMillis();
   }
 
-  @Override
-  public long unixSeconds() {
+  /** The simulated calendar. */
+  public static long unixSeconds(Scheduler scheduler) {
     return START_UNIX_SECONDS + scheduler.now() / 1_000_000;
   }
 
