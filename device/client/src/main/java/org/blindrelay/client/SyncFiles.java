@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toList;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.client.files.FrameReader;
 import org.blindrelay.client.files.FrameWriter;
+import org.blindrelay.client.files.SplitWriter;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
@@ -48,6 +50,23 @@ public final class SyncFiles {
   }
 
   /**
+   * The same in files of at most so many bytes each: {@code file}, {@code file.2} and so on. They
+   * are to be delivered or read in order. The text comes first, and each file saves what it holds.
+   *
+   * @param written is told of each file, once all are written
+   */
+  public FileResult writeSplit(
+      Path file, Collection<Space> whole, long maxBytes, Consumer<Path> written) {
+    try (SplitWriter out = new SplitWriter(file, maxBytes)) {
+      FileOutcome outcome =
+          new FileOutput(core, out, out::keepTogether)
+              .write(whole.stream().map(Space::id).collect(toList()));
+      out.finish().forEach(written);
+      return result(FileResult.Kind.WORK, outcome);
+    }
+  }
+
+  /**
    * Takes in a shipmate's work, which saves nothing, or a courier's receipts, which save what they
    * ack. A damaged or foreign file is refused before anything is taken. Reading one again does
    * nothing.
@@ -72,6 +91,6 @@ public final class SyncFiles {
   }
 
   private static FileResult result(FileResult.Kind kind, FileOutcome outcome) {
-    return new FileResult(kind, outcome.changes(), outcome.problems());
+    return new FileResult(kind, outcome.changes(), outcome.attachments(), outcome.problems());
   }
 }

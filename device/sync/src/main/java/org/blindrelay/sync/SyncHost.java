@@ -2,10 +2,12 @@ package org.blindrelay.sync;
 
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,9 @@ public interface SyncHost {
    * lacks too. Returns whether it published anything in their place.
    */
   boolean replaceSheets(Hash space, Hash record);
+
+  /** Which attachments a document may show, by {@link AttachmentIndex#contentOf}. */
+  Predicate<Hash> shownAttachments(Hash space, Topic document);
 
   /** A message for each key that this device lacks in a space. */
   List<String> missingKeys(Hash space);

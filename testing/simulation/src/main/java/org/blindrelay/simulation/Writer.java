@@ -6,6 +6,8 @@ import static org.blindrelay.simulation.check.Shown.TRAIL;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
+import java.io.ByteArrayInputStream;
+import java.util.Arrays;
 import org.blindrelay.client.Document;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
@@ -27,11 +29,22 @@ final class Writer {
   static final String SLIP = "slip";
 
   static final String ATTACHMENT = "photo";
+  static final String ALBUM = "photos";
+
+  private static final int ATTACHMENTS_PER_BACKLOG = 37;
+  private static final int BACKLOG_PHOTOS = 4;
+  private static final int BACKLOG_PHOTO_BYTES = 1_400_000;
 
   private Writer() {}
 
-  /** Throws {@code BlindrelayException} if the device refuses. */
-  static void edit(Tablet.Run run, Edits.Place place) {
+  private record Made(Edits.Edit edit, int where) {}
+
+  /** Makes exactly one change. Throws {@code BlindrelayException} if the device refuses. */
+  static void editOnce(Tablet.Run run, Edits.Place place) {
+    Made unused = change(run, place);
+  }
+
+  private static Made change(Tablet.Run run, Edits.Place place) {
     World world = run.tablet().world;
     Shown before = Reader.read(run, place);
     Edits.Edit edit = world.edits.begin(place, run.tablet().id, before);
@@ -40,6 +53,15 @@ final class Writer {
     world.edits.made(edit, document.edit(transaction -> write(transaction, edit.mark(), where)));
     run.image.ownEdits().add(edit);
     world.note("edit", run.tablet() + " " + edit.mark() + " in " + place.space().brief());
+    return new Made(edit, where);
+  }
+
+  /** Makes a change, and now and then goes on as a user might. */
+  static void edit(Tablet.Run run, Edits.Place place) {
+    Made made = change(run, place);
+    Edits.Edit edit = made.edit();
+    int where = made.where();
+    Document document = Reader.open(run, place);
     if (where % EDITS_PER_SLIP == 0) {
       slip(run, document, edit.mark());
     }
@@ -64,9 +86,17 @@ final class Writer {
   /** An attachment changes no value, so it needs no mark. Its parts are checked on the disks. */
   static void attach(Tablet.Run run, Edits.Place place) {
     Scheduler dice = run.tablet().world.scheduler;
-    Reader.open(run, place)
-        .attach(ATTACHMENT, dice.bytes((int) dice.span(10, MAX_ATTACHMENT_BYTES)));
+    run.tablet().world.hasAttachments = true;
+    byte[] content = dice.bytes((int) dice.span(10, MAX_ATTACHMENT_BYTES));
+    byte[] preview = Arrays.copyOf(content, content.length % 3);
+    Reader.open(run, place).attach(ATTACHMENT, new ByteArrayInputStream(content), preview);
     run.tablet().world.note("attachment", run.tablet());
+    if (content.length % ATTACHMENTS_PER_BACKLOG == 0) {
+      for (int i = 0; i < BACKLOG_PHOTOS; i++) {
+        Reader.open(run, place).attach(ATTACHMENT + i, new byte[BACKLOG_PHOTO_BYTES]);
+      }
+      run.tablet().world.note("backlog of attachments", run.tablet());
+    }
   }
 
   private static void write(Transaction transaction, String mark, int where) {

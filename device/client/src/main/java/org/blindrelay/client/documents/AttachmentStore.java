@@ -1,13 +1,19 @@
 package org.blindrelay.client.documents;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.access.Chunks;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
@@ -26,6 +32,46 @@ final class AttachmentStore {
     this.documents = documents;
     this.host = host;
     this.space = space;
+  }
+
+  static Predicate<Hash> shownBy(LoadedDocument document) {
+    if (!document.hasReadAll()
+        || document.merged().mayBeSigned()
+        || document.source.isAccessDamaged()
+        || !HeldWork.of(document.source).isEmpty()) {
+      return content -> true;
+    }
+    Set<Hash> shown = new HashSet<>();
+    for (byte[] reference : document.merged().attachments().values()) {
+      for (Attachment each = Attachment.decodeOrNull(reference);
+          each != null;
+          each = each.preview()) {
+        shown.add(each.contentId());
+      }
+    }
+    return document.merged().isDeleted() ? content -> false : shown::contains;
+  }
+
+  AttachmentInfo describe(String name, byte[] reference, AttachmentStatuses statuses) {
+    Attachment file = Attachment.decodeOrNull(reference);
+    boolean isHere = file != null && isDownloaded(file);
+    return new AttachmentInfo(
+        name,
+        new Encoder().raw(reference).hash(),
+        file == null ? 0 : file.content().bytes(),
+        statuses.of(file, isHere),
+        isHere,
+        file != null && file.preview() != null && isDownloaded(file.preview()));
+  }
+
+  Optional<byte[]> preview(String name, Attachment file) {
+    Attachment preview = file.preview();
+    if (preview == null || !isDownloaded(preview)) {
+      return Optional.empty();
+    }
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    read(name, preview, out);
+    return Optional.of(out.toByteArray());
   }
 
   boolean isDownloaded(Attachment attachment) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Keyring;
@@ -65,7 +66,7 @@ public final class Documents {
       Supplier<@Nullable Instant> time,
       int bundleLimit) {
     Engine engine = verifiedStore.store().engine();
-    UnsignedChanges backlog = new UnsignedChanges(engine, outbox, signer, bundleLimit);
+    UnsignedChanges backlog = new UnsignedChanges(verifiedStore, outbox, signer, bundleLimit);
     shared =
         new DocumentSource.Shared(
             verifiedStore, outbox, keyring, new ChangeCipher(random), new BundleReader(), backlog);
@@ -86,6 +87,32 @@ public final class Documents {
   /** The parts at the top of an attachment. It takes the host's lock. */
   public List<Hash> attachmentRoots(SyncHost host, Hash space, String document, String name) {
     return new StoredDocument(this, host, space, document).rootsOf(name);
+  }
+
+  /** A document's id. It takes the host's lock. */
+  public Topic topicOf(SyncHost host, Hash space, String document) {
+    return locked(
+        host,
+        () ->
+            shared
+                .keyring()
+                .topic(space, new StoredDocument(this, host, space, document).spelling()));
+  }
+
+  /**
+   * See {@link SyncHost#shownAttachments}. With a sign-off, or held or unreadable edits, it may
+   * show any.
+   */
+  public Predicate<Hash> shownAttachments(Hash space, Topic document) {
+    try {
+      return cache.with(new Address(space, document), AttachmentStore::shownBy);
+    } catch (TooLargeException e) {
+      return content -> true;
+    }
+  }
+
+  public void forEachUnsealedAttachment(Outbox.AttachmentVisitor visitor) {
+    shared.backlog().forEachAttachment(visitor);
   }
 
   /** Signs every unsealed change into a bundle, and queues the bundles for upload. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.DeviceKeys;
@@ -21,6 +22,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
@@ -52,6 +54,7 @@ public final class Core implements LoopHost {
   private final int bundleLimit;
   private @Nullable Workspace workspace;
   private volatile @Nullable Platform platform;
+  private volatile long defaultAttachmentBudget = Long.MAX_VALUE;
   private volatile @Nullable Supplier<Instant> clock;
 
   private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
@@ -152,9 +155,7 @@ public final class Core implements LoopHost {
         Founding.of(
             "directory", identity, credential, recovery, List.of(), device -> false, random);
     Organization organization = new Organization(name, recovery, founding.record().id());
-    workspace =
-        new Workspace(
-            engine, identity, organization, random, this::now, bundleLimit, cluster::forDates);
+    workspace = newWorkspace(organization);
     Batch batch = identity.putSelf(new Batch());
     keeper.keep(new RecoveryKit(root.seed(), organization, ""), batch);
     Identity.putMembership(batch, organization, credential);
@@ -311,6 +312,11 @@ public final class Core implements LoopHost {
     cluster.adopt(other);
   }
 
+  /** Zero, as for a disk of unknown size, sets no limit. */
+  public void setDefaultAttachmentBudget(long bytes) {
+    defaultAttachmentBudget = bytes > 0 ? bytes : Long.MAX_VALUE;
+  }
+
   /** Gives changes their time from now on. Nothing else reads it. */
   public void setClock(Supplier<Instant> source) {
     clock = source;
@@ -379,6 +385,11 @@ public final class Core implements LoopHost {
   public boolean replaceSheets(Hash space, Hash record) {
     return with(
         parts -> new KeyRepairs(parts, parts.verifiedStore.access(space)).sendToAll(record));
+  }
+
+  @Override
+  public Predicate<Hash> shownAttachments(Hash space, Topic document) {
+    return with(parts -> parts.documents.shownAttachments(space, document));
   }
 
   @Override
@@ -456,10 +467,16 @@ public final class Core implements LoopHost {
             "This device has not joined an organization. Have its request enrolled, then run"
                 + " 'device join INVITE_FILE'.");
       }
-      workspace =
-          new Workspace(
-              engine, identity, organization, random, this::now, bundleLimit, cluster::forDates);
+      workspace = newWorkspace(organization);
     }
     return workspace;
+  }
+
+  private Workspace newWorkspace(Organization organization) {
+    Workspace made =
+        new Workspace(
+            engine, identity, organization, random, this::now, bundleLimit, cluster::forDates);
+    made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
+    return made;
   }
 }

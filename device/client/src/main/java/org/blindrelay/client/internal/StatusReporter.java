@@ -8,10 +8,13 @@ import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.AttachmentProgress;
 import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.Outbox;
 import org.blindrelay.sync.Saved;
 
 /** Tells the user of removals, held edits, disputes and missing keys. */
@@ -65,6 +68,36 @@ public final class StatusReporter {
             + workspace.revocations.unacked().size()
             + workspace.directory.unsharedCount(),
         stored.changes() + workspace.documents.unsealedChanges());
+  }
+
+  public AttachmentProgress attachments() {
+    class Sums implements Outbox.AttachmentVisitor {
+      long toSend;
+      long total;
+      long bytesToSend;
+      long totalBytes;
+
+      @Override
+      public void visit(int bytes, boolean isPreview, boolean isAcked) {
+        total += isPreview ? 0 : 1;
+        totalBytes += bytes;
+        toSend += isPreview || isAcked ? 0 : 1;
+        bytesToSend += isAcked ? 0 : bytes;
+      }
+    }
+    Sums sums = new Sums();
+    workspace.documents.forEachUnsealedAttachment(sums);
+    AttachmentIndex index = workspace.outbox.attachments();
+    long stored = sums.totalBytes + index.heldBytes();
+    workspace.outbox.forEachAttachment(sums);
+    return new AttachmentProgress(
+        sums.toSend,
+        sums.total,
+        sums.bytesToSend,
+        sums.totalBytes,
+        index.wantedFiles(),
+        stored,
+        workspace.outbox.cache().budget());
   }
 
   /** Whether an edit, a grant, an enrolment or a shipmate's work waits to be sent. */
