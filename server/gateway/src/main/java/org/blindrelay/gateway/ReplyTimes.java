@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How long each node's replicas take to reply to this gateway, its own included. One request at a
  * time is timed at each node, and counts while it is still out, so a node that stalls is noticed
- * before it has replied. Puts are not timed, since their receipts wait for readers' leases.
+ * before it has replied. Uploads are not timed, since their receipts wait for readers' leases.
  *
  * <p>A sync waits for many nodes, so the slowest machine would set the whole cluster's pace. One
  * that is far slower than the rest is left with the writes, which only it can do. If all are slow,
@@ -59,7 +59,7 @@ final class ReplyTimes {
   /** Call it only for a request that gets a reply. */
   void sent(int number, Frame request, long now) {
     Node node = node(number);
-    if (!request.hasPut() && node.outMillis(now) < 0) {
+    if ((!request.hasPut() || request.getPut().getQuery()) && node.outMillis(now) < 0) {
       node.timed = new Timed(request.getSession(), request.getRequest(), now);
     }
   }

@@ -172,6 +172,8 @@ class RevocationStoriesTest {
     revokeAnnaWithoutRemovingHer();
     quay.edit(quay.anna, space, 1);
     quay.meet(quay.anna, quay.ben);
+    long late = Quay.core(quay.anna).status().unackedChanges(); // She may edit as they meet.
+
     quay.upToDate(quay.ben);
 
     for (int i = 0; i < empty.size(); i++) {
@@ -180,7 +182,7 @@ class RevocationStoriesTest {
       quay.awaitVoting();
     }
     quay.upToDate(quay.admin);
-    assertThat(Quay.core(quay.admin).status().heldChanges()).isEqualTo(1);
+    assertThat(Quay.core(quay.admin).status().heldChanges()).isPositive().isEqualTo(late);
   }
 
   @Test
