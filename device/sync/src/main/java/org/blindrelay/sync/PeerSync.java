@@ -200,7 +200,6 @@ public final class PeerSync implements Link.Listener {
         RevocationWire.pagesFor(hello.getKnownRevocations(), host.revocations().list())
             .forEach(this::send);
       }
-      host.seal();
       share(peer);
     }
   }
@@ -216,14 +215,20 @@ public final class PeerSync implements Link.Listener {
     return by != null;
   }
 
-  /** A space is offered again if this device has had to record its word in it. */
+  /**
+   * Only what is offered is sealed, since each bundle costs every replica and reader a signature
+   * check. A space is offered again if this device has had to record its word in it.
+   */
   private void share(PublicKey with) {
+    boolean offers = ++turnsSent < TURNS;
+    if (offers) {
+      host.seal(space -> !shared.contains(space) && mayHave(with, space));
+    }
     host.removals().bearWitness().forEach(shared::remove);
     tally.makeDurable();
     List<Hash> spaces = new ArrayList<>();
-    for (Hash space : ++turnsSent < TURNS ? host.following().spaces() : Set.<Hash>of()) {
-      SpaceAccess access = verifiedStore.access(space);
-      if ((access.isMember(with) || !access.removalEvidence(with).isEmpty()) && shared.add(space)) {
+    for (Hash space : offers ? host.following().spaces() : Set.<Hash>of()) {
+      if (mayHave(with, space) && shared.add(space)) {
         spaces.add(space);
       }
     }
@@ -233,6 +238,11 @@ public final class PeerSync implements Link.Listener {
     }
     pages(share, spaces, host.following().coverage()::isBehind)
         .forEach(page -> send(Frame.newBuilder().setShare(page)));
+  }
+
+  private boolean mayHave(PublicKey device, Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    return access.isMember(device) || !access.removalEvidence(device).isEmpty();
   }
 
   /** One turn, in as many frames as its spaces need. The last has all that {@code last} says. */

@@ -48,7 +48,12 @@ public interface SyncHost {
   Random random();
 
   /** Puts every unsealed change in a bundle, and so in the outbox. */
-  void seal();
+  default void seal() {
+    seal(space -> true);
+  }
+
+  /** Does so in some spaces. The changes of the others go on gathering in their open bundles. */
+  void seal(Predicate<Hash> spaces);
 
   boolean hasUnsealed();
 

@@ -117,7 +117,12 @@ public final class Documents {
 
   /** Signs every unsealed change into a bundle, and queues the bundles for upload. */
   public void seal() {
-    shared.backlog().sealAll();
+    seal(space -> true);
+  }
+
+  /** Does so in some spaces. */
+  public void seal(Predicate<Hash> spaces) {
+    shared.backlog().sealEach(spaces);
   }
 
   public long unsealedChanges() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.FormatVersion;
@@ -74,8 +75,8 @@ final class UnsignedChanges {
     bundle.seal(outbox, verifiedStore);
   }
 
-  void sealAll() {
-    spaces().forEach(this::seal);
+  void sealEach(Predicate<Hash> chosen) {
+    spaces().stream().filter(chosen).forEach(this::seal);
   }
 
   void forEachAttachment(Outbox.AttachmentVisitor visitor) {

@@ -352,10 +352,10 @@ public final class Core implements LoopHost {
   }
 
   @Override
-  public void seal() {
+  public void seal(Predicate<Hash> spaces) {
     run(
         () -> {
-          workspace().documents.seal();
+          workspace().documents.seal(spaces);
           workspace().directory.share();
           workspace().spaces.catchUp(); // A grant may need further records for its keys.
         });
