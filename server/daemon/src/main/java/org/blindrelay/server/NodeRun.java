@@ -56,6 +56,7 @@ final class NodeRun {
                   reactor.inRounds(loops.add("disk")),
                   tracked,
                   new SecureRandom(),
+                  () -> System.currentTimeMillis() / 1000,
                   events));
     } catch (RuntimeException e) {
       stop(); // It may have queued tasks, which must not outlive the engine.

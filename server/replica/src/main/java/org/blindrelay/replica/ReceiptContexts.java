@@ -55,7 +55,7 @@ final class ReceiptContexts {
       return ByteString.EMPTY;
     }
     // Messages that are joined end to end are read as one.
-    byte[] clock = clock(replica.shard.loop.unixSeconds());
+    byte[] clock = clock(replica.shard.unixSeconds.getAsLong());
     return Wire.bytes(new Encoder().raw(known.context).raw(clock).toBytes());
   }
 
