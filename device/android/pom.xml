@@ -50,6 +50,12 @@
       </exclusions>
     </dependency>
     <dependency>
+      <groupId>com.android.tools</groupId>
+      <artifactId>r8</artifactId>
+      <version>8.5.35</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.junit.vintage</groupId>
       <artifactId>junit-vintage-engine</artifactId>
       <scope>test</scope>
@@ -70,6 +76,16 @@
           <skip>${maven.test.skip}</skip>
         </configuration>
         <executions>
+          <execution>
+            <id>what-an-app-gets</id>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputFile>${project.build.directory}/runtime-classpath</outputFile>
+            </configuration>
+          </execution>
           <execution>
             <goals>
               <goal>copy</goal>

@@ -1,6 +1,5 @@
 package org.blindrelay.cli;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,21 +9,22 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.regex.Pattern;
+import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the commands of head office's guides, on a cluster. */
+/** Runs the commands of guides for head office and the host, on a cluster. */
 class GuidesTest {
   @TempDir Path dir;
   private Shell shell;
 
   @BeforeEach
-  void start() throws IOException {
+  void start() {
     shell = new Shell(dir);
-    shell.ok(Harbour.example());
   }
 
   @AfterEach
@@ -33,15 +33,59 @@ class GuidesTest {
   }
 
   private static String commandsOf(String guide) throws IOException {
+    return String.join("", blocksOf(guide));
+  }
+
+  private static List<String> blocksOf(String guide) throws IOException {
     return Pattern.compile("(?s)```sh\n(.*?)```")
         .matcher(Files.readString(Checkout.ROOT.resolve("docs").resolve(guide)))
         .results()
         .map(block -> block.group(1))
-        .collect(joining());
+        .toList();
+  }
+
+  @Test
+  void containers() throws IOException {
+    String settings =
+        "deploy='%s' port=%d monitor=%d\n"
+            .formatted(
+                Checkout.ROOT.resolve("deploy"),
+                LocalCluster.freeBasePort(),
+                LocalCluster.freeBasePort());
+    String before =
+        """
+        blindrelay --home admin org create Tidewater > org.json
+        hosts=(127.0.0.1:$port 127.0.0.1:$((port + 1)) 127.0.0.1:$((port + 2)))
+        """;
+    String after =
+        """
+        trap 'kill $(jobs -p); wait; rm -r c' EXIT
+        pod() {
+          mkdir -p volume-$1
+          HOSTNAME=blindrelay-$1 NODE_DIR=volume-$1/node SEED_DIR=seeds LISTEN=${hosts[$1]-} \\
+            MONITOR=127.0.0.1:$((monitor + $1)) "$deploy/start-node" 2> log-$1 &
+        }
+        probe() {
+          for path in $(grep -o 'path: /[a-z]*' "$deploy/kubernetes/cluster.yaml" | cut -c7-); do
+            curl -fs --retry 120 --retry-all-errors --retry-delay 1 -o answer 127.0.0.1:$((monitor + $1))$path
+          done
+        }
+        for i in 0 1 2; do pod $i; done
+        for i in 0 1 2; do probe $i; done
+        rm -r seeds
+        kill $!; wait $! || true
+        pod 2; probe 2
+        blindrelay --home admin org connect c/cluster.json
+        blindrelay --home admin sync
+        pod 3; wait $! || cat log-3
+        """;
+    assertThat(shell.ok(settings + before + blocksOf("containers.md").get(1) + after))
+        .contains("the volume has no node");
   }
 
   @Test
   void allSpaces() throws IOException, SQLException {
+    shell.ok(Harbour.example());
     String repo = "repo='" + Checkout.ROOT + "'\n";
     String commands = commandsOf("all-spaces.md");
     assertThat(shell.ok(repo + commands))
@@ -60,6 +104,7 @@ class GuidesTest {
 
   @Test
   void people() throws IOException {
+    shell.ok(Harbour.example());
     assertThat(shell.ok(commandsOf("people.md")))
         .contains("create space borealis", "remove laptop-1 of inspector-1 from aurora")
         .containsPattern("warehouse +reader +admin +head office")
