@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Operation.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edits that make up one change. Places are JSON Pointers, and reads see earlier edits. A call
@@ -46,11 +47,11 @@ public final class Transaction {
 
   /** Makes the document equal to this object, writing only what differs, and undeletes it. */
   public void put(JsonObject wanted) {
-    put(wanted, Map.of());
+    put(wanted, null);
   }
 
   /** With the lineages of its rows, if it is a past version. */
-  void put(JsonObject wanted, Map<JsonElement, Lineage> lineages) {
+  void put(JsonObject wanted, @Nullable Map<JsonElement, Lineage> lineages) {
     editor.atomically(
         () -> {
           undelete();
