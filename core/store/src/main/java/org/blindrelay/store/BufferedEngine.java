@@ -26,6 +26,7 @@ public final class BufferedEngine extends ForwardingEngine {
   /** Rows of the index, as the writes that would make them what they are. */
   private final Map<ByteBuffer, Batch.Write> known = new HashMap<>();
 
+  private final EmptyRanges empty = new EmptyRanges();
   private long unwrittenBytes;
   private long knownBytes;
 
@@ -40,13 +41,18 @@ public final class BufferedEngine extends ForwardingEngine {
     if (row == null && table == Table.INDEX) {
       row = known.get(name);
     }
-    if (row == null) {
+    if (row == null && table == Table.PRIVATE && empty.rulesOut(key)) {
+      return null;
+    } else if (row == null) {
       try {
         row = new Batch.Write(table, key, super.get(table, key));
       } catch (StoreException e) {
         throw failed(e);
       }
       remember(name, row);
+      if (table == Table.PRIVATE && row.value() == null) {
+        empty.missed(key, this);
+      }
     }
     return row.value();
   }
@@ -68,6 +74,9 @@ public final class BufferedEngine extends ForwardingEngine {
       unwritten.computeIfAbsent(row.table(), unused -> new LinkedHashMap<>()).put(name, row);
       unwrittenBytes += ROW_OVERHEAD_BYTES + row.bytes();
       remember(name, row);
+      if (row.table() == Table.PRIVATE) {
+        empty.written(row.key());
+      }
     }
     if (unwrittenBytes > MAX_UNWRITTEN_BYTES) {
       flushThen(() -> {});
@@ -126,6 +135,7 @@ public final class BufferedEngine extends ForwardingEngine {
 
   private void forgetKnown() {
     known.clear();
+    empty.clear();
     knownBytes = 0;
   }
 

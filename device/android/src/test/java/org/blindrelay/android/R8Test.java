@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.android.tools.r8.Diagnostic;
 import com.android.tools.r8.DiagnosticsHandler;
+import com.android.tools.r8.JdkClassFileProvider;
 import com.android.tools.r8.OutputMode;
 import com.android.tools.r8.R8;
-import com.android.tools.r8.JdkClassFileProvider;
 import com.android.tools.r8.R8Command;
 import com.android.tools.r8.origin.Origin;
 import java.io.File;
@@ -29,7 +29,9 @@ class R8Test {
 
   @Test
   void theLibraryShrinksToDexForAndroid8WithoutAWarning(@TempDir Path out) throws Exception {
-    R8Test.class.getClassLoader().setPackageAssertionStatus("com.android.tools.r8", false); // They are slow.
+    R8Test.class
+        .getClassLoader()
+        .setPackageAssertionStatus("com.android.tools.r8", false); // They are slow.
     List<String> complaints = new CopyOnWriteArrayList<>();
     R8Command.Builder build =
         R8Command.builder(
@@ -51,7 +53,7 @@ class R8Test {
       }
     }
     build.addLibraryResourceProvider(JdkClassFileProvider.fromSystemJdk());
-build.addLibraryFiles(
+    build.addLibraryFiles(
         Path.of(
             android.os.Build.class.getProtectionDomain().getCodeSource().getLocation().toURI()));
     R8.run(

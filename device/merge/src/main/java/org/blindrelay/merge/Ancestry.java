@@ -23,11 +23,13 @@ final class Ancestry {
   /** The budget, in trie nodes of about 110 bytes: this many, and some more for each line. */
   static final int BASE_BUDGET = 1 << 18;
 
+  private static final int BLOCK_NODES = 32;
   private static final int BUDGET_PER_LINE = 8;
   private static final int TRIE_NODE_BYTES = 110;
   private static final int WALK_BYTES_PER_LINE = 48;
 
   private final Graph graph;
+  private final IntList lineOfBlock = new IntList();
   private final IntList chainOfLine = new IntList();
   private final IntList lastLineOfChain = new IntList();
   private final List<@Nullable Reach> reachOfLine = new ArrayList<>();
@@ -58,9 +60,21 @@ final class Ancestry {
       reachOfLine.clear();
       return walk.follows(lines, later, node);
     }
-    int chain = chainOfLine.get(lines.lineOf(node));
-    int line = lines.lineOf(later);
+    int chain = chainOfLine.get(lineOf(node, lines));
+    int line = lineOf(later, lines);
     return chain == chainOfLine.get(line) || node < reachOf(lines, line).bound(chain);
+  }
+
+  /** A binary search would take most of a question's time. */
+  private int lineOf(int node, Lines lines) {
+    while (lineOfBlock.size() <= node / BLOCK_NODES) {
+      lineOfBlock.add(lines.lineOf(lineOfBlock.size() * BLOCK_NODES));
+    }
+    int line = lineOfBlock.get(node / BLOCK_NODES);
+    while (line + 1 < lines.count() && lines.firstNode(line + 1) <= node) {
+      line++;
+    }
+    return line;
   }
 
   private void index(Lines lines, int line) {

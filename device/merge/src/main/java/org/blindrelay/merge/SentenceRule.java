@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -72,7 +71,26 @@ final class SentenceRule {
     if (runs.stream().anyMatch(run -> isErasedStop(run, common))) {
       return false; // Each side may be bringing that sentence back, in other words.
     }
-    return combinesWholeSentences(text(common), sides.stream().map(this::text), merged);
+    String base = text(common);
+    return !isOneSentenceThatTwoChanged(base.trim())
+        && combinesWholeSentences(base, sides.stream().map(this::text), merged);
+  }
+
+  /** This only spares reading every side of a long passage that has no stop. */
+  private boolean isOneSentenceThatTwoChanged(String base) {
+    return !base.isEmpty()
+        && sides.size() > 2
+        && runs.stream().noneMatch(this::hasStop)
+        && sides.stream().filter(side -> !text(side).trim().equals(base)).limit(2).count() == 2;
+  }
+
+  private boolean hasStop(Run run) {
+    for (int i = run.from; i < run.to; i++) {
+      if (Sentences.isStop(transcript.codePointAt(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a merge has just each side's new sentences, and no two sides replaced the same. */
@@ -96,9 +114,7 @@ final class SentenceRule {
 
   private boolean isErasedStop(Run run, IntPredicate common) {
     return !run.isShown()
-        && IntStream.range(run.from, run.to)
-            .map(transcript::codePointAt)
-            .anyMatch(Sentences::isStop)
+        && hasStop(run)
         && common.test(run.inserter())
         && !sides.stream().allMatch(run::showsIn);
   }

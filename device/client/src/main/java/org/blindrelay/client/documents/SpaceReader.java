@@ -275,7 +275,8 @@ public final class SpaceReader {
     boolean isListed = value != null || (merged.isDeleted() && !merged.isOutline());
     List<Conflict> conflicts = isListed ? conflicts(merged, past, isPreview) : List.of();
     Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
-    seen.string(status.name()).string(conflicts.toString());
+    seen.string(status.name())
+        .string(conflicts.stream().map(Conflict::id).collect(toList()).toString());
     merged.attachments().forEach((file, content) -> seen.string(file).bytes(content));
     SignOff.State signOff = Seals.stateOf(merged, json, !conflicts.isEmpty(), seals);
     if (signOff != SignOff.State.UNSIGNED) {

@@ -49,7 +49,7 @@ final class CatalogRows {
 
   final Hash space;
   private final Engine engine;
-  private final Map<Bytes, byte @Nullable []> unwritten = new LinkedHashMap<>();
+  private final Map<Bytes, byte @Nullable []> unwritten = new TreeMap<>();
 
   CatalogRows(Engine engine, Hash space) {
     this.engine = engine;

@@ -27,6 +27,8 @@ final class SpacePass {
   /** Bounds a step's memory, of which a byte of JSON usually takes 30, and at worst 400. */
   private static final long STEP_BYTES = Math.min(1 << 20, Footprint.LIMIT / 256);
 
+  private static final int FILTER_BITS = 1 << 20;
+
   final Hash space;
   private final Core core;
   private final Catalog catalog;
@@ -37,6 +39,10 @@ final class SpacePass {
   private List<Term> spaceTerms = List.of();
 
   private @Nullable BitSet entries;
+
+  /** In the first pass over a space: a filter of the documents met, which spares looking them up. */
+  private @Nullable BitSet met;
+
   private long observedAt;
   private long mostLeft;
 
@@ -47,6 +53,7 @@ final class SpacePass {
     this.space = space;
     catalog.turnTo(space);
     progress = catalog.progress.space;
+    met = progress.indexes.equals(Hash.ZERO) ? new BitSet() : null;
   }
 
   boolean isDone() {
@@ -171,7 +178,7 @@ final class SpacePass {
 
   /** Reads a document unless that was done in this round, and returns about how large it is. */
   private int examine(SpaceReader reader, Topic topic, SharedWork<Examined> examined) {
-    Catalog.Numbered known = catalog.find(topic);
+    Catalog.Numbered known = isSurelyNew(topic) ? null : catalog.find(topic);
     if (known != null && known.round() == catalog.progress.round) {
       return 0;
     }
@@ -180,6 +187,15 @@ final class SpacePass {
     Reading reading = reader.read(topic, progress.view);
     examined.add(() -> withTerms(topic, number, old, reading.shown().get(), true));
     return reading.size();
+  }
+
+  private boolean isSurelyNew(Topic document) {
+    int bit = document.hashCode() & (FILTER_BITS - 1);
+    if (met == null || met.get(bit)) {
+      return false;
+    }
+    met.set(bit);
+    return true;
   }
 
   private Examined withTerms(
