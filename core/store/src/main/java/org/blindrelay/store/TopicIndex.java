@@ -31,6 +31,7 @@ final class TopicIndex {
   private final SpaceStore space;
   private final Engine engine;
   private final boolean putsOff;
+  private final TopicCache cache = new TopicCache();
   private boolean mayHaveUnsorted = true;
 
   TopicIndex(SpaceStore space, Engine engine, boolean putsOff) {
@@ -47,6 +48,7 @@ final class TopicIndex {
         unsorted.raw(bytes);
       } else {
         batch.put(INDEX, key(bytes, position), EMPTY);
+        cache.add(topic, position);
       }
     }
     byte[] list = unsorted.toBytes();
@@ -57,6 +59,14 @@ final class TopicIndex {
   }
 
   List<Long> positions(Topic topic, long after, int limit) {
+    List<Long> cached =
+        putsOff || mayHaveUnsorted
+            ? null
+            : cache.positions(topic, after, limit, engine, () -> space.key(Row.TOPIC).toBytes());
+    return cached != null ? cached : search(topic, after, limit);
+  }
+
+  private List<Long> search(Topic topic, long after, int limit) {
     byte[] sought = topic.toBytes();
     NavigableSet<Long> unsorted = sortSome(sought, MAX_SORTED_AT_ONCE);
     List<Long> positions = new ArrayList<>();
@@ -93,6 +103,7 @@ final class TopicIndex {
 
   /** Adds to the batch the move of items from some positions to others. For devices only. */
   void move(Batch batch, Map<Long, Long> moves) {
+    cache.clear();
     List<byte[]> added = new ArrayList<>();
     byte[] prefix = space.key(Row.TOPIC).toBytes();
     engine.scan(

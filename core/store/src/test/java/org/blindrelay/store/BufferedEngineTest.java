@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.blindrelay.store.Engine.Table;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,25 @@ class BufferedEngineTest {
     engine.scan(
         table, key(0), key(-1), (k, v) -> rows.add(hex.formatHex(k) + "=" + hex.formatHex(v)));
     return rows;
+  }
+
+  @Test
+  void anEmptyRangeIsNotAskedAgainUntilItIsWrittenToOrARollbackRefillsIt() {
+    byte[] key = new byte[40];
+    Runnable missOften =
+        () ->
+            IntStream.range(0, 1000)
+                .forEach(i -> assertThat(engine.get(Engine.Table.PRIVATE, key)).isNull());
+    missOften.run();
+    assertThat(faulty.reads).isLessThan(100);
+    engine.write(new Batch().put(Engine.Table.PRIVATE, key, key));
+    engine.sync();
+    assertThat(engine.get(Engine.Table.PRIVATE, key)).isNotNull();
+    engine.write(new Batch().delete(Engine.Table.PRIVATE, key));
+    engine.scan(Engine.Table.PRIVATE, key, (any, value) -> true);
+    missOften.run();
+    engine.rollback();
+    assertThat(engine.get(Engine.Table.PRIVATE, key)).isNotNull();
   }
 
   @Test

@@ -71,17 +71,19 @@ final class SentenceRule {
     if (runs.stream().anyMatch(run -> isErasedStop(run, common))) {
       return false; // Each side may be bringing that sentence back, in other words.
     }
-    String base = text(common);
-    return !isOneSentenceThatTwoChanged(base.trim())
-        && combinesWholeSentences(base, sides.stream().map(this::text), merged);
+    return !isOneSentenceThatTwoChanged(common)
+        && combinesWholeSentences(text(common), sides.stream().map(this::text), merged);
   }
 
-  /** This only spares reading every side of a long passage that has no stop. */
-  private boolean isOneSentenceThatTwoChanged(String base) {
-    return !base.isEmpty()
-        && sides.size() > 2
+  /**
+   * This only spares reading every side of a long passage that has no stop. Of three wordings, at
+   * most one is the common one.
+   */
+  private boolean isOneSentenceThatTwoChanged(IntPredicate common) {
+    return sides.size() > 2
         && runs.stream().noneMatch(this::hasStop)
-        && sides.stream().filter(side -> !text(side).trim().equals(base)).limit(2).count() == 2;
+        && runs.stream().anyMatch(run -> !transcript.text(List.of(run), common).trim().isEmpty())
+        && sides.stream().map(side -> text(side).trim()).distinct().limit(3).count() == 3;
   }
 
   private boolean hasStop(Run run) {

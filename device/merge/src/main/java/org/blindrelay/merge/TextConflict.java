@@ -1,8 +1,11 @@
 package org.blindrelay.merge;
 
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.blindrelay.merge.Wordings.Wording;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Clash} as the user meets it: whole texts to choose from, and the edit that chooses. */
 final class TextConflict {
@@ -12,6 +15,7 @@ final class TextConflict {
   private final Clash clash;
   private final Transcript transcript;
   private final int start;
+  private @Nullable Conflict described;
 
   TextConflict(Clash clash, Transcript transcript, BitSet present, History history) {
     this.clash = clash;
@@ -23,6 +27,22 @@ final class TextConflict {
   /** The id of a character that is in no other conflict. */
   long anchor() {
     return transcript.idAt(clash.disputes.get(0).from());
+  }
+
+  /** Given how the whole text reads now. Only the pointer can differ from one call to the next. */
+  Conflict at(Path path, String pointer, String whole, History history) {
+    if (described == null) {
+      PathHistory.checkSize((long) Character.BYTES * whole.length() * wordings.size());
+      Outcomes outcomes = new Outcomes(history);
+      List<Conflict.Value> values = new ArrayList<>();
+      wordings.forEach(
+          each ->
+              values.add(outcomes.value(new JsonPrimitive(textWith(each, whole)), each.node())));
+      String id = ConflictIds.print(ConflictIds.ofText(path, this, history));
+      described = new Conflict(id, Conflict.Kind.TEXT, pointer, -1, values);
+    }
+    return new Conflict(
+        described.id(), Conflict.Kind.TEXT, pointer, -1, new ArrayList<>(described.values()));
   }
 
   /** The whole text, given how it reads now, with the passage in this wording. */

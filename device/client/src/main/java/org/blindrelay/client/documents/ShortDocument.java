@@ -34,7 +34,6 @@ final class ShortDocument {
   /** No byte of a change costs a document a kilobyte, so this much is never too large. */
   private static final long MAX_BYTES = Footprint.LIMIT >> 10;
 
-  private final List<Long> positions;
   private final Topic topic;
   private final ChangeCipher cipher;
   private final Function<String, Topic> topics;
@@ -46,8 +45,7 @@ final class ShortDocument {
 
   private final List<Change> changes = new ArrayList<>();
 
-  private ShortDocument(DocumentSource source, List<Long> positions) {
-this.positions = positions;
+  private ShortDocument(DocumentSource source) {
     topic = source.address.topic();
     space = source.address.space();
     cipher = source.shared.cipher();
@@ -63,7 +61,7 @@ this.positions = positions;
     if (positions.size() > MAX_BUNDLES) {
       return null;
     }
-    ShortDocument document = new ShortDocument(source, positions);
+    ShortDocument document = new ShortDocument(source);
     for (long position : positions) {
       Slice slice = source.slice(position, source.store().entry(position).id());
       if (slice == null
@@ -87,11 +85,6 @@ this.positions = positions;
     }
     return document;
   }
-
-  /** Whether any of its bundles is at one of these positions. */
-  boolean isAmong(BitSet some) {
-return positions.stream().anyMatch(position -> some.get(Math.toIntExact(position)));
-}
 
   int bytes() {
     return changes.stream().mapToInt(change -> change.ciphertext().length).sum();

@@ -2,8 +2,8 @@ package org.blindrelay.client.query;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;

@@ -40,7 +40,9 @@ final class SpacePass {
 
   private @Nullable BitSet entries;
 
-  /** In the first pass over a space: a filter of the documents met, which spares looking them up. */
+  /**
+   * In the first pass over a space: a filter of the documents met, which spares looking them up.
+   */
   private @Nullable BitSet met;
 
   private long observedAt;
