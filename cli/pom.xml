@@ -74,6 +74,15 @@
     </dependency>
   </dependencies>
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../example/forms</directory>
+        <targetPath>org/blindrelay/cli/demo/forms</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <!-- The tests run the packaged command, so they come after packaging. -->
       <plugin>

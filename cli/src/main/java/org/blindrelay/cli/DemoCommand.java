@@ -30,6 +30,9 @@ final class DemoCommand implements Callable<Integer> {
     if (app) {
       Output.note("Starting three servers and two tablets...");
       try (AppDemo demo = AppDemo.start()) {
+        Output.note(
+            "To check an issued report: blindrelay doc verify FILE --org "
+                + demo.organizationFile());
         invitation.showAndWait(demo.server(), demo.folder());
       }
     } else {

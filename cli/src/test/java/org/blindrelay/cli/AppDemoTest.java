@@ -11,6 +11,8 @@ import org.blindrelay.app.Browser;
 import org.blindrelay.app.Caller;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 
 class AppDemoTest {
   private static final String NOTES = "Bow plating sound. Pitting starts aft of frame 12.";
@@ -29,6 +31,7 @@ class AppDemoTest {
         browser.resize(1560, 980);
         browser.driver.get(page);
         play(browser);
+        issueAReport(browser, Path.of(URI.create(page)).resolveSibling("org.json"));
         Caller tablet = new Caller(Path.of(URI.create(page)).resolveSibling("tablet-1"));
         assertThat(tablet.ok("POST", "/v1/sync", "").get("up_to_date").getAsBoolean()).isTrue();
         browser.awaitText(".state", "Saved");
@@ -74,6 +77,66 @@ class AppDemoTest {
     browser.press("by tablet-1");
     awaitNotes(on(browser, "tablet-1"), NOTES + " Keel straight. Paint midships.");
     eventually(() -> assertThat(browser.find(".report").getText()).doesNotContain("differ"));
+  }
+
+  /** On a form that the demo's office has published, with tablet-1 as the approver. */
+  private void issueAReport(Browser browser, Path organization) throws IOException {
+    on(browser, "tablet-1").press("Reports");
+    browser.press("New report");
+    browser.press("Thickness measurement");
+    browser.field("/vessel").sendKeys("MV Aurora");
+    Path readings =
+        Files.writeString(
+            dir.resolve("a.csv"), "Point;Measured (mm)\r\nFrame 12;11,5\r\nFrame 13;thin");
+    browser.driver.findElement(By.cssSelector(".csv")).sendKeys(readings.toString());
+    browser.awaitText(
+        "dialog", "1 row to add, 0 to change and 0 unchanged. 1 row will be left out.");
+    browser.screenshot("demo-import");
+    browser.press("Import these rows");
+    browser.awaitText("dialog", "The other rows were imported");
+    browser.press("Close");
+    on(browser, "tablet-2").press("Reports");
+    browser.press("Thickness measurement");
+    browser.field("/readings/0/measured");
+
+    flip(browser, "tablet-1");
+    browser.field("/gauge/serial").sendKeys("G-7");
+    flip(browser, "tablet-2");
+    browser.press("Add reading");
+    browser.field("/readings/1/point").sendKeys("Frame 13");
+    browser.field("/readings/1/measured").sendKeys("10.2");
+    flip(browser, "tablet-2");
+    flip(browser, "tablet-1");
+    eventually(
+        () ->
+            assertThat(browser.field("/readings/1/measured").getDomProperty("value"))
+                .isEqualTo("10.2"));
+
+    flip(browser, "tablet-2");
+    browser.awaitText(".sync", "Working offline");
+    browser.field("/readings/0/measured").sendKeys(Keys.chord(Keys.CONTROL, "a"), "7.9");
+    on(browser, "tablet-1").press("Sign off");
+    browser.press("Sign this version");
+    browser.awaitText(".sign-off h2", "Signed off");
+    flip(browser, "tablet-2");
+    browser.awaitText(".sign-off", "Amended since");
+    assertThat(browser.field("/notes").isEnabled()).isFalse();
+    browser.press("Amend report");
+    browser.field("/notes").sendKeys("Scale removed.");
+    awaitNotes(on(browser, "tablet-1"), "Scale removed.");
+    browser.press("Sign off");
+    browser.awaitText("dialog", "Reading 1 (Frame 12), measured: 11.5 mm → 7.9 mm");
+    browser.field("reason").sendKeys("Measured again");
+    browser.screenshot("demo-amended");
+    browser.press("Sign this version");
+    browser.awaitText(".sign-off", "Reason: Measured again");
+    browser.press("Issue");
+
+    Path issued = dir.resolve("Thickness measurement.html");
+    eventually(() -> assertThat(issued).content().contains(">7.9<", ">10.2<", "</html>"));
+    String verify = " Thickness*.html | blindrelay doc verify --org " + organization;
+    assertThat(new Shell(dir).ok("cat" + verify)).contains("signed it off as tablet-1");
+    new Shell(dir).fails(Exit.FAILED, "sed 's/>7.9</>11.5</'" + verify, "was changed");
   }
 
   private static Browser on(Browser browser, String tablet) {

@@ -20,7 +20,12 @@ class DemoTest {
   void showsOneMergedReportOnThreeTabletsAndCleansUp() throws IOException {
     Files.createDirectory(dir.resolve("tmp"));
     String story = new Shell(dir).ok(DEMO);
-    assertThat(story).contains("kill -9", "ciphertext", "Rudder anode worn out");
+    assertThat(story)
+        .contains(
+            "kill -9",
+            "ciphertext",
+            "Rudder anode worn out",
+            "sees 11.5 as signed, and 7.9 as an amendment");
     assertThat(story.lines().filter(line -> line.matches(" +defects +3"))).hasSize(3);
     assertNothingIsLeft(story);
   }

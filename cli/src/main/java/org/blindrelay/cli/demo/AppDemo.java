@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,8 @@ import org.blindrelay.server.LocalCluster;
 /** Two tablets, each serving the real app, and a page that shows them beside the host's view. */
 public final class AppDemo implements AutoCloseable {
   private static final String PAGES = "/org/blindrelay/cli/demo/web";
+
+  private static final String APPROVER = "tablet-1";
 
   private record Tablet(String name, String link, boolean online) {}
 
@@ -61,6 +64,11 @@ public final class AppDemo implements AutoCloseable {
     return folder;
   }
 
+  /** The organization's public file, against which issued reports verify. */
+  public Path organizationFile() {
+    return dir.resolve("org.json");
+  }
+
   private void setUp() throws IOException {
     sandbox.start("Tidewater", LocalCluster.Options.defaults());
     Space space = sandbox.admin().createSpace(Survey.SPACE);
@@ -69,7 +77,10 @@ public final class AppDemo implements AutoCloseable {
           .asMap()
           .forEach((name, report) -> space.document(name).put(report.getAsJsonObject()));
     }
-    addTablet(space, "tablet-1");
+    for (String name : List.of("thickness", "safety-checklist")) {
+      space.forms().publish(Certificate.exampleForm(name));
+    }
+    addTablet(space, APPROVER);
     addTablet(space, "tablet-2");
 
     LiveHostView host = new LiveHostView(sandbox, space.id(), dir.resolve("store-copy"));
@@ -82,11 +93,15 @@ public final class AppDemo implements AutoCloseable {
     List<String> frames = apps.values().stream().map(app -> app.server().url()).toList();
     server.start(new Pages(List.of(PAGES, Pages.APP), List.of(), frames), routes);
     folder.announce(server);
+    Files.writeString(organizationFile(), sandbox.admin().organizationJson());
   }
 
   private void addTablet(Space space, String name) {
     Device device = sandbox.enrol(name, DeviceOptions.defaults());
     space.add(name, Role.WRITER);
+    if (name.equals(APPROVER)) {
+      space.appointApprover(name);
+    }
     Sandbox.sync(sandbox.admin(), SyncOptions.defaults());
     Sandbox.sync(device, SyncOptions.defaults());
     App.Options framed = new App.Options(0, true, List.of(server.url()));

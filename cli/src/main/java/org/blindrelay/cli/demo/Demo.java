@@ -69,6 +69,8 @@ public final class Demo {
     meetInTheMess(tablets.get(2), tablets.get(1));
     returnToPort();
     Hash rating = compareReports();
+    new Certificate(narrator, sandbox.admin(), tablets.get(1).device(), tablets.get(2).device())
+        .play();
     showTheHost(saboteur.victim(), space, rating);
   }
 

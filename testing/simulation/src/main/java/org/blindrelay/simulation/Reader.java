@@ -58,6 +58,7 @@ final class Reader {
       if (isMember(run, place.space()) && open(run, place).exists()) {
         shown = new Shown(open(run, place).read(), offers(run, place));
         shown.value().remove(Writer.SLIP);
+        SignOffClaims.check(run, open(run, place));
       }
     } catch (StoreException e) {
       throw e;

@@ -22,6 +22,7 @@ final class Writer {
   private static final int GROUPS = 7;
 
   private static final int EDITS_PER_SLIP = 11;
+  private static final int EDITS_PER_SIGN_OFF = 5;
 
   /** Written and undone with no mark, so a device may have the one change without the other. */
   static final String SLIP = "slip";
@@ -40,6 +41,9 @@ final class Writer {
     world.edits.made(edit, document.edit(transaction -> write(transaction, edit.mark(), where)));
     run.image.ownEdits().add(edit);
     world.note("edit", run.tablet() + " " + edit.mark() + " in " + place.space().brief());
+    if (where % EDITS_PER_SIGN_OFF == 0) {
+      SignOffClaims.sign(run, document);
+    }
     if (where % EDITS_PER_SLIP == 0) {
       slip(run, document, edit.mark());
     }

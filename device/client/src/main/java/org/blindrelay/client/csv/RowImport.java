@@ -1,5 +1,6 @@
 package org.blindrelay.client.csv;
 
+import java.util.concurrent.Executor;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.format.FormatException.check;
 
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One file's rows, each of which updates the object that has its key. It keeps the tally. */
 final class RowImport {
   private static final int MAX_QUOTED_CHARACTERS = 40;
+private static final int ROWS_AT_ONCE = 256;
 
   /** {@code path} is empty for a column with no heading. */
   private record Column(String heading, List<String> path, @Nullable Field field) {}
@@ -38,7 +40,8 @@ final class RowImport {
   private final int keyColumn;
   private final List<ImportResult.Problem> problems = new ArrayList<>();
   private final List<Difference> preview = new ArrayList<>();
-  private long added;
+  private final Map<String, Long> lineOfKey = new HashMap<>();
+private long added;
   private long changed;
   private long unchanged;
   private long refused;
@@ -116,25 +119,34 @@ final class RowImport {
     return Cells.unguard(Sheet.tidy(Cells.write(key)));
   }
 
-  /** Gives the action each row's key and cells. If it refuses one, the others go on. */
-  void forEach(BiConsumer<String, List<String>> action) {
-    Map<String, Long> lines = new HashMap<>();
+  /**
+   * Gives the action each row's key and cells. If it refuses one, the others go on.
+   *
+   * @param together runs the actions of some rows, as in one transaction
+   */
+  void forEach(Executor together, BiConsumer<String, List<String>> action) {
+    List<Runnable> batch = new ArrayList<>();
+    Runnable flush = () -> { together.execute(() -> batch.forEach(Runnable::run)); batch.clear(); };
     sheet.forEachRow(
         (cells, line) -> {
-          try {
-            String key = keyColumn < cells.size() ? cells.get(keyColumn) : "";
-            check(!key.isEmpty(), "it has no key");
-            Column column = columns.get(keyColumn);
-            key = comparable(value(column, key, null));
-            Long first = lines.putIfAbsent(key, line);
-            check(first == null, "line " + first + " has the same key; keep one");
-            action.accept(key, cells);
-          } catch (FormatException | WholeDocument.Untouched e) {
-            if (refused++ < ImportResult.MAX_PROBLEMS) {
-              problems.add(new ImportResult.Problem(line, String.valueOf(e.getMessage())));
-            }
-          }
+          batch.add(() -> take(cells, line, action));
+          if (batch.size() == ROWS_AT_ONCE) { flush.run(); }
         });
+    flush.run();
+  }
+
+  private void take(List<String> cells, long line, BiConsumer<String, List<String>> action) {
+    try {
+      check(keyColumn < cells.size() && !cells.get(keyColumn).isEmpty(), "it has no key");
+      String key = comparable(value(columns.get(keyColumn), cells.get(keyColumn), null));
+      Long first = lineOfKey.putIfAbsent(key, line);
+      check(first == null, "line " + first + " has the same key; keep one");
+      action.accept(key, cells);
+    } catch (FormatException | WholeDocument.Untouched e) {
+      if (refused++ < ImportResult.MAX_PROBLEMS) {
+        problems.add(new ImportResult.Problem(line, String.valueOf(e.getMessage())));
+      }
+    }
   }
 
   /** A copy of an object with a row's cells written in. An empty cell leaves its place alone. */

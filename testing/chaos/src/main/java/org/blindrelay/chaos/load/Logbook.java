@@ -14,11 +14,14 @@ import org.blindrelay.chaos.record.RecordFile;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;
+import org.blindrelay.client.SignOff;
+import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
 
 /**
  * One document, in a space of its own, that is long enough to have published snapshots. Two writers
@@ -62,6 +65,7 @@ final class Logbook implements AutoCloseable {
     Space space = admin.createSpace(NAME);
     WRITERS.forEach(writer -> space.add(writer, Role.WRITER));
     space.add(READER, Role.READER);
+    space.appointApprover(WRITERS.get(0));
     space.unfollow();
   }
 
@@ -119,8 +123,24 @@ final class Logbook implements AutoCloseable {
   private void work(Device writer, Random random) {
     if (!writer.spaces().isEmpty()) {
       write(writer, random.nextInt(MAX_ENTRIES_A_STEP));
+      signOnce(logbook(writer));
     }
     sync(writer, Extra.pick(Extra.LIMITS, random));
+  }
+
+  /** The reason is the value's digest, so that every reader can check the signed version. */
+  private static void signOnce(Document logbook) {
+    SignOffs signOffs = logbook.signOffs();
+    if (logbook.warnings().isEmpty()
+        && logbook.exists()
+        && signOffs.maySign()
+        && signOffs.list().isEmpty()) {
+      signOffs.sign(logbook.heads(), digestOf(logbook.read()));
+    }
+  }
+
+  private static String digestOf(JsonObject value) {
+    return new Encoder().string(value.toString()).hash().toString();
   }
 
   private void write(Device writer, int entries) {
@@ -174,6 +194,12 @@ final class Logbook implements AutoCloseable {
       for (SnapshotInfo snapshot : logbook(device).snapshots()) {
         if (snapshot.verdict() == SnapshotInfo.Verdict.FALSE) {
           wrong.add("a snapshot by " + snapshot.author() + " as false");
+        }
+      }
+      SignOffs signOffs = logbook(device).signOffs();
+      for (SignOff each : signOffs.list()) {
+        if (each.withdrawn() || !digestOf(signOffs.read(each.id()).value()).equals(each.reason())) {
+          wrong.add("a sign-off as void, or as that of another version");
         }
       }
       note(device, "complete sync", wrong);

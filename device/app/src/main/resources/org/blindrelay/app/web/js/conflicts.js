@@ -1,8 +1,7 @@
 // Edits that shipmates made without seeing each other's, and that do not add up.
 
 import { h, icon, redraw, sheet } from './dom.js';
-import { asText, captionOf, findingLabel, labelOf, wordsOf } from './layout.js';
-import { isObject } from './patch.js';
+import { captionOf, fieldAt, labelOf, rowLabel, wordsOf } from './layout.js';
 import { preview } from './photos.js';
 import { differingWords } from './text.js';
 
@@ -12,7 +11,9 @@ const CONTEXT = 40;
 const KINDS = {
   value: ({ pointer, values }, editor) => ({
     title: `${labelOf(pointer, editor.value)}: entries differ`,
-    options: values.map((entry) => signed(entry.removed ? 'Removed' : wordsOf(entry.value), entry)),
+    options: values.map((entry) =>
+      signed(entry.removed ? 'Removed' : wordsOf(entry.value, fieldAt(pointer, editor.value)), entry),
+    ),
   }),
 
   text({ pointer, values }, editor) {
@@ -37,14 +38,14 @@ const KINDS = {
   },
 
   removed({ pointer, index, values }, editor) {
-    const isFinding = pointer === '/findings/-';
+    const field = fieldAt(pointer, editor.value);
     const whole = values.findLast((entry) => !entry.removed)?.value;
     const isPhoto = pointer.startsWith('attachment:');
     const place = () => (isPhoto ? captionOf(whole) : labelOf(pointer, editor.value));
-    const label = isFinding ? findingLabel(index, whole) : place();
+    const label = field?.kind === 'row' ? rowLabel(field.list, index, whole) : place();
     const outcome = ({ value, removed, author }, i) => {
       if (removed) return option(i === 0 ? 'Leave it out' : 'Remove it', `removed by ${author}`);
-      const content = isFinding ? findingInWords(value) : wordsOf(value);
+      const content = wordsOf(value, field);
       return option(`${i === 0 ? 'Keep' : 'Bring back'}: ${content}`, `edited by ${author}`);
     };
     return { title: `${label}: removed while it was being edited`, options: values.map(outcome) };
@@ -66,13 +67,6 @@ function option(content, detail) {
 
 function signed(content, { author }) {
   return option(content, `by ${author}`);
-}
-
-function findingInWords(finding) {
-  if (!isObject(finding)) return wordsOf(finding);
-  const { text, location, severity, closed } = finding;
-  const facts = [asText(text), asText(location), severity && wordsOf(severity)];
-  return [...facts, closed === true && 'Rectified'].filter(Boolean).join(' · ');
 }
 
 function conflictCards(editor) {

@@ -1,6 +1,6 @@
 // Says in the form's words how two versions of a report differ.
 
-import { captionOf, findingLabel, findingsOf, isSharedText, labelOf, wordsOf } from './layout.js';
+import { captionOf, fieldAt, hasRows, isSharedText, labelOf, rowLabel, wordsOf } from './layout.js';
 import { childOf, isObject } from './patch.js';
 import { clip, differingWords } from './text.js';
 
@@ -22,20 +22,21 @@ export function differences(before, after) {
 function between(pointer, was, is, report) {
   const both = (test) => [was, is].every((value) => value === undefined || test(value));
   if (JSON.stringify(was) === JSON.stringify(is)) return [];
-  if (pointer === '/findings' && both(Array.isArray)) return findings(was ?? [], report);
+  const field = fieldAt(pointer, report);
+  if (hasRows(field) && both(Array.isArray)) return rows(pointer, was ?? [], is ?? [], report);
   if (both(isObject)) {
     const [a, b] = [was, is].map((object) => new Map(Object.entries(object ?? {})));
     return [...new Set([...a.keys(), ...b.keys()])].flatMap((key) =>
       between(childOf(pointer, key), a.get(key), b.get(key), report),
     );
   }
-  const isText = isSharedText(pointer) && both((value) => typeof value === 'string');
-  const change = isText ? rewording(was ?? '', is ?? '') : replacement(was, is);
+  const isText = isSharedText(pointer, report) && both((value) => typeof value === 'string');
+  const change = isText ? rewording(was ?? '', is ?? '') : replacement(was, is, field);
   return change ? [`${labelOf(pointer, report)}: ${change}`] : [];
 }
 
-function replacement(was, is) {
-  const [from, to] = [was, is].map((value) => clip(wordsOf(value ?? '')));
+function replacement(was, is, field) {
+  const [from, to] = [was, is].map((value) => clip(wordsOf(value ?? '', field)));
   return (was ?? '') === '' ? to : `${from} → ${to}`;
 }
 
@@ -45,23 +46,23 @@ function rewording(was, is) {
   return (to && `added “${to}”`) || (from && `removed “${from}”`);
 }
 
-function findings(before, report) {
-  const after = findingsOf(report);
+function rows(pointer, before, after, report) {
+  const list = fieldAt(pointer, report);
   const origins = pair(before, after);
   const kept = new Set(origins);
   const stayed = origins.filter((origin) => origin !== undefined);
   return [
-    ...before.flatMap((item, i) => (kept.has(i) ? [] : `Removed ${findingLabel(i, item)}`)),
+    ...before.flatMap((item, i) => (kept.has(i) ? [] : `Removed ${rowLabel(list, i, item)}`)),
     ...after.flatMap((item, i) =>
       origins[i] === undefined
-        ? `Added ${findingLabel(i, item)}`
-        : between(`/findings/${i}`, before[origins[i]], item, report),
+        ? `Added ${rowLabel(list, i, item)}`
+        : between(`${pointer}/${i}`, before[origins[i]], item, report),
     ),
-    stayed.some((origin, i) => origin < stayed[i - 1]) && 'Reordered the findings',
+    stayed.some((origin, i) => origin < stayed[i - 1]) && `Reordered the ${list.title.toLowerCase()}`,
   ];
 }
 
-/** For each finding, the index that it had: of an equal one, or else of one with its id, or none. */
+/** For each row, the index that it had: of an equal one, or else of one with its id, or none. */
 function pair(before, after) {
   const origins = after.map(() => undefined);
   const taken = new Set();

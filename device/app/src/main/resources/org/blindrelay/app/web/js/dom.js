@@ -71,6 +71,20 @@ export function button(classes, label, onclick, symbol) {
   );
 }
 
+/** A reader's form is disabled, and so is every real button in it. */
+export function enabledButton(selector, onclick, ...children) {
+  const onkeydown = (event) => {
+    if (event.key !== 'Enter' && event.key !== ' ') return;
+    event.preventDefault();
+    onclick();
+  };
+  return h(selector, { role: 'button', tabindex: 0, onclick, onkeydown }, ...children);
+}
+
+export function link(label, onclick) {
+  return enabledButton('a.link', onclick, label);
+}
+
 export function iconButton(label, symbol, onclick) {
   return h(
     'button.icon-only',

@@ -7,7 +7,7 @@
 import { call, path } from './api.js';
 import { Draft, photosOf } from './drafts.js';
 import { Outbox } from './outbox.js';
-import { apply, isObject, parentOf, valueAt } from './patch.js';
+import { apply, copyOf, isObject, parentOf, valueAt } from './patch.js';
 import { Steps } from './steps.js';
 import { asInField, fromField, spliceFromField } from './text.js';
 import { aboutLostPhoto, pinned, send } from './writes.js';
@@ -40,6 +40,14 @@ export class Editor extends EventTarget {
   attachments = [];
   held = [];
   warnings = [];
+  /** The report's state as to sign-offs, the list of them, and whether this device may sign. */
+  signOff = 'unsigned';
+  signOffs = [];
+  maySign = false;
+  /** Where the report broke its form when it was last checked. */
+  problems = [];
+  /** Whether it only shows an earlier version. */
+  isPast = false;
   /** As the device last gave it, or would now. It says nothing of the outbox. */
   status = 'on_device';
   /** False until there is something to show. */
@@ -74,6 +82,8 @@ export class Editor extends EventTarget {
   /** Whether the field with the focus shows the user's side of a conflict, and not the value. */
   isTypingAside = () => false;
   #undoTimer;
+  /** How many sign-offs there were when the user chose to amend the report. */
+  #amendsAfter = 0;
   #drafted = 0;
   #base = { seen: [] };
   #edits = 0;
@@ -135,7 +145,7 @@ export class Editor extends EventTarget {
   /** The report with all that the user has typed, also beside conflicts. */
   get asTyped() {
     const operations = [...this.#asides].map(([path, value]) => ({ op: 'replace', path, value }));
-    return operations.reduce((value, each) => apply(value, each), structuredClone(this.value));
+    return operations.reduce((value, each) => apply(value, each), copyOf(this.value));
   }
 
   /** Types on in an entry that a shipmate has overwritten, which leaves their conflict open. */
@@ -167,7 +177,8 @@ export class Editor extends EventTarget {
 
   /** The side of a conflict that an entry from {@link typeLine} has become, if it has. */
   rivalOf(pointer, entry) {
-    return entry && this.conflictAt(pointer)?.values.find(({ value }) => value === entry.text);
+    const isOwn = ({ value }) => JSON.stringify(value) === JSON.stringify(entry.text);
+    return entry && this.conflictAt(pointer)?.values.find(isOwn);
   }
 
   edit(operation, isTyping = false) {
@@ -292,6 +303,21 @@ export class Editor extends EventTarget {
       this.remark(aboutLostPhoto(write.photo));
       outbox.drop(write);
     }
+  }
+
+  /** Whether it is signed, and the user has not chosen to amend it. */
+  get isSigned() {
+    return ['signed', 'amended'].includes(this.signOff) && this.signOffs.length > this.#amendsAfter;
+  }
+
+  amend(isSo = true) {
+    this.#amendsAfter = isSo ? this.signOffs.length : 0;
+    if (isSo) this.#announce();
+  }
+
+  /** The heads of what is on the screen, or null while the device lacks some of that. */
+  get versionShown() {
+    return this.outbox.isEmpty && this.#asides.size === 0 ? this.#base.seen : null;
   }
 
   /** Whether a further edit would be misplaced, refused, or kept by nothing but this page. */
@@ -423,6 +449,8 @@ export class Editor extends EventTarget {
       const { value, conflicts, held, warnings, status } = answer;
       const attachments = answer.attachments.map((name) => [name, answer.attachment_ids[name]]);
       Object.assign(this, { value, conflicts, attachments, held, warnings, status });
+      const { sign_off: signOff, sign_offs: signOffs, may_sign: maySign } = answer;
+      Object.assign(this, { signOff, signOffs, maySign });
       this.#base = { seen: answer.heads };
       this.#asides.clear();
       this.#isUndoing = false;

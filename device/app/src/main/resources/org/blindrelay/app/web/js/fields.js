@@ -1,18 +1,73 @@
 // Form controls bound to places in a report. Each is an element and an update() that redraws it.
-// `place` is a function, since a finding's index changes as shipmates add and remove others.
+// `place` is a function, since a row's index changes as shipmates add and remove others.
 
-import { h } from './dom.js';
+import { parse } from './api.js';
+import { button, h, iconButton, redraw } from './dom.js';
 import { holdKeysAfterUndo } from './keys.js';
-import { asText } from './layout.js';
+import { asText, captionOf, headingOf, rowsAt } from './layout.js';
+import { photoPicker, preview } from './photos.js';
 import { asInField, moveCaret } from './text.js';
 
+const MAX_SEGMENTS = 4;
+const DATE_PAUSE_MS = 600;
+/** The choices that the style sheet has colours for. */
+const TONES = ['good', 'monitor', 'defect', 'minor', 'major', 'critical'];
+
 let groups = 0;
+
+/** The control for one of a form's fields, with what the form's check says of it. */
+export function control(editor, place, field, { classes = '', inGrid = false }) {
+  const label = headingOf(field);
+  const options = { hint: field.hint || (classes === '.title' ? label : limitsOf(field)), classes };
+  const isLong = inGrid || field.choices.length > MAX_SEGMENTS;
+  const { element, update } = {
+    line: () => lineField(editor, place, label, options),
+    number: () => lineField(editor, place, label, { ...options, read: numberOf }),
+    text: () => textField(editor, place, label, { ...options, lines: 2 }),
+    date: () => dateField(editor, place, label),
+    check: () => checkField(editor, place, label),
+    choice: () => (isLong ? menuField : choiceField)(editor, place, label, field.choices),
+    photos: () => photosField(editor, place, label, options),
+  }[field.kind]();
+  const note = problemNote(editor, place);
+  element.querySelector('span').append(note.element);
+  const updateAll = () => {
+    update();
+    const isWrong = note.update();
+    element.classList.toggle('invalid', isWrong);
+    const isUsed = !['', '[]'].includes(asText(editor.get(place()))) || element.matches(':focus-within');
+    element.hidden = field.conditional && !isWrong && !isUsed;
+  };
+  return { element, update: updateAll };
+}
+
+/** Says how a place breaks the form. Its update() returns whether it does. */
+export function problemNote(editor, place) {
+  const element = h('em.rule');
+  const update = () => {
+    const problem = editor.problems.find(({ pointer }) => pointer === place());
+    element.textContent = problem ? ` ${problem.message}` : '';
+    return problem !== undefined;
+  };
+  return { element, update };
+}
+
+function limitsOf({ minimum, maximum }) {
+  return minimum === null || maximum === null ? '' : `${asText(minimum)} to ${asText(maximum)}`;
+}
+
+/** What is no number is kept as it was typed, and the form's check then says so. */
+function numberOf(text) {
+  const [, sign, whole, fraction] = text.trim().match(/^(-?)0*(\d{0,100})(?:[.,](\d{0,100}))?$/) ?? [];
+  if (sign === undefined || !/\d/.test(text)) return text;
+  return parse(`${sign}${whole || 0}${fraction ? `.${fraction}` : ''}`);
+}
 
 /**
  * Text of several lines, which shipmates can type together. If one overwrites it meanwhile, the
  * user's own version carries on until the field is left: a key must not settle that conflict.
  */
-export function textField(editor, place, label, { lines, ...options }) {
+function textField(editor, place, label, { lines, ...options }) {
   let entry = null;
   let isAside = false;
   let hasTyped = false;
@@ -48,18 +103,26 @@ export function textField(editor, place, label, { lines, ...options }) {
 }
 
 /** One line is one value: shipmates who both fill it in get a conflict, never a blend. */
-export function lineField(editor, place, label, options) {
+function lineField(editor, place, label, { read, ...options }) {
   let entry = null;
-  const input = h('input', {
-    oninput: () => (entry = editor.typeLine(place(), input.value.toWellFormed(), entry)),
+  const typed = () => (read ?? String)(input.value.toWellFormed());
+  // Only a text area wraps a long title.
+  const input = h(options.classes === '.title' ? 'textarea' : 'input', {
+    rows: options.classes === '.title' && 1,
+    inputmode: read && 'decimal',
+    onkeydown: (event) => event.key === 'Enter' && !event.isComposing && event.preventDefault(),
+    oninput: () => (entry = editor.typeLine(place(), typed(), entry)),
     onblur: () => {
       entry = null;
       update();
     },
   });
   const field = typedField(editor, place, label, input, options);
-  const update = () =>
-    field.show(editor.rivalOf(place(), entry) ? entry.text : asText(editor.get(place())));
+  const update = () => {
+    const text = asText(editor.rivalOf(place(), entry) ? entry.text : editor.get(place()));
+    // "11," is stored as 11, but must stay as it is until the next digit.
+    field.show(entry && text === asText(typed()) ? input.value : text);
+  };
   return { element: field.element, update };
 }
 
@@ -87,51 +150,111 @@ function markDispute(element, editor, pointer) {
   element.classList.toggle('disputed', editor.conflictAt(pointer) !== undefined);
 }
 
-export function dateField(editor, pointer, label) {
+function dateField(editor, place, label) {
   let isHalfTyped = false;
+  let isTyping = false;
   let entry = null;
+  let timer;
   const input = h('input', {
     type: 'date',
-    name: pointer,
     // A browser reports a date after each digit, so 2027 comes as the years 2, 20 and 202 first.
     onchange: () => {
-      isHalfTyped = input.value.startsWith('0') || input.validity.badInput;
-      if (!isHalfTyped || document.activeElement !== input) store();
+      const isWhole = !input.value.startsWith('0') && !input.validity.badInput;
+      clearTimeout(timer);
+      isHalfTyped = true;
+      if (document.activeElement !== input || (isWhole && !isTyping)) finish();
+      else if (isWhole) timer = setTimeout(finish, DATE_PAUSE_MS);
     },
     // Like a word that is being composed, a part of a date is an edit of the version before it.
-    onkeydown: ({ key }) => /^\d$/.test(key) && editor.setComposing(true),
+    onkeydown: ({ key }) => {
+      if (!/^\d$/.test(key)) return;
+      isTyping = true;
+      editor.setComposing(true);
+    },
     onkeyup: () => editor.setComposing(isHalfTyped || input.validity.badInput),
+    onpointerdown: () => (isTyping = false),
+    onfocus: () => addEventListener('beforeunload', finish, true),
     onblur: () => {
-      if (isHalfTyped) store();
-      editor.setComposing(false);
+      removeEventListener('beforeunload', finish, true);
+      finish();
       entry = null;
       update();
     },
   });
-  const store = () => {
+  const finish = () => {
+    clearTimeout(timer);
+    const isNew = isHalfTyped && input.value !== shown();
     isHalfTyped = false;
-    if (input.value !== shown()) entry = editor.typeLine(pointer, input.value, entry);
+    if (isNew) entry = editor.typeLine(place(), input.value, entry);
+    editor.setComposing(false);
   };
-  const shown = () => (editor.rivalOf(pointer, entry) ? entry.text : editor.get(pointer));
+  const shown = () => (editor.rivalOf(place(), entry) ? entry.text : editor.get(place()));
   const element = h('label.field', {}, h('span', {}, label), input);
   const update = () => {
     const date = asText(shown());
+    input.name = place();
     if (input.value !== date && !isHalfTyped) input.value = date;
-    markDispute(element, editor, pointer);
+    markDispute(element, editor, place());
   };
   return { element, update };
 }
 
-export function choiceField(editor, place, label, choices) {
+function menuField(editor, place, label, choices) {
+  const other = h('option', { value: '' });
+  const options = choices.map((choice) => h('option', { value: choice.value }, choice.label));
+  const menu = h('select', { onchange: () => editor.set(place(), menu.value) }, other, options);
+  const element = h('label.field', {}, h('span', {}, label), menu);
+  const update = () => {
+    const text = asText(editor.get(place()));
+    const index = choices.findIndex(({ value }) => value === text) + 1;
+    menu.name = place();
+    redraw(other, index === 0 && text, () => index === 0 && text);
+    // As an attribute too, so that the printed copy has it.
+    [...menu.options].forEach((option, i) => option.toggleAttribute('selected', i === index));
+    if (menu.selectedIndex !== index) menu.selectedIndex = index;
+    markDispute(element, editor, place());
+  };
+  return { element, update };
+}
+
+/** The names of the attachments that belong to one item. */
+function photosField(editor, place, label, { classes }) {
+  const photos = h('div');
+  const problem = h('p.problem', { role: 'alert' });
+  const picker = photoPicker(editor, problem, (name) => {
+    if (!Array.isArray(editor.get(place()))) editor.set(place(), []);
+    editor.edit({ op: 'add', path: `${place()}/-`, value: name });
+  });
+  const photo = ([name, isAttached], index) => {
+    const remove = () => {
+      editor.edit({ op: 'remove', path: `${place()}/${index}` });
+      editor.detach(name);
+    };
+    const caption = h('small', {}, captionOf(name));
+    const remover = iconButton('Remove photo', 'trash', remove);
+    return h('div.item-photo', {}, isAttached && preview(editor, name), caption, remover);
+  };
+  const adder = button('add', 'Add photo', () => picker.click(), 'camera');
+  const all = h('div.item-photos', {}, photos, adder, picker);
+  const update = () => {
+    const attached = new Map(editor.attachments);
+    const names = rowsAt(editor.value, place()).map((name) => [asText(name), attached.get(name)]);
+    picker.name = place();
+    redraw(photos, names, () => names.map(photo));
+  };
+  return { element: h(`div.field${classes}`, {}, h('span', {}, label), all, problem), update };
+}
+
+function choiceField(editor, place, label, choices) {
   const name = `choice-${groups++}`;
   const choose = (value) => {
     if (editor.get(place()) !== value || editor.conflictAt(place())) editor.set(place(), value);
   };
-  const inputs = Object.keys(choices).map((value) =>
+  const inputs = choices.map(({ value }) =>
     h('input', { type: 'radio', name, value, onclick: () => choose(value) }),
   );
-  const options = inputs.map((input) =>
-    h(`label.${input.value}`, {}, input, h('span', {}, choices[input.value])),
+  const options = choices.map(({ value, label: words }, i) =>
+    h(TONES.includes(value) ? `label.${value}` : 'label', {}, inputs[i], h('span', {}, words)),
   );
   const other = h('small');
   const element = h(
@@ -149,7 +272,7 @@ export function choiceField(editor, place, label, choices) {
   return { element, update };
 }
 
-export function checkField(editor, place, label) {
+function checkField(editor, place, label) {
   const input = h('input', {
     type: 'checkbox',
     onchange: () => editor.set(place(), input.checked),

@@ -28,7 +28,8 @@ export function showHistory(editor, canWrite) {
         'GET',
         `${editor.path('history')}?skip=${fetched}&limit=${REVISIONS}`,
       );
-      if (!timeline) [timeline, heads, total] = [new Timeline(page.tips), page.heads, page.total];
+      if (!timeline)
+        [timeline, heads, total] = [new Timeline(page.tips, editor.value), page.heads, page.total];
       timeline.add(page.revisions);
       fetched += page.revisions.length;
       if (fetched >= page.total) break;
@@ -55,7 +56,7 @@ export function showHistory(editor, canWrite) {
     const at = (changes) => versions[keys.indexOf(changes.join())];
     for (const row of rows) {
       const found = row.before.length > 0 ? differences(at(row.before), at(row.after)) : [];
-      described.set(keyOf(row), found.length > 0 ? found : [summarize(row.revisions[0])]);
+      described.set(keyOf(row), found.length > 0 ? found : [summarize(row.revisions[0], editor)]);
     }
   }
 
@@ -83,10 +84,7 @@ export function showHistory(editor, canWrite) {
 
   async function showVersion(row, isPresent) {
     const [version, present] = await versionsAt([row.version, heads]);
-    const past = new Editor(editor.space, editor.name);
-    past.value = version.value;
-    const form = reportForm(past, { below: [photoNames(version.attachments)] });
-    form.element.disabled = true;
+    const form = pastForm(editor, version);
     const goBack = () => {
       editor.goBack(row.version, heads);
       dialog.close();
@@ -123,6 +121,14 @@ export function showHistory(editor, canWrite) {
   showList().catch(fail);
 }
 
+/** A form that shows an earlier version, and cannot be edited. */
+export function pastForm({ space, name }, { value, attachments }) {
+  const past = Object.assign(new Editor(space, name), { value, isPast: true });
+  const form = reportForm(past, { below: [photoNames(attachments)] });
+  form.element.disabled = true;
+  return form;
+}
+
 function first(most, all) {
   return all.length <= most
     ? all
@@ -141,9 +147,9 @@ function photoNames(names) {
 }
 
 /** For a change that shows no difference, such as one that is held. */
-function summarize({ summary, dependencies }) {
+function summarize({ summary, dependencies }, { value }) {
   if (dependencies.length === 0) return 'Created the report';
-  const phrase = (whole, verb, pointer) => `${VERBS[verb]} ${labelOf(pointer)}`;
+  const phrase = (whole, verb, pointer) => `${VERBS[verb]} ${labelOf(pointer, value)}`;
   const text = summary
     .replace(/(edit text|set|remove|insert into) (\/[^, ]*)/g, phrase)
     .replace(/\d{13}-[0-9a-f]{4} /g, '');

@@ -1,65 +1,64 @@
-// What a hull and safety report holds. To change the form, change this file.
-
-import { isObject } from './patch.js';
+// What a report's form calls its places and values.
+import { formOf } from './forms.js';
+import { isObject, valueAt } from './patch.js';
 import { clip } from './text.js';
 
-export const DETAILS = { vessel: 'Vessel', port: 'Port', inspector: 'Inspector' };
+const BLANKS = { line: '', text: '', cards: [], table: [], photos: [] };
 
-export const RATINGS = { good: 'Good', monitor: 'Monitor', defect: 'Defect' };
+export function hasRows(field) {
+  return field?.kind === 'cards' || field?.kind === 'table';
+}
 
-export const SEVERITIES = { minor: 'Minor', major: 'Major', critical: 'Critical' };
+/** The field at each step of a pointer. A row is a field of the kind "row", with its `list`. */
+function fieldsAlong(pointer, report) {
+  let field = formOf(report);
+  return pointer
+    .split('/')
+    .slice(1)
+    .map((step) => {
+      field = hasRows(field)
+        ? { kind: 'row', list: field, fields: field.fields }
+        : field?.fields.find(({ key }) => key === step);
+      return field;
+    });
+}
 
-export const CHECKLISTS = {
-  hull: {
-    title: 'Hull',
-    items: {
-      plating: 'Shell plating',
-      frames: 'Frames and welds',
-      ballast: 'Ballast tanks',
-      rudder: 'Rudder and propeller',
-    },
-  },
-  safety: {
-    title: 'Safety',
-    items: {
-      lifeboats: 'Lifeboats and rafts',
-      fire: 'Fire-fighting gear',
-      doors: 'Watertight doors',
-      alarms: 'Alarms and lighting',
-    },
-  },
-};
-
-const FINDING_PARTS = { text: 'description', closed: 'rectified' };
-const OTHERS = { title: 'Title', date: 'Date', notes: 'Notes', findings: 'Findings' };
-
-export const KNOWN_KEYS = Object.keys({ ...DETAILS, ...CHECKLISTS, ...OTHERS });
+export function fieldAt(pointer, report) {
+  return fieldsAlong(pointer, report).at(-1);
+}
 
 /** Whether people type a place together. Any other field is one value, which a write replaces. */
-export function isSharedText(pointer) {
-  return /^\/(notes|findings\/[^/]+(\/text)?)$/.test(pointer);
+export function isSharedText(pointer, report) {
+  return ['text', 'row'].includes(fieldAt(pointer, report)?.kind);
 }
 
 /** Whether the form fills a place from the keyboard. */
-export function isTyped(pointer) {
-  const isLine = ['title', ...Object.keys(DETAILS)].includes(pointer.slice(1));
-  return isLine || /^\/(notes|findings\/[^/]+\/(text|location))$/.test(pointer);
+export function isTyped(pointer, report) {
+  return ['text', 'line', 'number'].includes(fieldAt(pointer, report)?.kind);
 }
 
-export function blankReport(inspector) {
+/** Lists and texts are there from the start, so that shipmates add to the same ones. */
+function blankOf(fields) {
+  const start = (field) =>
+    field.initial ?? (field.kind === 'section' ? blankOf(field.fields) : BLANKS[field.kind]);
+  return Object.fromEntries(fields.map((field) => [field.key, start(field)]));
+}
+
+export function today() {
   const now = new Date();
-  const date = new Date(now - now.getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
-  return {
-    title: '',
-    vessel: '',
-    port: '',
-    date,
-    inspector,
-    hull: {},
-    safety: {},
-    findings: [],
-    notes: '',
-  };
+  return new Date(now - now.getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
+}
+
+export function blankReport(form, inspector) {
+  const report = { $form: form.id, ...blankOf(form.fields) };
+  const has = (key, kind) => form.fields.some((each) => each.key === key && each.kind === kind);
+  if (has('date', 'date')) report.date = today();
+  if (has('inspector', 'line')) report.inspector = inspector;
+  return report;
+}
+
+export function blankRow(list) {
+  return { id: crypto.randomUUID().slice(0, 13), ...blankOf(list.fields) };
 }
 
 /** Any value as a line of text. Other programs may have written anything anywhere. */
@@ -68,15 +67,17 @@ export function asText(value) {
 }
 
 export function titleOf(name, report) {
-  return asText(report.title) || ('title' in report ? 'Untitled report' : name);
+  const kind = report.$form && formOf(report).title;
+  return asText(report.title) || kind || ('title' in report ? 'Untitled report' : name);
 }
 
-export function findingsOf(report) {
-  return Array.isArray(report.findings) ? report.findings : [];
+export function rowsAt(report, pointer) {
+  const rows = valueAt(report, pointer);
+  return Array.isArray(rows) ? rows : [];
 }
 
 export function openFindings(report) {
-  return findingsOf(report).filter((finding) => !isObject(finding) || finding.closed !== true);
+  return rowsAt(report, '/findings').filter((each) => !isObject(each) || each.closed !== true);
 }
 
 /** A photo's name, without what the app puts before it to make it unique. */
@@ -84,34 +85,54 @@ export function captionOf(name) {
   return name.replace(/^\d{13}-[0-9a-f]{4} /, '');
 }
 
-/** A finding's number and first words, since numbers shift as others come and go. */
-export function findingLabel(index, finding) {
-  const words = clip(asText(isObject(finding) ? finding.text : finding).trim(), 30);
-  return `Finding ${index + 1}${words && ` (${words})`}`;
+export function headingOf({ title, unit }) {
+  return unit ? `${title} (${unit})` : title;
+}
+
+/** A row's number and first words, since numbers shift as others come and go. */
+export function rowLabel(list, index, row) {
+  const words = clip(asText(isObject(row) ? row[list.fields[0].key] : row).trim(), 30);
+  return `${list.row_title} ${index + 1}${words && ` (${words})`}`;
 }
 
 /** What the form calls a place in a report. */
-export function labelOf(pointer, report = {}) {
-  const [, section, item, part] = pointer.split('/');
-  if (section === 'findings' && item !== undefined) {
-    const isKnown = /^\d+$/.test(item);
-    const finding = isKnown ? findingLabel(Number(item), findingsOf(report)[item]) : 'A finding';
-    return part ? `${finding}, ${wordFor(FINDING_PARTS, part) ?? part}` : finding;
+export function labelOf(pointer, report) {
+  const fields = fieldsAlong(pointer, report);
+  const steps = pointer.split('/');
+  const depth = fields.findIndex((field) => field?.kind === 'row');
+  if (depth < 0) {
+    if (!fields.at(-1)) return pointer || 'The report';
+    const { title } = fields.at(-1);
+    const all = (each) => [each, ...each.fields.flatMap(all)];
+    const isSole = all(formOf(report)).filter((each) => each.title === title).length === 1;
+    return isSole ? title : fields.map((each) => each.title).join(', ');
   }
-  const list = wordFor(CHECKLISTS, section);
-  const label =
-    item === undefined
-      ? (list?.title ?? wordFor({ ...DETAILS, ...OTHERS }, section))
-      : list && wordFor(list.items, item);
-  return label ?? pointer;
+  const { list } = fields[depth];
+  const [index, key] = steps.slice(depth + 1);
+  const row = /^\d+$/.test(index)
+    ? rowLabel(list, Number(index), valueAt(report, steps.slice(0, depth + 2).join('/')))
+    : `A ${list.row_title.toLowerCase()}`;
+  return key ? `${row}, ${fields[depth + 1]?.title.toLowerCase() ?? key}` : row;
 }
 
-/** What the form calls a value. */
-export function wordsOf(value) {
+/** What the form calls a value of this field. */
+export function wordsOf(value, field) {
   if (typeof value === 'boolean') return value ? 'Yes' : 'No';
-  return wordFor({ ...RATINGS, ...SEVERITIES }, asText(value)) ?? (asText(value) || '(empty)');
+  if (field?.kind === 'row' && isObject(value)) return rowInWords(value, field) || '(empty)';
+  if (field?.kind === 'photos' && Array.isArray(value))
+    return value.map((name) => captionOf(asText(name))).join(', ') || '(empty)';
+  const text = asText(value);
+  const choice = field?.choices?.find((each) => each.value === text);
+  return choice?.label ?? (text ? [text, field?.unit].filter(Boolean).join(' ') : '(empty)');
 }
 
-function wordFor(words, key) {
-  return Object.hasOwn(words, key) ? words[key] : undefined;
+function rowInWords(row, { fields }) {
+  const others = Object.keys(row).filter((key) => key !== 'id');
+  const cell = (key) => {
+    const field = fields.find((each) => each.key === key);
+    if (row[key] === true) return field?.title ?? key;
+    return !['', 'false', '[]'].includes(asText(row[key])) && wordsOf(row[key], field);
+  };
+  const keys = new Set([...fields.map(({ key }) => key), ...others]);
+  return [...keys].map(cell).filter(Boolean).join(' · ');
 }

@@ -14,6 +14,8 @@ const FILTERS = {
   All: {},
   'Not saved': { not: { status: 'saved' } },
   'To decide': { has_conflicts: true },
+  Signed: { sign_off: 'signed' },
+  Amended: { sign_off: 'amended' },
   // No query finds these, so each has a call of its own.
   Held: 'held',
   Deleted: 'deleted',
@@ -80,7 +82,7 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   }
 
   async function load(asked) {
-    const wanted = { limit, select: ['title', 'vessel', 'date', 'findings'] };
+    const wanted = { limit, select: ['title', 'vessel', 'date', 'findings', '$form'] };
     const [asks, deletedOnes] = [question(), !search.value && DELETED_TOO[filter]];
     const result = await (typeof FILTERS[filter] === 'string'
       ? call('POST', path('spaces', asked, FILTERS[filter]), wanted)

@@ -5,8 +5,9 @@ import { SILENCE_MS, call, listen } from './api.js';
 import { fill, h, icon, redraw } from './dom.js';
 import { resumeDrafts } from './drafts.js';
 import { Editor } from './editor.js';
+import { chooseForm, loadBuiltInForm, loadForms } from './forms.js';
 import { indexingNotice } from './indexing.js';
-import { blankReport } from './layout.js';
+import { blankReport, today } from './layout.js';
 import { reportList } from './list.js';
 import { blockedPorts, watchFormerPorts } from './ports.js';
 import { printReportsAsText } from './print.js';
@@ -30,12 +31,14 @@ let view = null;
 let connecting = false;
 let inTouch = true;
 let isSilent = false;
+/** The space whose forms were read since the device's status last changed. */
+let formsReadIn = null;
 
 const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
 const list = reportList({
   onOpen: open,
-  onNew: create,
+  onNew: () => chooseForm(space, create),
   statusOf,
   unsent: () => unsentReports(editors).filter((each) => each.space === space),
 });
@@ -80,8 +83,15 @@ function open(name) {
   fill(pane, view?.element ?? placeholder('Choose a report, or start a new one.'));
   document.body.classList.toggle('reading', view !== null);
   rememberPlace({ space, name });
+  readForms();
   view?.editor.refresh();
   update();
+}
+
+function readForms() {
+  if (space === null || formsReadIn === space) return;
+  formsReadIn = space;
+  loadForms(space).then(update, () => {});
 }
 
 function editorOf(name) {
@@ -96,12 +106,12 @@ function newEditor(itsSpace, name) {
   return editor;
 }
 
-function create() {
-  const report = blankReport(status.device);
-  const name = newName(report.date);
+function create(form) {
+  const report = blankReport(form, status.device);
+  const name = newName(today());
   editorOf(name).create(report);
   open(name);
-  pane.querySelector('input').focus();
+  pane.querySelector('input, textarea').focus();
 }
 
 function placeholder(text) {
@@ -122,6 +132,7 @@ function showStatus(latest) {
   const isGone = (known) => !latest.spaces.some((each) => bare(each) === bare(known));
   status?.spaces.filter(isGone).forEach(({ name }) => unsent.element.after(spaceGone(name)));
   status = latest;
+  formsReadIn = null;
   inTouch = true;
   device.textContent = status.device;
   const names = status.spaces.map((each) => each.name);
@@ -177,6 +188,7 @@ async function showFirstStatus() {
   // Nothing can be typed before the browser is ready to keep it, unless that never happens.
   await Promise.race([takeUpDrafts(), new Promise((resume) => setTimeout(resume, STORAGE_MS))]);
   await lookAtFormerPorts();
+  await loadBuiltInForm();
   const place = await lastPlace();
   showStatus(await call('GET', '/v1/status'));
   sync.element.hidden = false;
@@ -237,6 +249,7 @@ for (const type of ['pointerdown', 'beforeunload', 'visibilitychange']) {
   addEventListener(type, () => editors.forEach((editor) => editor.releaseKeys()), true);
 }
 setInterval(recheck, RECHECK_MS);
+setInterval(readForms, RECHECK_MS);
 setInterval(unsent.checkOtherTabs, RECHECK_MS);
 setInterval(() => editors.forEach((editor) => editor.checkDraft()), RECHECK_MS);
 ignoreSecondTaps();

@@ -1,4 +1,5 @@
 // JSON Pointers, and the few patch operations that the form makes, applied to the page's copy.
+import { parse } from './api.js';
 
 export function isObject(value) {
   return (
@@ -22,9 +23,14 @@ export function valueAt(value, pointer) {
   return keys(pointer).reduce(child, value);
 }
 
+/** A number keeps its digits, as 7.90 does its zero. */
+export function copyOf(value) {
+  return parse(JSON.stringify(value));
+}
+
 /** Applies one operation in place, and returns the document. */
 export function apply(document, operation) {
-  const value = 'value' in operation ? JSON.parse(JSON.stringify(operation.value)) : undefined;
+  const value = 'value' in operation ? copyOf(operation.value) : undefined;
   if (operation.path === '') return value;
   const parent = valueAt(document, parentOf(operation.path));
   const key = keys(operation.path).at(-1);
@@ -48,7 +54,7 @@ export function apply(document, operation) {
   return document;
 }
 
-function keys(pointer) {
+export function keys(pointer) {
   const unescape = (key) => key.replaceAll('~1', '/').replaceAll('~0', '~');
   return pointer.split('/').slice(1).map(unescape);
 }

@@ -12,20 +12,7 @@ export function photosSection(editor) {
   const problem = h('p.problem', { role: 'alert' });
   // A tile keeps its picture, so another file under the same name needs a new one.
   const show = keyed(grid, (key) => tile(editor, JSON.parse(key)[0]));
-  const onchange = () => {
-    const files = [...picker.files];
-    const large = files.find((file) => file.size > MAX_FILE_BYTES);
-    problem.textContent = large ? `${large.name} is over 1 GB, so nothing was added.` : '';
-    if (!large) files.forEach((file) => editor.attach(uniqueName(file), file));
-    picker.value = '';
-  };
-  const picker = h('input', {
-    type: 'file',
-    accept: 'image/*',
-    multiple: true,
-    hidden: true,
-    onchange,
-  });
+  const picker = photoPicker(editor, problem);
   const adder = button('add', 'Add photo', () => picker.click(), 'camera');
   const progress = h('p.muted', { role: 'status' });
   let tiles = [];
@@ -43,12 +30,30 @@ export function photosSection(editor) {
   };
 }
 
+/** A hidden input that attaches the files that are chosen, and first tells `onName` of each. */
+export function photoPicker(editor, problem, onName) {
+  const attach = (file) => {
+    const name = uniqueName(file);
+    onName?.(name);
+    editor.attach(name, file);
+  };
+  const onchange = ({ target: picker }) => {
+    const files = [...picker.files];
+    const large = files.find((file) => file.size > MAX_FILE_BYTES);
+    problem.textContent = large ? `${large.name} is over 1 GB, so nothing was added.` : '';
+    if (!large) files.forEach(attach);
+    picker.value = '';
+  };
+  return h('input', { type: 'file', accept: 'image/*', multiple: true, hidden: true, onchange });
+}
+
 /** Cameras reuse names, and a second attachment of one name would replace the first. */
 function uniqueName(file) {
   const name = file.name
     .replace(/\p{Cc}/gu, ' ')
     .slice(-100)
-    .toWellFormed();
+    .toWellFormed()
+    .normalize();
   return `${Date.now()}-${crypto.randomUUID().slice(0, 4)} ${name}`;
 }
 

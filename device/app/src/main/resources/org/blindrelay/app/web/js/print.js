@@ -27,9 +27,13 @@ function printout(report) {
     copy
       .querySelectorAll(selector)
       .forEach((control) => control.replaceWith(h('p.entry', {}, words(control) || BLANK)));
+  // A table has only the rows in sight.
+  const grids = report.querySelectorAll('.grid');
+  copy.querySelectorAll('.grid').forEach((grid, i) => grid.replaceWith(grids[i].forPaper()));
   copy.querySelectorAll('[hidden]').forEach((element) => element.remove());
   replace('.segments', (group) => group.querySelector(':checked + span')?.textContent);
   replace('[type=checkbox]', (box) => (box.checked ? '☑' : '☐'));
+  replace('select', (menu) => menu.querySelector('[selected]').textContent);
   replace('input, textarea', (field) => field.value);
   return copy;
 }

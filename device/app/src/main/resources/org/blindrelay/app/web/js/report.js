@@ -1,11 +1,14 @@
 // The open report: its toolbar and its form.
 
+import { checker } from './checking.js';
 import { conflictsButton, conflictsSection } from './conflicts.js';
 import { button, h, iconButton, redraw } from './dom.js';
 import { reportForm } from './form.js';
+import { formOf } from './forms.js';
 import { heldNotice } from './held.js';
 import { showHistory } from './history.js';
 import { photosSection } from './photos.js';
+import { signOffSection } from './signoff.js';
 import { badge } from './status.js';
 import { aboutReport } from './warnings.js';
 
@@ -18,6 +21,8 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const state = h('span.state', { role: 'status' });
   const notes = h('div.report-notes');
   const held = heldNotice(editor, isAdmin);
+  const signOff = signOffSection(editor, canWrite);
+  const check = checker(editor, () => element.isConnected && update());
   const remove = button(
     'danger',
     'Delete report',
@@ -47,11 +52,12 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const onbeforeinput = (event) => {
     if (event.inputType.startsWith('history')) reverse(event, event.inputType === 'historyRedo');
   };
+  const page = [held.element, notes, signOff.element, form.element, signOff.button, printer, remove];
   const element = h(
     'article.report',
     { onbeforeinput },
     h('header.toolbar', {}, back, state, toDecide.element, undo, redo, past),
-    h('div.scroll', {}, h('div.page', {}, held.element, notes, form.element, printer, remove)),
+    h('div.scroll', {}, h('div.page', {}, page)),
   );
 
   function update() {
@@ -60,10 +66,10 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     const shown = editor.loaded && !absence;
     redraw(state, [shown, status], () => [shown && badge(status)]);
     form.element.hidden = printer.hidden = !shown;
-    form.element.disabled = !canWrite() || editor.isLocked;
+    form.element.disabled = !canWrite() || editor.isLocked || editor.isSigned;
     undo.disabled = form.element.disabled || editor.steps.undo.length === 0;
     redo.disabled = form.element.disabled || editor.steps.redo.length === 0;
-    remove.hidden = !shown || !canWrite();
+    remove.hidden = !shown || !canWrite() || editor.isSigned;
     const deleted = absence?.code === 'deleted';
     const contested = deleted && editor.conflicts[0];
     const [deleter, author] = contested ? contested.values.map((value) => value.author) : [];
@@ -75,6 +81,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
       : [
           editor.isOutOfReach && 'This report can be shown once the app is running again.',
           !canWrite() && 'This device can read this report, but not edit it.',
+          formOf(editor.value).isMissing && 'This report’s form has not reached this device yet.',
           // Held edits have a notice of their own.
           ...editor.warnings.filter((warning) => !/^\d+ edits? by .* held/.test(warning)),
         ];
@@ -84,6 +91,8 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
       contested && canWrite() && button('plain', 'Keep deleted', () => editor.choose(contested, 0)),
     ]);
     held.update();
+    signOff.update(shown);
+    check();
     form.update();
     toDecide.update(form.element.disabled);
   }
@@ -91,6 +100,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const dispose = () => {
     removeEventListener('keydown', onkeydown);
     editor.endUndo();
+    editor.amend(false);
     editor.setComposing(false);
     form.dispose();
   };

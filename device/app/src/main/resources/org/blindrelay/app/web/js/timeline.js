@@ -12,7 +12,9 @@ export class Timeline {
   #awaited;
   #apart = new Set();
 
-  constructor(heads) {
+  /** The `report` says which form's fields are typed in. */
+  constructor(heads, report) {
+    this.report = report;
     this.heads = heads;
     this.#awaited = new Set(heads);
   }
@@ -62,7 +64,8 @@ export class Timeline {
     const followers = new Map();
     for (const revision of this.#revisions) {
       let run = followers.get(revision.id);
-      if (run && !this.#apart.has(revision.id) && isOneSpell(run[0], revision)) run.push(revision);
+      const goesOn = run && isOneSpell(run[0], revision, this.report);
+      if (goesOn && !this.#apart.has(revision.id)) run.push(revision);
       else runs.push((run = [revision]));
       for (const id of revision.dependencies) {
         followers.set(id, followers.has(id) || revision.dependencies.length > 1 ? null : run);
@@ -72,12 +75,12 @@ export class Timeline {
   }
 }
 
-function isOneSpell(a, b) {
-  const place = typedIn(a);
-  return place !== undefined && place === typedIn(b) && a.device === b.device && a.held === b.held;
+function isOneSpell(a, b, report) {
+  const [place, other] = [a, b].map((revision) => typedIn(revision, report));
+  return place !== undefined && place === other && a.device === b.device && a.held === b.held;
 }
 
-function typedIn({ summary }) {
+function typedIn({ summary }, report) {
   const [, verb, pointer] = summary.match(/^(edit text|set) ([^, ]+)$/) ?? [];
-  return verb === 'edit text' || (verb && isTyped(pointer)) ? pointer : undefined;
+  return verb === 'edit text' || (verb && isTyped(pointer, report)) ? pointer : undefined;
 }

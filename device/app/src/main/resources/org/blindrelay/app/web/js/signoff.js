@@ -1,0 +1,138 @@
+// A report's sign-offs: who signed, what was amended since, and signing and issuing it.
+import { call, download } from './api.js';
+import { button, fill, h, icon, moment, redraw, saveAs, sentence, sheet } from './dom.js';
+import { pastForm } from './history.js';
+import { captionOf, fieldAt, labelOf, rowLabel, titleOf, wordsOf } from './layout.js';
+import { parentOf } from './patch.js';
+
+const LISTED = 200;
+const TITLES = {
+  signed: 'Signed off',
+  amended: 'Amended since it was signed off',
+  withdrawn: 'Not signed off: the signer’s right was withdrawn',
+  unknown: 'This report may be signed off. A sync will tell.',
+};
+
+/** The notice above a signed report, and the `button` that signs one. */
+export function signOffSection(editor, canWrite) {
+  const element = h('section.sign-off', { role: 'status' });
+  const signer = button('primary', 'Sign off', () => showSigning(editor), 'check');
+  const amend = () => editor.amend();
+  const item = (signOff) => {
+    const stands = !signOff.replaced && !signOff.withdrawn;
+    const actions = [
+      editor.signOff !== 'signed' || !stands
+        ? button('plain', 'See what was signed', () => showSigned(editor, signOff))
+        : null,
+      stands && button('plain', 'Issue', () => issue(editor, signOff), 'printer'),
+    ];
+    return h('div.signature', {}, h('p', {}, describe(signOff)), h('div.actions', {}, actions));
+  };
+  const update = (isShown) => {
+    const { signOff: state, signOffs, isSigned } = editor;
+    element.hidden = !isShown || state === 'unsigned';
+    element.dataset.state = state;
+    signer.hidden = !isShown || !editor.maySign || state === 'signed';
+    redraw(element, [state, signOffs, isSigned, canWrite()], () => [
+      h('h2', {}, icon(state === 'signed' ? 'lock' : 'alert'), TITLES[state]),
+      state === 'amended' && h('p', {}, 'What shows below includes edits that nobody has signed.'),
+      ...signOffs.toReversed().map(item),
+      isSigned && canWrite() && h('div.actions', {}, button('plain', 'Amend report', amend)),
+    ]);
+  };
+  return { element, button: signer, update };
+}
+
+function describe({ signer, person, signed_at: time, reason, replaced, withdrawn }) {
+  const facts = [
+    `Signed by ${person ? `${person} (${signer})` : signer}, ${moment(time)} by its clock`,
+    reason && `Reason: ${reason}`,
+    replaced && 'replaced',
+    withdrawn && 'signer’s right withdrawn',
+  ];
+  return facts.filter(Boolean).join(' · ');
+}
+
+function issue(editor, { id }) {
+  download(editor.path('sign-offs', id, 'issue')).then(
+    (bytes) => saveAs(`${titleOf(editor.name, editor.value)}.html`, bytes),
+    (error) => editor.remark(`Nothing was issued: ${error.message}`),
+  );
+}
+
+function failure(error) {
+  return h('p.problem', { role: 'alert' }, sentence(error.message));
+}
+
+function list(heading, lines) {
+  const more = lines.length > LISTED && `and ${lines.length - LISTED} more`;
+  const shown = [...lines.slice(0, LISTED), more].filter(Boolean).map((line) => h('p', {}, line));
+  return lines.length > 0 && h('div.note', {}, h('strong', {}, heading), shown);
+}
+
+async function amendmentsOf(editor, signOff) {
+  const { amendments } = await call('GET', editor.path('sign-offs', signOff.id, 'amendments'));
+  const line = ({ pointer, before, after }) => {
+    const verb = before === null ? 'Added' : after === null ? 'Removed' : 'Replaced';
+    if (pointer.startsWith('attachment:')) return `${verb} photo ${captionOf(before ?? after)}`;
+    const isPhoto = fieldAt(parentOf(pointer), editor.value)?.kind === 'photos';
+    const place = isPhoto ? parentOf(pointer) : pointer;
+    const field = fieldAt(place, editor.value);
+    const [from, to] = [before, after].map((value) =>
+      wordsOf(isPhoto && value !== null ? [value] : (value ?? ''), field),
+    );
+    if (field?.kind !== 'row' || verb === 'Replaced')
+      return `${labelOf(place, editor.value)}: ${from} → ${to}`;
+    const row = rowLabel(field.list, Number(pointer.split('/').at(-1)));
+    return `${verb} ${row}: ${before === null ? to : from}`;
+  };
+  return list(`Amended since ${signOff.signer} signed:`, amendments.map(line));
+}
+
+async function showSigned(editor, signOff) {
+  const body = h('div', {}, h('p.muted', {}, 'Reading the signed version…'));
+  sheet('The signed version', body);
+  try {
+    const form = pastForm(editor, await call('GET', editor.path('sign-offs', signOff.id)));
+    fill(body, h('p', {}, describe(signOff)), await amendmentsOf(editor, signOff), form.element);
+    form.update();
+  } catch (error) {
+    fill(body, failure(error));
+  }
+}
+
+/** It signs the version that shows when it opens. The device refuses if another has come since. */
+async function showSigning(editor) {
+  const body = h('div', {}, h('p.muted', {}, 'Checking the report…'));
+  const dialog = sheet('Sign off this report', body);
+  const seen = editor.versionShown;
+  if (!seen) return fill(body, h('p.note', {}, 'Your edits are still being stored. Try again.'));
+  const standing = editor.signOffs.filter((each) => !each.replaced && !each.withdrawn);
+  const answer = await call('GET', editor.path('problems')).catch((error) => error);
+  if (answer instanceof Error) return fill(body, failure(answer));
+  const obstacles = [
+    ...(editor.conflicts.length > 0 ? ['Settle what is under “to decide”.'] : []),
+    ...answer.problems.map((each) => `${labelOf(each.pointer, editor.value)} ${each.message}.`),
+  ];
+  if (obstacles.length > 0) return fill(body, list('It cannot be signed yet:', obstacles));
+
+  const amendments = await Promise.all(
+    standing.map((each) => amendmentsOf(editor, each).catch(failure)),
+  );
+  const reason = h('textarea', { name: 'reason', rows: 2, maxlength: 2000 });
+  const outcome = h('div');
+  const sign = async () => {
+    await call('POST', editor.path('sign-offs'), { seen, reason: reason.value.toWellFormed() });
+    editor.refresh();
+    dialog.close();
+  };
+  const label = standing.length > 0 ? 'Why it was amended' : 'Remark, if any';
+  return fill(
+    body,
+    h('p', {}, 'You sign the report as it shows now. Any later edit will show as an amendment.'),
+    amendments,
+    h('label.field', {}, h('span', {}, label), reason),
+    outcome,
+    button('primary', 'Sign this version', () => sign().catch((e) => fill(outcome, failure(e)))),
+  );
+}

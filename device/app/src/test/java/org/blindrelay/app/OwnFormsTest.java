@@ -1,0 +1,163 @@
+package org.blindrelay.app;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.app.Browser.eventually;
+
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import javax.imageio.ImageIO;
+import org.blindrelay.client.CsvOptions;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.Space;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
+
+class OwnFormsTest extends OpenSurvey {
+  private static final String FITS =
+      "return [...document.querySelectorAll('.form :is(input, textarea, .segments span)')]"
+          + ".every((e) => e.getBoundingClientRect().right <= innerWidth && e.scrollWidth <= e.clientWidth + 1)";
+
+  @Test
+  void aChecklistAsksForWhatADefectNeedsAndIsLockedOnceSigned() throws IOException {
+    browser.resize(360, 740);
+    office().appointApprover("tablet-1");
+    use(
+        "safety-checklist",
+        "'briefed': true, 'fire': {'result': 'good'}, 'doors': {'result': 'na'}");
+    browser.awaitText(".choice", "is required");
+    assertThat(browser.find(".checklist").getText()).doesNotContain("What is wrong");
+    browser.rate("Result", "defect");
+    browser.field("/lifeboats/defect").sendKeys("Davit seized");
+    browser.field("/persons").sendKeys("banana");
+    browser.awaitText(".details", "must be a whole number");
+    browser.screenshot("checklist-phone");
+    browser.press("Sign off");
+    browser.awaitText("dialog", "Lifeboats and rafts, Photos is required");
+    browser.press("Close");
+
+    browser.field("/persons").sendKeys(Keys.chord(Keys.CONTROL, "a"), "12");
+    browser.field("/lifeboats/due").sendKeys("02022027");
+    Path photo = dir.resolve("davit.png");
+    ImageIO.write(new BufferedImage(40, 30, BufferedImage.TYPE_INT_RGB), "png", photo.toFile());
+    browser.driver.findElement(By.name("/lifeboats/photos")).sendKeys(photo.toString());
+    browser.find(".item-photo img");
+    eventually(() -> assertThat(ship.ours(SURVEY).problems()).isEmpty());
+    awaitStored();
+    browser.press("Sign off");
+    browser.press("Sign this version");
+    browser.awaitText(".sign-off", "Signed by tablet-1");
+    assertThat(browser.field("/persons").isEnabled()).isFalse();
+    browser.screenshot("signed-phone");
+
+    assertThat(found("signed")).isEqualTo(1);
+    office().withdrawApprover("tablet-1");
+    ship.meet();
+    browser.awaitText(".sign-off", "right was withdrawn");
+    assertThat(found("signed")).isZero();
+    assertThat(found("withdrawn")).isEqualTo(1);
+  }
+
+  @Test
+  void aLongTableKeepsFewRowsInThePageAndTypingInItsRowAndPrintsThemAll() throws IOException {
+    use("thickness", "'readings': []");
+    String file =
+        IntStream.range(0, 20_000)
+            .mapToObj(row -> "P" + row + ",12,11.5")
+            .collect(joining("\n", "point,original,measured\n", ""));
+    office()
+        .spreadsheets()
+        .importTable(
+            SURVEY,
+            "/readings",
+            new ByteArrayInputStream(file.getBytes(UTF_8)),
+            CsvOptions.keyedBy("point"));
+    ship.meet();
+    browser.awaitText(".form", "20,000 rows");
+    browser.driver.executeScript("document.querySelector('.grid').scrollTop = 15000 * 50");
+    browser.field("/readings/15002/measured").sendKeys(Keys.chord(Keys.CONTROL, "a"), "7,");
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/readings/3"));
+    ship.meet();
+    browser.awaitText(".form", "19,999 rows");
+    new Actions(browser.driver).sendKeys("90").perform();
+
+    eventually(
+        () ->
+            assertThat(ship.ours(SURVEY).get("/readings/15001").toString())
+                .contains("\"measured\":7.90", "P15002"));
+    assertThat(browser.driver.findElements(By.cssSelector(".grid-row"))).hasSizeLessThan(40);
+    assertThat(value(browser.field("/readings/15001/measured"))).isEqualTo("7,90");
+browser.screenshot("table");
+    assertThat(
+            browser.driver.executeScript(
+                "dispatchEvent(new Event('beforeprint'));"
+                    + "const rows = document.querySelectorAll('.printout tbody tr').length;"
+                    + "dispatchEvent(new Event('afterprint')); return rows"))
+        .isEqualTo(19_999L);
+    // PERF1
+    browser.driver.executeScript(
+        "performance.clearResourceTimings(); window.lt=[]; new PerformanceObserver(l=>l.getEntries().forEach(e=>lt.push(Math.round(e.duration)))).observe({entryTypes:['longtask']})");
+    for (int i = 0; i < 12; i++) {
+      long t = System.nanoTime();
+      new Actions(browser.driver).sendKeys("1").perform();
+      System.out.println("PERF key " + (System.nanoTime() - t) / 1000000);
+      java.util.concurrent.locks.LockSupport.parkNanos(300_000_000L);
+    }
+    java.util.concurrent.locks.LockSupport.parkNanos(3000_000_000L);
+    System.out.println(
+        "PERF "
+            + browser.driver.executeScript(
+                "return JSON.stringify([lt, performance.getEntriesByType('resource').map(e=>e.name.split('/').at(-1).slice(0,8)+' '+Math.round(e.duration))])"));
+    // PERF2
+  }
+
+  @Test
+  void theFormFitsAPhoneWithALongTitleAndBigText() {
+    browser.resize(340, 740);
+    browser.field("/title").sendKeys(" of the hull, the tanks and all the safety equipment");
+    assertThat(browser.driver.executeScript(FITS)).isEqualTo(true);
+    browser.driver.executeScript("document.documentElement.style.fontSize = '28px'");
+    assertThat(browser.driver.executeScript(FITS)).isEqualTo(true);
+  }
+
+  @Test
+  void aTypedDateIsStoredOnce() {
+    // However slowly keys come, they are no pause.
+    browser.driver.executeScript(
+        "const real = setTimeout; setTimeout = (task, ms) => real(task, ms === 600 ? 60000 : ms)");
+    browser.field("/date").sendKeys("11112028");
+    browser.field("/notes").click();
+    eventually(() -> assertThat(stored("/date")).isEqualTo("2028-11-11"));
+    assertThat(ship.ours(SURVEY).history()).hasSize(2);
+  }
+
+  private int found(String state) {
+    return ship.caller()
+        .ok("POST", "/v1/spaces/aurora/query", "{'where': {'sign_off': '" + state + "'}}")
+        .get("total")
+        .getAsInt();
+  }
+
+  private void use(String name, String members) throws IOException {
+    Path root = Path.of(System.getProperty("blindrelay.root"));
+    Form form = Form.parse(Files.readString(root.resolve("example/forms/" + name + ".json")));
+    office().forms().publish(form);
+    ship.theirs(SURVEY)
+        .put(
+            "{'$form': '%s', 'vessel': 'MV Aurora', 'date': '2027-01-05', %s}"
+                .formatted(form.id(), members)
+                .replace('\'', '"'));
+    ship.meet();
+  }
+
+  private Space office() {
+    return ship.shipmate.space(Ship.SPACE);
+  }
+}
