@@ -37,7 +37,10 @@ let formsReadIn = null;
 const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
 const list = reportList({
-  onOpen: open,
+  onOpen: (itsSpace, name) => {
+    spaces.value = space = itsSpace;
+    open(name);
+  },
   onNew: () => chooseForm(space, create),
   statusOf,
   unsent: () => unsentReports(editors).filter((each) => each.space === space),
@@ -59,8 +62,8 @@ function canWrite() {
 }
 
 /** A report's badge, if any tab has edits of it that the device may not. */
-function statusOf(name) {
-  return unsentStatus(editors, (each) => each.space === space && each.name === name);
+function statusOf(name, itsSpace = space) {
+  return unsentStatus(editors, (each) => each.space === itsSpace && each.name === name);
 }
 
 function enter(name) {
@@ -119,7 +122,7 @@ function placeholder(text) {
 }
 
 function update() {
-  list.select(space, view?.editor.name, canWrite());
+  list.select(space, view?.editor.name, canWrite(), status?.spaces.length > 1);
   unsent.update();
   view?.update();
   if (inTouch && isSilent) sync.showSilence();
