@@ -94,28 +94,13 @@ class OwnFormsTest extends OpenSurvey {
                 .contains("\"measured\":7.90", "P15002"));
     assertThat(browser.driver.findElements(By.cssSelector(".grid-row"))).hasSizeLessThan(40);
     assertThat(value(browser.field("/readings/15001/measured"))).isEqualTo("7,90");
-browser.screenshot("table");
+    browser.screenshot("table");
     assertThat(
             browser.driver.executeScript(
                 "dispatchEvent(new Event('beforeprint'));"
                     + "const rows = document.querySelectorAll('.printout tbody tr').length;"
                     + "dispatchEvent(new Event('afterprint')); return rows"))
         .isEqualTo(19_999L);
-    // PERF1
-    browser.driver.executeScript(
-        "performance.clearResourceTimings(); window.lt=[]; new PerformanceObserver(l=>l.getEntries().forEach(e=>lt.push(Math.round(e.duration)))).observe({entryTypes:['longtask']})");
-    for (int i = 0; i < 12; i++) {
-      long t = System.nanoTime();
-      new Actions(browser.driver).sendKeys("1").perform();
-      System.out.println("PERF key " + (System.nanoTime() - t) / 1000000);
-      java.util.concurrent.locks.LockSupport.parkNanos(300_000_000L);
-    }
-    java.util.concurrent.locks.LockSupport.parkNanos(3000_000_000L);
-    System.out.println(
-        "PERF "
-            + browser.driver.executeScript(
-                "return JSON.stringify([lt, performance.getEntriesByType('resource').map(e=>e.name.split('/').at(-1).slice(0,8)+' '+Math.round(e.duration))])"));
-    // PERF2
   }
 
   @Test

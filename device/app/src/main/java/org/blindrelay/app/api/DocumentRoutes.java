@@ -22,7 +22,6 @@ import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SignOff;
-import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.ConflictedVersionException;
 import org.blindrelay.merge.TooLargeException;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reading and writing one document. */
 final class DocumentRoutes {
-  private static final int MAX_READ_ATTEMPTS = 100;
 
   /** One version of a document: {@code heads} names exactly the value and conflicts beside it. */
   private record View(
@@ -77,32 +75,18 @@ final class DocumentRoutes {
     routes.addBare(DOCUMENT + "/redo", call -> takeBack(targets.document(call)::redo));
   }
 
-  /** Each read takes the device's lock anew, so a change may land between two of them. */
+  /** It holds the device's lock throughout, so that no change lands between two of its reads. */
   private View view(Call call) {
     Fields asked = call.parameters("seen", "text", "from", "to", "item");
-    for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
-      Document document = targets.document(call);
-      List<Hash> heads = document.heads();
-      try {
-        View view = viewOf(targets.existing(call), heads, asked);
-        if (document.heads().equals(heads)) {
-          return view;
-        }
-      } catch (BlindrelayException e) {
-        if (document.heads().equals(heads)) {
-          throw e;
-        }
-      }
-    }
-    throw new HttpError(Code.BUSY, "the document is changing too fast to read; try again");
+    return targets.device().core().transact(() -> viewOf(targets.existing(call), asked));
   }
 
-  private static View viewOf(Document document, List<Hash> heads, Fields asked) {
+  private static View viewOf(Document document, Fields asked) {
     SignOff.State state = document.signOffs().state();
     return new View(
         document.name(),
         document.read(),
-        heads,
+        document.heads(),
         document.status(),
         document.conflicts(),
         document.attachments(),

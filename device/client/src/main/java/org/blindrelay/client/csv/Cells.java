@@ -7,6 +7,7 @@ import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.blindrelay.client.Form;
@@ -97,16 +98,8 @@ final class Cells {
 
   private static JsonElement choice(String cell, Form.Field field) {
     return field.choices().stream()
-        .filter(each -> each.value().equals(cell))
-        .findFirst()
-        .or(
-            () ->
-                field.choices().stream()
-                    .filter(
-                        each ->
-                            each.value().equalsIgnoreCase(cell)
-                                || each.label().equalsIgnoreCase(cell))
-                    .findFirst())
+        .filter(each -> each.value().equalsIgnoreCase(cell) || each.label().equalsIgnoreCase(cell))
+        .max(Comparator.comparing(each -> each.value().equals(cell)))
         .map(each -> new JsonPrimitive(each.value()))
         .orElseThrow(
             () ->

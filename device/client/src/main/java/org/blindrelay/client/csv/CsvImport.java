@@ -41,7 +41,9 @@ public record CsvImport(Core core, Hash space, InputStream in, CsvOptions option
     for (int i = 0; i < rows.size(); i++) {
       places.merge(file.keyOf(rows.get(i).getAsJsonObject()), i, (one, other) -> AMBIGUOUS);
     }
-    file.forEach(Runnable::run, (key, cells) -> {
+    file.forEach(
+        Runnable::run,
+        (key, cells) -> {
           Integer place = places.get(key);
           check(place == null || place != AMBIGUOUS, "the table has several rows with its key");
           JsonObject before = place == null ? null : rows.get(place).getAsJsonObject();
@@ -75,7 +77,9 @@ public record CsvImport(Core core, Hash space, InputStream in, CsvOptions option
     if (form != null) {
       blank.addProperty(Form.KEY, form.id());
     }
-    file.forEach(core::run, (name, cells) -> {
+    file.forEach(
+        core::run,
+        (name, cells) -> {
           WholeDocument document = new WholeDocument(core, space, name);
           JsonObject before = document.value();
           check(

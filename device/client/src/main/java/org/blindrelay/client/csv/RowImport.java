@@ -1,6 +1,5 @@
 package org.blindrelay.client.csv;
 
-import java.util.concurrent.Executor;
 import static java.util.stream.Collectors.toList;
 import static org.blindrelay.format.FormatException.check;
 
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.blindrelay.client.CsvResult;
 import org.blindrelay.client.Difference;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One file's rows, each of which updates the object that has its key. It keeps the tally. */
 final class RowImport {
   private static final int MAX_QUOTED_CHARACTERS = 40;
-private static final int ROWS_AT_ONCE = 256;
+  private static final int ROWS_AT_ONCE = 256;
 
   /** {@code path} is empty for a column with no heading. */
   private record Column(String heading, List<String> path, @Nullable Field field) {}
@@ -41,7 +41,7 @@ private static final int ROWS_AT_ONCE = 256;
   private final List<ImportResult.Problem> problems = new ArrayList<>();
   private final List<Difference> preview = new ArrayList<>();
   private final Map<String, Long> lineOfKey = new HashMap<>();
-private long added;
+  private long added;
   private long changed;
   private long unchanged;
   private long refused;
@@ -126,11 +126,17 @@ private long added;
    */
   void forEach(Executor together, BiConsumer<String, List<String>> action) {
     List<Runnable> batch = new ArrayList<>();
-    Runnable flush = () -> { together.execute(() -> batch.forEach(Runnable::run)); batch.clear(); };
+    Runnable flush =
+        () -> {
+          together.execute(() -> batch.forEach(Runnable::run));
+          batch.clear();
+        };
     sheet.forEachRow(
         (cells, line) -> {
           batch.add(() -> take(cells, line, action));
-          if (batch.size() == ROWS_AT_ONCE) { flush.run(); }
+          if (batch.size() == ROWS_AT_ONCE) {
+            flush.run();
+          }
         });
     flush.run();
   }

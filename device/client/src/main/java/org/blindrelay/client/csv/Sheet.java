@@ -92,11 +92,21 @@ public record Sheet(List<String> header, char separator, String body, long first
 
   /** Trimmed of spaces, the non-breaking kind too, and in the form in which names are stored. */
   static String tidy(String cell) {
-    String spaced = cell.replace('\u00a0', ' ');
-    int start = spaced.length() - spaced.stripLeading().length();
-    String trimmed = cell.substring(start, start + spaced.strip().length());
+    int start = 0;
+    int end = cell.length();
+    while (start < end && isSpace(cell.charAt(start))) {
+      start++;
+    }
+    while (start < end && isSpace(cell.charAt(end - 1))) {
+      end--;
+    }
+    String trimmed = cell.substring(start, end);
     return Normalizer.normalize(
         trimmed.replace("\r\n", "\n").replace('\r', '\n'), Normalizer.Form.NFC);
+  }
+
+  private static boolean isSpace(char c) {
+    return Character.isWhitespace(c) || Character.isSpaceChar(c);
   }
 
   private static CSVFormat format(char separator) {

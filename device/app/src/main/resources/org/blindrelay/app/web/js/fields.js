@@ -162,7 +162,7 @@ function dateField(editor, place, label) {
       const isWhole = !input.value.startsWith('0') && !input.validity.badInput;
       clearTimeout(timer);
       isHalfTyped = true;
-      if (document.activeElement !== input || (isWhole && !isTyping)) finish();
+      if (!isTyping && (isWhole || document.activeElement !== input)) finish();
       else if (isWhole) timer = setTimeout(finish, DATE_PAUSE_MS);
     },
     // Like a word that is being composed, a part of a date is an edit of the version before it.
@@ -176,6 +176,7 @@ function dateField(editor, place, label) {
     onfocus: () => addEventListener('beforeunload', finish, true),
     onblur: () => {
       removeEventListener('beforeunload', finish, true);
+      isTyping = false;
       finish();
       entry = null;
       update();

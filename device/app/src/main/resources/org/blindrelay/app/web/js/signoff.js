@@ -28,6 +28,7 @@ export function signOffSection(editor, canWrite) {
     ];
     return h('div.signature', {}, h('p', {}, describe(signOff)), h('div.actions', {}, actions));
   };
+  let wasSigned = false;
   const update = (isShown) => {
     const { signOff: state, signOffs, isSigned } = editor;
     element.hidden = !isShown || state === 'unsigned';
@@ -39,6 +40,9 @@ export function signOffSection(editor, canWrite) {
       ...signOffs.toReversed().map(item),
       isSigned && canWrite() && h('div.actions', {}, button('plain', 'Amend report', amend)),
     ]);
+    // It says why the form has just been locked.
+    if (isSigned && !wasSigned) element.closest('.scroll')?.scrollTo(0, 0);
+    wasSigned = isSigned;
   };
   return { element, button: signer, update };
 }
