@@ -28,13 +28,17 @@ public final class Timestamp {
   }
 
   /** A clock that is outside the format's range gives the nearest time that is in it. */
+  public static long minutesOf(Instant time) {
+    return Math.max(
+        0, Math.min(TimeUnit.SECONDS.toMinutes(time.getEpochSecond()), Integer.MAX_VALUE));
+  }
+
   static byte[] add(byte[] plaintext, Instant time) {
-    long minutes = TimeUnit.SECONDS.toMinutes(time.getEpochSecond());
     int start = start(plaintext);
     return new Encoder(plaintext.length + 1 + WIDTH)
         .raw(plaintext, 0, start)
         .u8(TAG)
-        .fixed(Math.max(0, Math.min(minutes, Integer.MAX_VALUE)), WIDTH)
+        .fixed(minutesOf(time), WIDTH)
         .raw(plaintext, start, plaintext.length - start)
         .toBytes();
   }

@@ -7,6 +7,7 @@ import org.blindrelay.client.SignOff;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.merge.Json;
+import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.store.StoreException;
 
 /** Signs documents off with their value's digest as the reason, which any reader can then check. */

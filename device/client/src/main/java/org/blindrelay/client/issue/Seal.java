@@ -11,6 +11,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Verifier;
+import org.blindrelay.merge.Timestamp;
 
 /**
  * What an approver signs. It has a signature of its own, so it can be shown without the key that
@@ -46,10 +47,7 @@ public record Seal(
 
   private Encoder write(Encoder out) {
     out.id(space).string(document).id(device).id(authority).string(signer);
-    out.varint(Math.max(0, signedAt.getEpochSecond() / 60))
-        .string(reason)
-        .ids(heads)
-        .varint(held.size());
+    out.varint(Timestamp.minutesOf(signedAt)).string(reason).ids(heads).varint(held.size());
     held.forEach(start -> out.fixed(start, Long.BYTES));
     return out.id(version).id(content).ids(replaces);
   }

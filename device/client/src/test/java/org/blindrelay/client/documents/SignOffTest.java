@@ -201,6 +201,17 @@ class SignOffTest {
   }
 
   @Test
+  void noClockIsTooWrongToSignWith() {
+    rita.setClock(() -> Instant.MAX);
+    office.admin.setClock(() -> Instant.MIN);
+    sign(rita, "");
+    sign(office.admin, "");
+    settle();
+    assertThat(of(ben).list()).hasSize(2);
+    assertThat(of(ben).state()).isEqualTo(SIGNED);
+  }
+
+  @Test
   void aSnapshotKeepsThatItWasSigned() {
     sign(rita, "");
     for (int i = 0; i < 3000; i++) {
