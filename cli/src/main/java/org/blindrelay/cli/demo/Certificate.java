@@ -53,7 +53,10 @@ record Certificate(Narrator narrator, Device office, Device approver, Device col
     require(report.signOffs().state() == SignOff.State.AMENDED, "an edit slipped into a sign-off");
     Difference late = report.signOffs().amendments(first.id()).get(0);
     narrator.tell(
-        approver.name(), "sees %s as signed, and %s as an amendment", late.before(), late.after());
+        approver.name(),
+        "sees %s as signed, and %s as an amendment",
+        String.valueOf(late.before()),
+        String.valueOf(late.after()));
 
     SignOff second = report.signOffs().sign(report.heads(), "Frame 12 was measured again");
     ByteArrayOutputStream file = new ByteArrayOutputStream();

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
@@ -156,7 +157,7 @@ final class Committer {
     List<Request> pieces =
         cache.withCopy(address, copy -> split.apply(copy.replay().merged())).stream()
             .map(piece -> new Request(address, piece, List.of(), true, null))
-            .toList();
+            .collect(Collectors.toList());
     List<Hash> changes = new ArrayList<>();
     together(address.space(), () -> prepare(pieces).forEach(write -> changes.add(write.get())));
     return changes.get(changes.size() - 1);
