@@ -11,6 +11,7 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.Hash;
+import org.blindrelay.sync.AttachmentIndex;
 import org.blindrelay.sync.Coverage;
 
 /** What a device does around a sync with the cluster, and its account of what that covered. */
@@ -26,6 +27,7 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
     if (result.currentAsOf() != null && !options.accessOnly()) {
       warnings.addAll(attachments.fetchAll(hasTime));
     }
+    core.run(() -> core.outbox().cache().trim());
     warnings.forEach(options.listener()::warning);
     return result.with(
         warnings, attachments.bytesReceived(), core.transact(() -> leftOut(coverage, options)));
@@ -42,8 +44,14 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
         leftOut.add("space " + core.describe(space));
       }
     }
-    if (!coverage.bareAfter(null, 1).isEmpty()) {
+    AttachmentIndex index = core.outbox().attachments();
+    if (!coverage.bareAfter(null, 1).isEmpty()
+        || index.rows(AttachmentIndex.State.WANTED).stream()
+            .anyMatch(row -> coverage.isFollowed(row.space()))) {
       leftOut.add("some attachments");
+    }
+    if (index.hasAny(AttachmentIndex.State.LEFT)) {
+      leftOut.add("attachments that come on demand");
     }
     return leftOut;
   }

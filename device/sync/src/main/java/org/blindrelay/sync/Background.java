@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Loop;
 import org.jspecify.annotations.Nullable;
@@ -315,6 +316,11 @@ public final class Background {
       changesReceived.addAndGet(item.changeCount());
       written();
       listener.stored(item);
+    }
+
+    @Override
+    public void downloaded(AttachmentHeader attachment) {
+      listener.downloaded(attachment);
     }
 
     @Override

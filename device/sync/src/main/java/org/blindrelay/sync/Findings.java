@@ -20,6 +20,9 @@ final class Findings {
    */
   boolean asksAll;
 
+  /** Until a pass has read every space's text, no round takes on a backlog of attachments. */
+  boolean textFirst = true;
+
   /** Whether a round has been added just to get receipts. */
   boolean wentBackForReceipts;
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -88,6 +89,7 @@ final class ProofClaims {
     run.core.verifiedStore().access(space).records().stream()
         .filter(record -> record.action().requires() != Role.ADMIN)
         .forEach(record -> proved.add(record.id()));
+    items.stream().filter(id -> entry(id).item() instanceof AttachmentHeader).forEach(proved::add);
     for (int index = 0; index < items.size(); index++) {
       if (!unsaved.get(index + 1) && !proved.contains(items.get(index))) {
         throw new Violation(

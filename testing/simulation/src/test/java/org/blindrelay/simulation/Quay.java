@@ -6,6 +6,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Edits;
@@ -109,7 +111,7 @@ final class Quay {
   /** Makes that many bundles of one edit. */
   void edit(Tablet tablet, Hash space, int bundles) {
     for (int i = 0; i < bundles; i++) {
-      Writer.edit(tablet.run(), new Edits.Place(space, "report"));
+      Writer.editOnce(tablet.run(), new Edits.Place(space, "report"));
       core(tablet).seal();
     }
   }
@@ -140,6 +142,22 @@ final class Quay {
   void attach(Tablet tablet, Hash space, int bytes) {
     Reader.open(tablet.run(), new Edits.Place(space, tablet.name))
         .attach(Writer.ATTACHMENT, scheduler.bytes(bytes));
+  }
+
+  /** Seals an attachment into its bundle, by leaving the unsealed changes as 0.3.0 would. */
+  void attachInBundle(Tablet tablet, Hash space, int bytes) {
+    attach(tablet, space, bytes);
+    Core core = core(tablet);
+    core.run(
+        () -> {
+          Engine engine = core.verifiedStore().store().engine();
+          byte[] key = new Encoder().u8('u').u8('h').id(space).toBytes();
+          byte[] head = engine.get(Engine.Table.PRIVATE, key);
+          engine.write(
+              new Batch().put(Engine.Table.PRIVATE, key, Arrays.copyOf(head, head.length - 1)));
+          core.documents().reload();
+          core.seal();
+        });
   }
 
   SyncResult upToDate(Tablet tablet) {

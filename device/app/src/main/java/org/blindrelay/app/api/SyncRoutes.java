@@ -11,6 +11,7 @@ import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.HttpError.Code;
 import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.AttachmentProgress;
 import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceStatus;
@@ -31,6 +32,7 @@ final class SyncRoutes {
       String device,
       List<SpaceInfo> spaces,
       long unackedChanges,
+      AttachmentProgress attachments,
       long heldChanges,
       List<String> notices,
       List<String> warnings,
@@ -82,6 +84,7 @@ final class SyncRoutes {
         device.name(),
         device.spaces().stream().map(space -> new SpaceInfo(space.name(), space.role())).toList(),
         status.unackedChanges(),
+        device.attachmentProgress(),
         status.heldChanges(),
         Stream.concat(status.notices().stream(), notices.stream().distinct()).toList(),
         watcher.warnings(),

@@ -18,11 +18,13 @@ import java.util.function.Supplier;
 import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SignOff;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
@@ -191,10 +193,13 @@ public final class SpaceReader {
     return changed;
   }
 
-  /** The documents that the item at a position changes: none if it is damaged or no bundle. */
+  /** The documents that the item at a position changes: none if it is damaged or a record. */
   public List<Topic> documentsAt(int position) {
     List<Topic> topics = new ArrayList<>();
-    if (shared.verifiedStore().item(space, position) instanceof Bundle bundle) {
+    Item item = shared.verifiedStore().item(space, position);
+    if (item instanceof AttachmentHeader header) {
+      topics.add(header.document());
+    } else if (item instanceof Bundle bundle) {
       shared.bundles().arrived(bundle);
       topics.addAll(bundle.topics());
       topics.removeIf(topic -> topic.equals(Topic.ACCESS) || SnapshotIndex.isSnapshotTopic(topic));
@@ -224,7 +229,7 @@ public final class SpaceReader {
 
   private Reading readValue(Topic document, LogView view) {
     Address address = new Address(space, document);
-    DocumentStatus status = status(document, view);
+    AttachmentStatuses status = statuses(document, view);
     boolean isPreview = view.previews().containsKey(document);
     ShortDocument brief =
         isPreview || documents.cache.has(address)
@@ -241,7 +246,7 @@ public final class SpaceReader {
     return new Reading(shown.json().length(), () -> shown);
   }
 
-  private Shown show(Address address, DocumentStatus status, boolean isPreview, LogView view) {
+  private Shown show(Address address, AttachmentStatuses status, boolean isPreview, LogView view) {
     try {
       StoredPast past = new StoredPast(new DocumentSource(shared, address), isPreview);
       boolean isForked = documents.fork(address) != null;
@@ -253,7 +258,7 @@ public final class SpaceReader {
           name,
           null,
           "",
-          status,
+          status.ofUnread(),
           false,
           true,
           SignOff.State.UNKNOWN,
@@ -265,9 +270,10 @@ public final class SpaceReader {
       Document merged,
       Past past,
       Supplier<Seals> seals,
-      DocumentStatus status,
+      AttachmentStatuses statuses,
       boolean isPreview,
       boolean isForked) {
+    DocumentStatus status = statuses.of(merged);
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
@@ -392,7 +398,15 @@ public final class SpaceReader {
     return names;
   }
 
-  DocumentStatus status(Topic document, LogView view) {
+  AttachmentStatuses statuses(Topic document, LogView view) {
+    return new AttachmentStatuses(
+        shared.outbox().attachments(),
+        new Address(space, document),
+        view,
+        statusOfText(document, view));
+  }
+
+  private DocumentStatus statusOfText(Topic document, LogView view) {
     if (!shared.backlog().changes(new Address(space, document)).isEmpty()
         || view.previews().containsKey(document)
         || isAmong(document, view.unsaved())) {

@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import org.blindrelay.chaos.load.Reports.Copy;
 import org.blindrelay.chaos.record.Event.Saved;
 import org.blindrelay.chaos.record.RecordFile;
-import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 
 /**
@@ -101,11 +100,7 @@ abstract class Extra {
   }
 
   private void read(Copy copy) {
-    tablet.observe(
-        () ->
-            isWhole(copy.document())
-                ? Optional.of(setting.reports.read(copy, false))
-                : Optional.empty());
+    tablet.observe(() -> Optional.of(setting.reports.read(copy, false)));
   }
 
   /** The status is asked last, so it covers at least the tokens. */
@@ -161,10 +156,6 @@ abstract class Extra {
               }
             });
     return copies;
-  }
-
-  static boolean isWhole(Document document) {
-    return document.attachments().stream().allMatch(document::isDownloaded);
   }
 
   static <T> T pick(List<T> choices, Random random) {

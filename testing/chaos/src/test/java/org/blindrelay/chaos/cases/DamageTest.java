@@ -36,7 +36,8 @@ class DamageTest {
     Bundle altered = save(vessel, author, "altered");
     Bundle vanished = save(vessel, author, "vanished");
     vessel.report(author).attach("photo", PHOTO);
-    Hash chunk = leafOf(vessel, author, save(vessel, author, "with-photo"));
+    save(vessel, author, "with-photo");
+    Hash chunk = leafOfPhoto(vessel, author);
     byte[] chunkBytes = part(vessel, author, chunk);
     Device unlucky = vessel.board("unlucky");
     Bundle lost = save(vessel, unlucky, "lost");
@@ -87,9 +88,14 @@ class DamageTest {
         .orElseThrow();
   }
 
-  private static Hash leafOf(Vessel vessel, Device device, Bundle bundle) {
+  private static Hash leafOfPhoto(Vessel vessel, Device device) {
     Store store = device.core().verifiedStore().store();
-    Hash part = bundle.parts().get(0);
+    Hash part =
+        device
+            .core()
+            .documents()
+            .attachmentRoots(device.core(), vessel.space.id(), Vessel.REPORT, "photo")
+            .get(0);
     List<Hash> children = store.space(vessel.space.id()).partChildren(part);
     return children.isEmpty() ? part : children.get(0);
   }

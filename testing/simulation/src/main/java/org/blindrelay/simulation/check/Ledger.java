@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -28,6 +29,13 @@ public final class Ledger {
       List<ByteString> all = new ArrayList<>(parts);
       all.add(body);
       return all;
+    }
+
+    /** An attachment's header is no copy without its parts. */
+    public boolean hasCopyAmong(Set<ByteString> onDisk) {
+      return item instanceof AttachmentHeader
+          ? onDisk.containsAll(bodies())
+          : onDisk.contains(body);
     }
 
     public String name() {
@@ -98,6 +106,8 @@ public final class Ledger {
       author = bundle.context().author();
     } else if (item instanceof Statement statement) {
       author = statement.author();
+    } else if (item instanceof AttachmentHeader header) {
+      author = header.author();
     } else {
       return true;
     }
