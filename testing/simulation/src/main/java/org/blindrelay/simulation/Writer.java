@@ -63,8 +63,10 @@ final class Writer {
     Edits.Edit edit = made.edit();
     int where = made.where();
     Document document = Reader.open(run, place);
-    if (where % EDITS_PER_SIGN_OFF == 0) { SignOffClaims.sign(run, document); }
-if (where % EDITS_PER_SLIP == 0) {
+    if (where % EDITS_PER_SIGN_OFF == 0) {
+      SignOffClaims.sign(run, document);
+    }
+    if (where % EDITS_PER_SLIP == 0) {
       slip(run, document, edit.mark());
     }
   }
