@@ -15,8 +15,8 @@ import java.util.function.Supplier;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -59,6 +59,7 @@ public final class FileIntake {
   private UploadTokens.@Nullable Sender sender;
   private int number;
   private long changes;
+  private long attachments;
 
   public FileIntake(SyncHost host, String name, Supplier<Frames> file) {
     this.host = host;
@@ -88,7 +89,7 @@ public final class FileIntake {
           whole.forEach(host.following().coverage()::readFromShipmate);
           return true;
         });
-    return new FileOutcome(changes, List.copyOf(problems));
+    return new FileOutcome(changes, attachments, List.copyOf(problems));
   }
 
   private void takePass(Frame pass) {
@@ -192,7 +193,7 @@ public final class FileIntake {
     boolean wanted =
         item instanceof Statement record
             ? record.isAccessRecord()
-            : item instanceof Bundle && host.following().wantsDocuments(item.space());
+            : item.isContent() && host.following().wantsDocuments(item.space());
     if (wanted && !verifiedStore.store().space(item.space()).holds(item.id())) {
       // A suspended device's edits would take effect, where a removed device's are held.
       check(
@@ -214,5 +215,16 @@ public final class FileIntake {
       }
       changes += item.changeCount();
     }
+    if (wanted && item instanceof AttachmentHeader header) {
+      AttachmentIndex.Row row = host.outbox().attachments().find(header);
+      if (row != null) {
+        host.outbox().cache().settle(row, false, this::carry);
+      }
+    }
+  }
+
+  private void carry(AttachmentHeader header) {
+    host.outbox().carry(header);
+    attachments += header.attachmentCount();
   }
 }

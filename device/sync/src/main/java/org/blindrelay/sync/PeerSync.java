@@ -17,6 +17,7 @@ import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -79,6 +80,7 @@ public final class PeerSync implements Link.Listener {
   private final Calls.Group requests = calls.group(this::send);
   private final Set<Hash> shared = new HashSet<>();
   private final Set<Hash> partial = new HashSet<>();
+  private final Set<Hash> pulled = new HashSet<>();
   private final Set<Hash> retried = new HashSet<>();
   private final Deque<Deque<Hash>> offered = new ArrayDeque<>();
   private final List<Hash> turn = new ArrayList<>();
@@ -198,7 +200,6 @@ public final class PeerSync implements Link.Listener {
         RevocationWire.pagesFor(hello.getKnownRevocations(), host.revocations().list())
             .forEach(this::send);
       }
-      host.seal();
       share(peer);
     }
   }
@@ -214,14 +215,20 @@ public final class PeerSync implements Link.Listener {
     return by != null;
   }
 
-  /** A space is offered again if this device has had to record its word in it. */
+  /**
+   * Only what is offered is sealed, since each bundle costs every replica and reader a signature
+   * check. A space is offered again if this device has had to record its word in it.
+   */
   private void share(PublicKey with) {
+    boolean offers = ++turnsSent < TURNS;
+    if (offers) {
+      host.seal(space -> !shared.contains(space) && mayHave(with, space));
+    }
     host.removals().bearWitness().forEach(shared::remove);
     tally.makeDurable();
     List<Hash> spaces = new ArrayList<>();
-    for (Hash space : ++turnsSent < TURNS ? host.following().spaces() : Set.<Hash>of()) {
-      SpaceAccess access = verifiedStore.access(space);
-      if ((access.isMember(with) || !access.removalEvidence(with).isEmpty()) && shared.add(space)) {
+    for (Hash space : offers ? host.following().spaces() : Set.<Hash>of()) {
+      if (mayHave(with, space) && shared.add(space)) {
         spaces.add(space);
       }
     }
@@ -231,6 +238,11 @@ public final class PeerSync implements Link.Listener {
     }
     pages(share, spaces, host.following().coverage()::isBehind)
         .forEach(page -> send(Frame.newBuilder().setShare(page)));
+  }
+
+  private boolean mayHave(PublicKey device, Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    return access.isMember(device) || !access.removalEvidence(device).isEmpty();
   }
 
   /** One turn, in as many frames as its spaces need. The last has all that {@code last} says. */
@@ -280,6 +292,11 @@ public final class PeerSync implements Link.Listener {
         pull(from, space, wantsDocuments(space) ? null : Topic.ACCESS);
         return;
       }
+      if (turnsSent == TURNS - 1 && !pulled.isEmpty()) {
+        pulling = true;
+        fetchAttachments(() -> loop.execute(() -> pullNext(from)));
+        return;
+      }
       offered.remove();
       if (turnsSent < TURNS) {
         share(from);
@@ -287,6 +304,48 @@ public final class PeerSync implements Link.Listener {
         finish();
       }
     }
+  }
+
+  /** They follow the text of all spaces. Those that the other device lacks are left for later. */
+  private void fetchAttachments(Runnable then) {
+    host.afterDownload();
+    AttachmentCache cache = host.outbox().cache();
+    List<AttachmentIndex.Row> wanted = cache.wanted(this::carry);
+    wanted.removeIf(row -> !pulled.contains(row.space()));
+    pulled.clear();
+    AttachmentDownload.Events outcome =
+        new AttachmentDownload.Events() {
+          @Override
+          public void arrived(AttachmentHeader header) {
+            carry(header);
+          }
+
+          @Override
+          public void failed(AttachmentDownload.Job job) {
+            if (job.isDamaged || job.denials == 0) {
+              leftOut(
+                  job.row.space(),
+                  job.row.id(),
+                  "the source has no readable copy of one of its parts");
+            }
+          }
+
+          @Override
+          public void done() {
+            then.run();
+          }
+        };
+    new AttachmentDownload(host, outcome)
+        .start(cache.choose(wanted, host), space -> List.of(requests));
+  }
+
+  private void carry(AttachmentHeader header) {
+    host.outbox().carry(header);
+    tally.downloaded(header);
+  }
+
+  private void leftOut(Hash space, Hash item, String cause) {
+    problems.add("item " + item + " of space " + host.describe(space) + " was left out: " + cause);
   }
 
   private boolean wantsDocuments(Hash space) {
@@ -305,6 +364,11 @@ public final class PeerSync implements Link.Listener {
               return;
             }
             problems.add("space " + host.describe(space) + ": " + ended.failure());
+          }
+          if (topic == null
+              && (ended.outcome() == Pull.Outcome.COMPLETE
+                  || ended.outcome() == Pull.Outcome.INCOMPLETE)) {
+            pulled.add(space);
           }
           if (topic == null
               && ended.outcome() == Pull.Outcome.COMPLETE
@@ -353,7 +417,7 @@ public final class PeerSync implements Link.Listener {
     /** This device may be the one to upload a record, so it takes everyone's sheets of keys. */
     @Override
     public List<Hash> wantedParts(Item item) {
-      return item.isCache() ? List.of() : item.parts();
+      return item.isCache() || item instanceof AttachmentHeader ? List.of() : item.parts();
     }
 
     @Override
@@ -375,8 +439,7 @@ public final class PeerSync implements Link.Listener {
 
     @Override
     public boolean giveUpOnItem(Hash space, Hash item, String cause) {
-      problems.add(
-          "item " + item + " of space " + host.describe(space) + " was left out: " + cause);
+      leftOut(space, item, cause);
       return false;
     }
   }

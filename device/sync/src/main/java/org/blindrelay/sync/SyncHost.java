@@ -2,10 +2,12 @@ package org.blindrelay.sync;
 
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +48,12 @@ public interface SyncHost {
   Random random();
 
   /** Puts every unsealed change in a bundle, and so in the outbox. */
-  void seal();
+  default void seal() {
+    seal(space -> true);
+  }
+
+  /** Does so in some spaces. The changes of the others go on gathering in their open bundles. */
+  void seal(Predicate<Hash> spaces);
 
   boolean hasUnsealed();
 
@@ -67,6 +74,9 @@ public interface SyncHost {
    * lacks too. Returns whether it published anything in their place.
    */
   boolean replaceSheets(Hash space, Hash record);
+
+  /** Which attachments a document may show, by {@link AttachmentIndex#contentOf}. */
+  Predicate<Hash> shownAttachments(Hash space, Topic document);
 
   /** A message for each key that this device lacks in a space. */
   List<String> missingKeys(Hash space);

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.blindrelay.client.SyncListener;
-import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Loop;
@@ -143,9 +142,9 @@ final class Witness implements SyncListener {
     Disk disk = run.image.disk();
     List<Ledger.Entry> held =
         new ArrayList<>(world.ledger.acked().subList(0, run.acksBeforeLastRead));
-    held.removeIf(entry -> !disk.bodies().contains(entry.body()));
+    held.removeIf(entry -> !entry.hasCopyAmong(disk.bodies()));
     for (Ledger.Entry entry : Freshness.due(world.ledger, held, tablet.id, disk.everFsynced())) {
-      if (!(accessOnly && entry.item() instanceof Bundle)
+      if (!(accessOnly && entry.item().isContent())
           && world.servers.stream().noneMatch(one -> one.canServe(entry.body()))) {
         throw new Violation(
             "loss unnoticed: " + tablet + " is up to date, but no server has " + entry.name());
@@ -184,6 +183,7 @@ final class Witness implements SyncListener {
       due = Freshness.withoutUnfetched(due, onDisk);
     }
     List<Ledger.Entry> missing = Freshness.missing(due, onDisk);
+    missing.removeIf(new AttachmentClaims(run)::mayLackParts);
     if (!missing.isEmpty()) {
       world.staleSync.accept("P4: " + tablet + " is up to date without " + missing.get(0).name());
       return Set.of();

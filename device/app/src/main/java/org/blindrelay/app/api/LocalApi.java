@@ -46,6 +46,7 @@ public final class LocalApi implements AutoCloseable {
     new DocumentRoutes(targets).addTo(routes.with(Load.DOCUMENT));
     new HistoryRoutes(targets).addTo(routes.with(Load.HISTORY));
     new AttachmentRoutes(targets).addTo(routes);
+    new AttachmentBudgetRoutes(targets, sync).addTo(routes);
     new QueryRoutes(targets).addTo(routes);
     new PeopleRoutes(device).addTo(routes);
     new ReportRoutes(targets).addTo(routes);

@@ -42,6 +42,7 @@ public record CsvImport(Core core, Hash space, InputStream in, CsvOptions option
       places.merge(file.keyOf(rows.get(i).getAsJsonObject()), i, (one, other) -> AMBIGUOUS);
     }
     file.forEach(
+        Runnable::run,
         (key, cells) -> {
           Integer place = places.get(key);
           check(place == null || place != AMBIGUOUS, "the table has several rows with its key");
@@ -77,6 +78,7 @@ public record CsvImport(Core core, Hash space, InputStream in, CsvOptions option
       blank.addProperty(Form.KEY, form.id());
     }
     file.forEach(
+        core::run,
         (name, cells) -> {
           WholeDocument document = new WholeDocument(core, space, name);
           JsonObject before = document.value();

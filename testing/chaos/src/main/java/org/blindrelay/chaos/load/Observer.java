@@ -10,6 +10,7 @@ import org.blindrelay.chaos.record.Event.Described;
 import org.blindrelay.chaos.record.Event.Described.Kind;
 import org.blindrelay.chaos.record.Event.Founded;
 import org.blindrelay.chaos.record.RecordFile;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -17,6 +18,10 @@ import org.blindrelay.format.Item;
 /** What all devices of a load share: the record, and the names that it uses. Thread-safe. */
 final class Observer {
   final RecordFile record;
+
+  /** When each attachment was first acked. */
+  final Map<Hash, Long> attachmentAcks = new ConcurrentHashMap<>();
+
   private final Set<String> described = ConcurrentHashMap.newKeySet();
   private final Map<Hash, String> spaceNames = new ConcurrentHashMap<>();
 
@@ -39,7 +44,9 @@ final class Observer {
     if (described.add(item.id().toString())) {
       List<Event.Change> changes = List.of();
       Kind kind = item.isCache() ? Kind.SNAPSHOT : Kind.ACCESS;
-      if (item instanceof Bundle bundle) {
+      if (item instanceof AttachmentHeader) {
+        kind = Kind.ATTACHMENT;
+      } else if (item instanceof Bundle bundle) {
         kind = Kind.BUNDLE;
         changes =
             bundle.changes().stream()

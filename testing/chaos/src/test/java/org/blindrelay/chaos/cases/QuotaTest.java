@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -48,13 +49,14 @@ class QuotaTest {
       SyncResult refused = tablet.sync(SyncOptions.defaults().withTimeout(Duration.ofSeconds(3)));
       assertThat(refused.upToDate()).isFalse();
       assertThat(refused.problems()).anyMatch(problem -> problem.contains("over its quota"));
-      assertThat(tablet.status().unackedChanges()).isEqualTo(1);
+      assertThat(vessel.document(tablet, "large").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
       assertThat(vessel.count(tablet)).as("it can still download").isEqualTo(1);
     } finally {
       restartWithDefaults(vessel);
     }
 
-    assertThat(sync(tablet).changesSent()).isEqualTo(1);
+    sync(tablet);
+    assertThat(vessel.document(tablet, "large").status()).isEqualTo(DocumentStatus.SAVED);
     sync(other);
     assertThat(vessel.attachment(other, "large", "video")).isEqualTo(video);
   }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.chaos.cases.Vessel.sync;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Loss;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
@@ -35,7 +37,15 @@ class RestoredHostTest {
     vessel.report(author).attach("photo", photo);
     sync(author);
     List<Bundle> bundles = vessel.bundles(author);
-    Hash acked = bundles.get(bundles.size() - 1).id();
+    List<Hash> acked = new ArrayList<>(List.of(bundles.get(bundles.size() - 1).id()));
+    author
+        .space(vessel.name)
+        .inventory(
+            item -> {
+              if (item instanceof AttachmentHeader) {
+                acked.add(item.id());
+              }
+            });
     vessel.countOne(gone);
     sync(gone);
     sync(witness);
@@ -53,8 +63,8 @@ class RestoredHostTest {
 
     SyncResult proof = sync(author);
     assertThat(proof.warnings()).anyMatch(warning -> warning.contains(vessel.name));
-    assertThat(proof.losses()).extracting(Loss::item).containsExactly(acked);
-    assertSignedByTwoReplicas(proof.losses().get(0), vessel.cluster.map());
+    assertThat(proof.losses()).extracting(Loss::item).hasSize(2).hasSameElementsAs(acked);
+    proof.losses().forEach(loss -> assertSignedByTwoReplicas(loss, vessel.cluster.map()));
     assertThat(sync(witness).warnings()).as("it holds the only copy of gone's edit").isNotEmpty();
     assertThat(sync(latecomer).warnings()).as("even its grant was lost").isNotEmpty();
 

@@ -5,15 +5,16 @@ import { SILENCE_MS, call, listen } from './api.js';
 import { fill, h, icon, redraw } from './dom.js';
 import { resumeDrafts } from './drafts.js';
 import { Editor } from './editor.js';
+import { chooseForm, loadBuiltInForm, loadForms } from './forms.js';
 import { indexingNotice } from './indexing.js';
-import { blankReport } from './layout.js';
+import { blankReport, today } from './layout.js';
 import { reportList } from './list.js';
 import { blockedPorts, watchFormerPorts } from './ports.js';
 import { printReportsAsText } from './print.js';
 import { reportView } from './report.js';
 import { newName } from './search.js';
 import { acceptLink } from './session.js';
-import { syncStatus } from './status.js';
+import { isUnsaved, syncStatus } from './status.js';
 import { lastPlace, rememberPlace, unlockStorage } from './storage.js';
 import { ignoreSecondTaps } from './taps.js';
 import { spaceGone, unsentReports, unsentStatus, unsentWarnings } from './unsent.js';
@@ -30,6 +31,8 @@ let view = null;
 let connecting = false;
 let inTouch = true;
 let isSilent = false;
+/** The space whose forms were read since the device's status last changed. */
+let formsReadIn = null;
 
 const sync = syncStatus();
 const unsent = unsentWarnings(() => editors);
@@ -38,7 +41,7 @@ const list = reportList({
     spaces.value = space = itsSpace;
     open(name);
   },
-  onNew: create,
+  onNew: () => chooseForm(space, create),
   statusOf,
   unsent: () => unsentReports(editors).filter((each) => each.space === space),
 });
@@ -83,8 +86,15 @@ function open(name) {
   fill(pane, view?.element ?? placeholder('Choose a report, or start a new one.'));
   document.body.classList.toggle('reading', view !== null);
   rememberPlace({ space, name });
+  readForms();
   view?.editor.refresh();
   update();
+}
+
+function readForms() {
+  if (space === null || formsReadIn === space) return;
+  formsReadIn = space;
+  loadForms(space).then(update, () => {});
 }
 
 function editorOf(name) {
@@ -99,12 +109,12 @@ function newEditor(itsSpace, name) {
   return editor;
 }
 
-function create() {
-  const report = blankReport(status.device);
-  const name = newName(report.date);
+function create(form) {
+  const report = blankReport(form, status.device);
+  const name = newName(today());
   editorOf(name).create(report);
   open(name);
-  pane.querySelector('input').focus();
+  pane.querySelector('input, textarea').focus();
 }
 
 function placeholder(text) {
@@ -125,6 +135,7 @@ function showStatus(latest) {
   const isGone = (known) => !latest.spaces.some((each) => bare(each) === bare(known));
   status?.spaces.filter(isGone).forEach(({ name }) => unsent.element.after(spaceGone(name)));
   status = latest;
+  formsReadIn = null;
   inTouch = true;
   device.textContent = status.device;
   const names = status.spaces.map((each) => each.name);
@@ -144,7 +155,7 @@ function showStatus(latest) {
 /** A status that changes and changes back makes no event, but the page may have read it between. */
 function recheck() {
   if (!['up_to_date', 'slow_link'].includes(status?.sync.phase) || document.hidden) return;
-  if (view?.editor.status === 'on_device') view.editor.refresh();
+  if (isUnsaved(view?.editor.status)) view.editor.refresh();
   if (list.showsUnsaved()) list.refresh();
 }
 
@@ -180,6 +191,7 @@ async function showFirstStatus() {
   // Nothing can be typed before the browser is ready to keep it, unless that never happens.
   await Promise.race([takeUpDrafts(), new Promise((resume) => setTimeout(resume, STORAGE_MS))]);
   await lookAtFormerPorts();
+  await loadBuiltInForm();
   const place = await lastPlace();
   showStatus(await call('GET', '/v1/status'));
   sync.element.hidden = false;
@@ -240,6 +252,7 @@ for (const type of ['pointerdown', 'beforeunload', 'visibilitychange']) {
   addEventListener(type, () => editors.forEach((editor) => editor.releaseKeys()), true);
 }
 setInterval(recheck, RECHECK_MS);
+setInterval(readForms, RECHECK_MS);
 setInterval(unsent.checkOtherTabs, RECHECK_MS);
 setInterval(() => editors.forEach((editor) => editor.checkDraft()), RECHECK_MS);
 ignoreSecondTaps();
