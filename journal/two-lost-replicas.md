@@ -18,6 +18,9 @@ Only the last of these was built. The others were argued.
 A new cluster has three empty replicas, and the first to vote would leave "two empty beside one intact". So an empty store is *new* until a peer shows it an incarnation in its slot that it did not claim.
 That is kept on its disk, or a reboot would make it look intact. Two new stores may vote together, but not beside a restored one.
 
+A restored store counts as intact if it resumes: its machine's memory then proves that nothing was fsynced since the backup, so it lacks no acked change. Its map must still be vouched for.
+Two tests of idle clusters overlooked that, and failed when status gave only the map as the reason for the wait. They now restore as on a new machine.
+
 ## What a confirmation covers
 
 0.3.0 took the first map of any later generation for a confirmation. That is keel-1.
@@ -32,6 +35,11 @@ The price is trust in the hosts' clocks, which generations already needed. If th
 The unsafe case is two restoring hosts whose clocks are set to before an earlier confirmation.
 
 A design study proposed a restore record signed with the operator's key. That key may have burnt with the cluster, and a node's key is already enough to disturb the placement, so no signature was added.
+
+## One restore during an upgrade from 0.1.0
+
+That shut the whole cluster until an administrator synced. The two upgraded nodes had no file of revocations, which looked like having lost it. But a store of 0.1.0 never had a list, so `KnownRevocations` now counts it as having kept an empty one.
+`DoubleLossStoriesTest` has the story.
 
 ## Cost
 

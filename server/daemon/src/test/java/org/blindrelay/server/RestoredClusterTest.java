@@ -58,6 +58,16 @@ class RestoredClusterTest {
     backups(node).restore(node(node), null);
   }
 
+  /** The old machine's memory may prove that a backup lacks nothing, and its replicas resume. */
+  private void restoreOnNewMachine(int number) throws IOException {
+    loseMark(number);
+    restore(number);
+  }
+
+  private void loseMark(int number) throws IOException {
+    Files.deleteIfExists(MarkFile.path(node(number), node(number).signer().publicKey()));
+  }
+
   /** A copy of the cluster's folder as it is now, without the nodes' folders. */
   private Path copyOfFolder(String name) {
     Path copy = elsewhere.resolve(name);
@@ -223,12 +233,13 @@ class RestoredClusterTest {
   }
 
   @Test
-  void twoRestoredNodesOfThreeWaitForTheOperatorEachTime() {
+  void twoRestoredNodesOfThreeWaitForTheOperatorEachTime() throws IOException {
     assertThat(Polling.until(PATIENCE, () -> !new RestoreMark(node(2)).isNovice())).isTrue();
     List.of(0, 1).forEach(node -> backups(node).create(node(node), 1, 0));
     for (int time = 0; time < 2; time++) {
       cluster.down();
-      List.of(0, 1).forEach(this::restore);
+      restoreOnNewMachine(0);
+      restoreOnNewMachine(1);
 
       assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
       ClusterStatus status =
@@ -263,7 +274,7 @@ class RestoredClusterTest {
     cluster.down();
     for (int number : nodes) {
       Disk.write(node(number).lastRun(), Instant.now().minus(RestoreState.IDLE_AFTER).toString());
-      Files.deleteIfExists(MarkFile.path(node(number), node(number).signer().publicKey()));
+      loseMark(number);
     }
   }
 
@@ -373,11 +384,11 @@ class RestoredClusterTest {
   }
 
   @Test
-  void nodesThatLostTheirStoresVouchForNobodyAndWaitForTheOperator() {
+  void nodesThatLostTheirStoresVouchForNobodyAndWaitForTheOperator() throws IOException {
     backups(0).create(node(0), 1, 0);
     ClusterMap founded = cluster.map();
     cluster.down();
-    restore(0);
+    restoreOnNewMachine(0);
     Disk.deleteTree(node(1).data());
     Disk.deleteTree(node(2).data());
     assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
