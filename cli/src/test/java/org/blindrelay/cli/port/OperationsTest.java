@@ -288,7 +288,8 @@ class OperationsTest {
     }
     assertThatThrownBy(port.cluster::up).hasMessageContaining("backup confirm");
     IntStream.range(0, 3).forEach(port.cluster::start);
-    assertThat(new Confirmation(node(1)).naming(port.admin.id()).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
+    assertThat(new Confirmation(node(1)).naming(port.admin.id()).give(null))
+        .isEqualTo(Confirmation.Outcome.SIGNED);
     port.cluster.up();
 
     Device newcomer = port.writer("all");
