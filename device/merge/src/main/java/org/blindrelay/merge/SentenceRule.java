@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -72,7 +71,28 @@ final class SentenceRule {
     if (runs.stream().anyMatch(run -> isErasedStop(run, common))) {
       return false; // Each side may be bringing that sentence back, in other words.
     }
-    return combinesWholeSentences(text(common), sides.stream().map(this::text), merged);
+    return !isOneSentenceThatTwoChanged(common)
+        && combinesWholeSentences(text(common), sides.stream().map(this::text), merged);
+  }
+
+  /**
+   * This only spares reading every side of a long passage that has no stop. Of three wordings, at
+   * most one is the common one.
+   */
+  private boolean isOneSentenceThatTwoChanged(IntPredicate common) {
+    return sides.size() > 2
+        && runs.stream().noneMatch(this::hasStop)
+        && runs.stream().anyMatch(run -> !transcript.text(List.of(run), common).trim().isEmpty())
+        && sides.stream().map(side -> text(side).trim()).distinct().limit(3).count() == 3;
+  }
+
+  private boolean hasStop(Run run) {
+    for (int i = run.from; i < run.to; i++) {
+      if (Sentences.isStop(transcript.codePointAt(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a merge has just each side's new sentences, and no two sides replaced the same. */
@@ -96,9 +116,7 @@ final class SentenceRule {
 
   private boolean isErasedStop(Run run, IntPredicate common) {
     return !run.isShown()
-        && IntStream.range(run.from, run.to)
-            .map(transcript::codePointAt)
-            .anyMatch(Sentences::isStop)
+        && hasStop(run)
         && common.test(run.inserter())
         && !sides.stream().allMatch(run::showsIn);
   }

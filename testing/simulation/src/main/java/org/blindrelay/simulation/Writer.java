@@ -24,6 +24,7 @@ final class Writer {
   private static final int GROUPS = 7;
 
   private static final int EDITS_PER_SLIP = 11;
+  private static final int EDITS_PER_SIGN_OFF = 5;
 
   /** Written and undone with no mark, so a device may have the one change without the other. */
   static final String SLIP = "slip";
@@ -62,6 +63,9 @@ final class Writer {
     Edits.Edit edit = made.edit();
     int where = made.where();
     Document document = Reader.open(run, place);
+    if (where % EDITS_PER_SIGN_OFF == 0) {
+      SignOffClaims.sign(run, document);
+    }
     if (where % EDITS_PER_SLIP == 0) {
       slip(run, document, edit.mark());
     }
