@@ -63,7 +63,7 @@ class BufferedRowsTest {
   private Batch batch(int rows) {
     Batch batch = new Batch();
     for (int i = 0; i < rows; i++) {
-      Table table = Table.values()[random.nextInt(Table.values().length)];
+      Table table = List.of(Table.values()).get(random.nextInt(Table.values().length));
       batch.writes().add(new Batch.Write(table, key(), random.nextInt(3) == 0 ? null : key()));
     }
     return batch;
