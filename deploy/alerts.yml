@@ -16,6 +16,11 @@ groups:
         for: 30m
         annotations:
           summary: Run 'blindrelay cluster status' to see what it waits for.
+      - alert: RebootedNodeWaitsForDeadPeer
+        expr: blindrelay_partitions_awaiting_vouch > 0
+        for: 1m
+        annotations:
+          summary: Syncs wait. Start the silent node, or if every running node has the disk that it last had, run 'blindrelay cluster vouch'.
       - alert: ReplicaLags
         expr: blindrelay_lag_seconds > 120
         for: 5m

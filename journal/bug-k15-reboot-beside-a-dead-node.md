@@ -1,6 +1,6 @@
 # K15: a rebooted node waits for a dead peer
 
-Status: no fix. It is a wait, and loses nothing.
+Status: fixed by [fencing through the map](fencing.md), for a reboot that comes 30 s or more after the death. The rest of this entry is from before that.
 
 The project's own record had it; the script, by the tester of known bugs, showed it again for me.
 

@@ -39,6 +39,12 @@ final class ChaosCommand implements Callable<Integer> {
   boolean moves;
 
   @Option(
+      names = "--outage",
+      description =
+          "First keep one server dead while another reboots on an old disk, and then while all lose power.")
+  boolean outage;
+
+  @Option(
       names = "--dir",
       paramLabel = "DIR",
       description =
@@ -69,7 +75,7 @@ final class ChaosCommand implements Callable<Integer> {
     requirePositive("--faults", faults);
     Path place = dir == null ? Files.createTempDirectory("blindrelay-chaos") : dir;
     Verdict verdict =
-        new Chaos(place, extras, Output::note).run(nodes, faults, seed.announce(), moves);
+        new Chaos(place, extras, Output::note).run(nodes, faults, seed.announce(), moves, outage);
     if (dir == null && verdict.violations() == 0) {
       Disk.deleteTree(place);
     } else {

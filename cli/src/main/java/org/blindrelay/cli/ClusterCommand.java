@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
   MembershipCommands.Remove.class,
   MembershipCommands.Replace.class,
   MembershipCommands.Lost.class,
+  MembershipCommands.Vouch.class,
   MembershipCommands.Rotate.class,
   MembershipCommands.Wait.class,
   MembershipCommands.Set.class

@@ -73,7 +73,7 @@ final class ClusterStatusText {
     if (!status.canChangeMap() && !away.isEmpty()) {
       lines.add(
           ("Syncs go on where partitions have two replicas. Start " + Trouble.name(away))
-              + ", or name the dead in 'cluster lost'.");
+              + ", or name the dead in 'cluster lost'. After a power cut, see 'cluster vouch'.");
     }
     for (Member node : status.nodes()) {
       if (node.needed()) {
@@ -115,6 +115,9 @@ final class ClusterStatusText {
     List<String> roles = new ArrayList<>();
     if (node.standing() != ClusterMap.State.ACTIVE) {
       roles.add(node.absent() ? "absent" : words(node.standing()));
+    }
+    if (node.fenced()) {
+      roles.add("fenced");
     }
     if (status.voters().contains(node.node())) {
       roles.add("voter");

@@ -153,7 +153,7 @@ final class MembershipCommands {
                     + " cannot all be spared: some partition would be left without a quorum that can ack. Ask about fewer, and see 'cluster status'."
                 : (nodes
                         + " is needed for a quorum, since another is not ready or cannot ack. Syncs")
-                    + " would wait until it is back and, if it is rebooted, until the other is too."
+                    + " would wait until it is back, and after a reboot perhaps until the other is too."
                     + " See 'cluster status'.");
       }
       Output.note("N" + nodes.toString().substring(1) + " may be stopped or rebooted now.");
@@ -288,6 +288,23 @@ final class MembershipCommands {
     void run(Operator operator, Administration admin) {
       admin.lose(nodes.numbers(), acceptLoss);
       Output.note("Declared " + nodes + " lost. Follow the repair with 'cluster wait'.");
+    }
+  }
+
+  @Command(
+      name = "vouch",
+      description = {
+        "Resume service after a power cut, though a node is still down. No node is given up.",
+        "You vouch that each node that answers has the disk that it last ran on, not an older copy, and runs only once."
+      })
+  static final class Vouch extends Waiting {
+    @Override
+    void run(Operator operator, Administration admin) {
+      List<Integer> vouched = admin.vouch();
+      Output.note(
+          vouched.isEmpty()
+              ? "No node waits for a silent one, so there was nothing to vouch for."
+              : "Vouched for " + Trouble.name(vouched) + ". Every partition serves.");
     }
   }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param seeds lasting addresses, such as a DNS name, at which some node of the cluster listens
  * @param generation the version with which the cluster last came back from backups, or zero. No
  *     move leads from an earlier version to that one, in which every entry is new.
+ * @param fences left out of the map that a gateway sends to a device
  */
 public record ClusterMap(
     PublicKey cluster,
@@ -27,7 +28,8 @@ public record ClusterMap(
     List<Node> nodes,
     List<Partition> partitions,
     List<String> seeds,
-    long generation) {
+    long generation,
+    Fences fences) {
   public static final int REPLICAS = 3;
   public static final int MAX_PARTITIONS = 1 << 16;
   public static final long MAX_VERSION = 1L << 36;
@@ -162,6 +164,17 @@ public record ClusterMap(
     this(cluster, version, nodes, partitions, seeds, 0);
   }
 
+  /** A map with no fences. */
+  public ClusterMap(
+      PublicKey cluster,
+      long version,
+      List<Node> nodes,
+      List<Partition> partitions,
+      List<String> seeds,
+      long generation) {
+    this(cluster, version, nodes, partitions, seeds, generation, Fences.NONE);
+  }
+
   public ClusterMap {
     check(version >= 1 && version <= MAX_VERSION, "a cluster map's version is out of range");
     check(generation >= 0 && generation <= version, "a cluster map's generation is out of range");
@@ -190,6 +203,7 @@ public record ClusterMap(
         check(nodes.get(node).state != State.RETIRED, "a partition names a retired node");
       }
     }
+    fences.checkAgainst(partitions, version);
   }
 
   public int partitionNumber(Hash space) {
@@ -207,6 +221,13 @@ public record ClusterMap(
   /** The serial of a node that is added now. It is above any from before the last restore. */
   public long firstSerial() {
     return generation + 1;
+  }
+
+  /** For devices, which have no use for fences, and before 0.4.0 cannot read them. */
+  public ClusterMap withoutFences() {
+    return fences.isEmpty()
+        ? this
+        : new ClusterMap(cluster, version, nodes, partitions, seeds, generation);
   }
 
   /** For devices. Those before 0.3.0 cannot read a generation, and receipts do not need it. */
@@ -241,7 +262,7 @@ public record ClusterMap(
         kept.set(number, known.stamped(own.state, own.changed));
       }
     }
-    return new ClusterMap(cluster, version, kept, partitions, seeds, generation);
+    return new ClusterMap(cluster, version, kept, partitions, seeds, generation, fences);
   }
 
   /**

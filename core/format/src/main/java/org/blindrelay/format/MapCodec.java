@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cluster map in bytes: whole, or as an update that leaves out what an older version has too. An
  * update ends with the hash of the whole, so one that meets a map of another history is refused.
+ * Any {@link Fences} follow in full, outside that hash, so an update fits a map without them too.
  */
 public final class MapCodec {
   /** The bits of the first byte. */
   private static final int UPDATE = 1;
 
   private static final int HAS_GENERATION = 2;
+  private static final int HAS_FENCES = 4;
   private static final List<State> STATES =
       List.of(State.ACTIVE, State.DRAINING, State.LOST, State.RETIRED);
 
@@ -40,7 +42,10 @@ public final class MapCodec {
   public static byte[] update(ClusterMap map, long since) {
     boolean whole = since <= 0 || since < map.generation();
     int kind = (whole ? 0 : UPDATE) | (map.generation() == 0 ? 0 : HAS_GENERATION);
-    return write(new Encoder().u8(kind), map, whole ? 0 : since).id(digest(map)).toBytes();
+    Fences fences = map.fences();
+    Encoder out = new Encoder().u8(kind | (fences.isEmpty() ? 0 : HAS_FENCES));
+    write(out, map, whole ? 0 : since).id(digest(map));
+    return (fences.isEmpty() ? out : out.bytes(fences.encode())).toBytes();
   }
 
   /** Whether an update needs no older map. */
@@ -51,7 +56,7 @@ public final class MapCodec {
   /** Returns the map that an update describes, or throws {@link FormatException}. */
   public static ClusterMap apply(@Nullable ClusterMap older, byte[] update) {
     Decoder in = new Decoder(update);
-    int kind = in.varint(UPDATE | HAS_GENERATION);
+    int kind = in.varint(UPDATE | HAS_GENERATION | HAS_FENCES);
     ClusterMap base = (kind & UPDATE) == 0 ? null : older;
     PublicKey cluster = in.publicKey();
     long version = in.varint();
@@ -59,10 +64,12 @@ public final class MapCodec {
     List<Partition> partitions =
         read(in, base == null ? List.of() : base.partitions(), MapCodec::partition);
     List<String> seeds = read(in, List.of(), Decoder::string);
-    long generation = kind < HAS_GENERATION ? 0 : in.varint();
-    check(kind < HAS_GENERATION || generation != 0, "a cluster map's generation is zero");
-    ClusterMap map = new ClusterMap(cluster, version, nodes, partitions, seeds, generation);
-    check(in.hash().equals(digest(map)), "the update does not continue this cluster map");
+    long generation = (kind & HAS_GENERATION) == 0 ? 0 : in.varint();
+    check((kind & HAS_GENERATION) == 0 || generation != 0, "a cluster map's generation is zero");
+    Hash expected = in.hash();
+    Fences fences = (kind & HAS_FENCES) == 0 ? Fences.NONE : Fences.decode(in.bytes());
+    ClusterMap map = new ClusterMap(cluster, version, nodes, partitions, seeds, generation, fences);
+    check(expected.equals(digest(map)), "the update does not continue this cluster map");
     in.finish();
     return map;
   }

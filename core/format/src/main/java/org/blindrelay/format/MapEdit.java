@@ -4,10 +4,14 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.blindrelay.format.ClusterMap.Move;
 import org.blindrelay.format.ClusterMap.Node;
 import org.blindrelay.format.ClusterMap.Partition;
 import org.blindrelay.format.ClusterMap.State;
+import org.blindrelay.format.Fences.Fence;
+import org.blindrelay.format.Fences.Registration;
 
 /**
  * The changes that make a map's next version. These are the only steps that the replicas' rules are
@@ -21,6 +25,8 @@ public final class MapEdit {
   private final long version;
   private final List<Node> nodes;
   private final List<Partition> partitions;
+  private final Map<Integer, Fence> fenced;
+  private final Map<Integer, List<Registration>> registered;
   private List<String> seeds;
 
   MapEdit(ClusterMap base) {
@@ -28,6 +34,8 @@ public final class MapEdit {
     this.version = base.version() + 1;
     this.nodes = new ArrayList<>(base.nodes());
     this.partitions = new ArrayList<>(base.partitions());
+    this.fenced = new TreeMap<>(base.fences().fenced());
+    this.registered = new TreeMap<>(base.fences().registered());
     this.seeds = base.seeds();
   }
 
@@ -49,6 +57,7 @@ public final class MapEdit {
   public MapEdit setState(int number, State state) {
     nodes.set(number, present(number).stamped(state, version));
     if (state == State.LOST) {
+      fenced.keySet().removeIf(partition -> partitions.get(partition).replicas().contains(number));
       partitions.replaceAll(
           old ->
               old.members().contains(number)
@@ -85,6 +94,35 @@ public final class MapEdit {
     return this;
   }
 
+  /** Takes one replica out of a partition's quorums. A move that needs it lifts the fence. */
+  public MapEdit fence(int partition, int node) {
+    check(!fenced.containsKey(partition), "the partition has a fence already");
+    check(Fence.fits(node, partitions.get(partition)), "that replica cannot be fenced");
+    fenced.put(partition, new Fence(node, version));
+    return this;
+  }
+
+  /** Lifts a fence, which is always safe. */
+  public MapEdit lift(int partition) {
+    check(fenced.remove(partition) != null, "the partition has no fence");
+    return this;
+  }
+
+  /**
+   * Lets a process vote that has heard from only one of the other replicas. Safe only once it has
+   * reported that it copied from that one while it was in sync under the fence of this version.
+   */
+  public MapEdit register(int partition, long fenceSince, Registration process) {
+    Fence fence = fenced.get(partition);
+    check(fence != null && fence.since() == fenceSince, "that fence has been lifted");
+    List<Registration> all = new ArrayList<>(registered.getOrDefault(partition, List.of()));
+    all.removeIf(old -> old.node() == process.node() && old.incarnation() < process.incarnation());
+    check(all.stream().noneMatch(old -> old.node() == process.node()), "that incarnation is taken");
+    all.add(process);
+    registered.put(partition, List.copyOf(all));
+    return this;
+  }
+
   public MapEdit setSeeds(List<String> addresses) {
     seeds = List.copyOf(addresses);
     return this;
@@ -98,12 +136,27 @@ public final class MapEdit {
             List.copyOf(nodes),
             List.copyOf(partitions),
             seeds,
-            base.generation());
+            base.generation(),
+            fencesThatFit());
     base.checkVouchesFor(next);
     check(
         nodes.size() == base.nodes().size() || MapCodec.encode(next).length <= MAX_BYTES_TO_GROW,
         "the cluster map has reached 768 KiB, and can take no more nodes");
     return next;
+  }
+
+  private Fences fencesThatFit() {
+    fenced
+        .entrySet()
+        .removeIf(one -> !Fence.fits(one.getValue().node(), partitions.get(one.getKey())));
+    registered.replaceAll(
+        (partition, all) -> {
+          List<Registration> kept = new ArrayList<>(all);
+          kept.removeIf(one -> !partitions.get(partition).replicas().contains(one.node()));
+          return List.copyOf(kept);
+        });
+    registered.values().removeIf(List::isEmpty);
+    return new Fences(fenced, registered);
   }
 
   private Node present(int number) {

@@ -85,7 +85,8 @@ public final class Wire {
 
   public static Frame.Builder mapRequest(ClusterMap map, long since) {
     MapRequest.Builder request = MapRequest.newBuilder().setCluster(bytes(map.cluster()));
-    return Frame.newBuilder().setMapRequest(request.setSince(since).setReadsGeneration(true));
+    return Frame.newBuilder()
+        .setMapRequest(request.setSince(since).setReadsGeneration(true).setReadsFences(true));
   }
 
   public static Frame.Builder busy(String detail, long retryAfterMillis) {

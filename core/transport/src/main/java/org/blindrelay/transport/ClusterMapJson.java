@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Fences;
 import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -27,6 +28,7 @@ public final class ClusterMapJson {
       List<NodeText> nodes,
       List<PartitionText> partitions,
       @Nullable List<String> seeds,
+      @Nullable String fences,
       @Nullable Map<Integer, String> foundingKeys) {}
 
   private record NodeText(
@@ -79,6 +81,7 @@ public final class ClusterMapJson {
             new ArrayList<>(),
             new ArrayList<>(),
             map.seeds().isEmpty() ? null : map.seeds(),
+            map.fences().isEmpty() ? null : FixedBytes.hex(map.fences().encode()),
             foundingKeys.isEmpty() ? null : foundingKeys);
     map.nodes().forEach(node -> text.nodes.add(text(node)));
     for (ClusterMap.Partition partition : map.partitions()) {
@@ -138,7 +141,8 @@ public final class ClusterMapJson {
           withFoundingKeys ? founded : nodes,
           partitions,
           seeds,
-          text.generation == null ? 0 : text.generation);
+          text.generation == null ? 0 : text.generation,
+          text.fences == null ? Fences.NONE : Fences.decode(FixedBytes.unhex(text.fences)));
     } catch (JsonParseException e) {
       throw refusal("it is not JSON of that shape", e);
     } catch (BlindrelayException e) {

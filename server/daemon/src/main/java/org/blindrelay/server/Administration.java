@@ -31,6 +31,9 @@ import org.blindrelay.wire.control.Order;
 public final class Administration {
   private static final Duration POLL = Duration.ofMillis(300);
 
+  /** By then every node that can act on the operator's word has done so. */
+  private static final Duration VOUCH_TAKES = Duration.ofSeconds(15);
+
   private final Operator operator;
   private final Consumer<String> progress;
   private final Duration limit;
@@ -148,6 +151,39 @@ public final class Administration {
               + "\nBring the nodes back, or add --accept-data-loss.");
     }
     operator.order(Order.newBuilder().addAllLose(nodes));
+  }
+
+  /**
+   * Vouches for the disks of the nodes that answer now, and waits until every partition serves.
+   * Returns those nodes, or none if nothing waited.
+   */
+  public List<Integer> vouch() {
+    ClusterStatus before = operator.status();
+    List<Integer> running =
+        before.nodes().stream().filter(Member::answers).map(Member::node).toList();
+    if (running.isEmpty()) {
+      throw new BlindrelayException("no node answers; start the nodes first");
+    }
+    if (before.waiting() == 0 && before.canChangeMap()) {
+      return List.of();
+    }
+    List<Integer> vouched = operator.vouchFor(running);
+    long start = System.nanoTime();
+    await(
+        status -> {
+          boolean late = System.nanoTime() - start > VOUCH_TAKES.toNanos();
+          for (Trouble trouble : status.troubles()) {
+            if (late && trouble.waiting() && !trouble.passesByItself()) {
+              throw new BlindrelayException(
+                  ("some partitions still wait: "
+                          + trouble.reason()
+                          + ". Vouching needs two running")
+                      + " replicas whose stores are not restored, new or damaged; see 'cluster status'");
+            }
+          }
+          return status.waiting() == 0 && (late || status.canChangeMap());
+        });
+    return vouched;
   }
 
   /** Gives one node a new key and certificate, and waits until it serves under them. */

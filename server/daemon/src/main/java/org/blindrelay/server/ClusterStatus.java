@@ -48,6 +48,7 @@ public record ClusterStatus(
    * @param version of blindrelay, or empty if it has not said
    * @param standing what the map expects of it
    * @param absent whether it is draining because it stayed silent
+   * @param fenced whether the other replicas of all its partitions can reboot without it
    * @param pid 0 unless it runs in the background on this machine
    * @param partitions of how many it is a replica
    * @param copies how many it has data of, those arriving and leaving included
@@ -65,6 +66,7 @@ public record ClusterStatus(
       String version,
       ClusterMap.State standing,
       boolean absent,
+      boolean fenced,
       long pid,
       int partitions,
       int voting,
@@ -87,9 +89,11 @@ public record ClusterStatus(
     boolean split = isSplit(asked, clusterConfig, watch);
     int[] held = new int[map.nodes().size()];
     int[] voting = new int[held.length];
+    int[] fenced = new int[held.length];
     for (int partition = 0; partition < map.partitions().size(); partition++) {
       for (int node : map.partitions().get(partition).replicas()) {
         held[node]++;
+        fenced[node] += failureDetector.isFencedOff(node, partition, map) ? 1 : 0;
         voting[node] += failureDetector.votes(node, partition, map) ? 1 : 0;
       }
     }
@@ -139,6 +143,7 @@ public record ClusterStatus(
               reply.hasCondition() ? Build.claimed(condition.getRelease()) : "",
               entry.state(),
               clusterConfig.absent().contains(node),
+              held[node] > 0 && fenced[node] == held[node],
               pid,
               held[node],
               voting[node],
@@ -224,6 +229,11 @@ public record ClusterStatus(
         && nodes.stream()
             .filter(node -> node.standing == ClusterMap.State.ACTIVE)
             .allMatch(node -> node.state == State.SERVING);
+  }
+
+  /** Whether any one voter would find enough others ready after a restart. */
+  public boolean votersCanRestart() {
+    return 2 * (votersReady - 1) >= voters.size();
   }
 
   /** Whether a majority of the voters that are not lost is ready. */

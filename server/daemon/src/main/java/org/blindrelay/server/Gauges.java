@@ -20,6 +20,10 @@ final class Gauges {
         "Of those, the ones in whose quorums it counts.",
         replicas.stream().filter(Health::voting).count());
     out.gauge(
+        "blindrelay_partitions_awaiting_vouch",
+        "Of those, the ones in which it waits for a silent peer, or for 'cluster vouch'.",
+        replicas.stream().filter(Health::awaitsSilentPeer).count());
+    out.gauge(
         "blindrelay_lag_seconds",
         "The longest time since a replica here had all that one of its peers had.",
         replicas.stream().mapToLong(Health::lagMillis).max().orElse(0) / 1e3);

@@ -558,4 +558,13 @@ public final class LocalCluster {
   private int checked(int node) {
     return ClusterLayout.checked(node, processes.size());
   }
+
+  /** Makes a node that is down start as after a reboot: with no mark in memory. */
+  public void loseMark(int node) {
+    NodeDirectory directory = directory(node);
+    Disk.attempt(
+        "delete the mark of",
+        directory.path(),
+        () -> Files.deleteIfExists(MarkFile.path(directory, map().nodes().get(node).key())));
+  }
 }

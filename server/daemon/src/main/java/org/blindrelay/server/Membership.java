@@ -204,6 +204,11 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   }
 
   @Override
+  public boolean trustDisk() {
+    return restore.trustDisk();
+  }
+
+  @Override
   public synchronized void close() {
     closed = true;
     end();

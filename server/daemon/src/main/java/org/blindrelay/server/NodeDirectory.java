@@ -201,4 +201,9 @@ public record NodeDirectory(Path path) {
     }
     return value;
   }
+
+  /** Exists from when the store finds fsynced rows gone until the node has caught up. */
+  Path lostRows() {
+    return path.resolve("lost-rows");
+  }
 }

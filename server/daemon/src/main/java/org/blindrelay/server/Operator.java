@@ -136,6 +136,15 @@ public final class Operator implements AutoCloseable {
     return reply.getKeys();
   }
 
+  /** Tells nodes that they may trust their disks. Returns those that took the operator's word. */
+  List<Integer> vouchFor(List<Integer> running) {
+    Map<Integer, Note> replies = nodes.ask(running, Note.newBuilder().setVouch(true));
+    replies.values().forEach(Operator::requireAccepted);
+    return running.stream()
+        .filter(node -> replies.getOrDefault(node, Note.getDefaultInstance()).getDone())
+        .toList();
+  }
+
   /** Shows a node the newest charter, if it can be reached. */
   void tell(int node) {
     nodes.tell(node);

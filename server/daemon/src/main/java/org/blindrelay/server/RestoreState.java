@@ -13,12 +13,16 @@ final class RestoreState {
   static final Duration IDLE_AFTER = Duration.ofDays(1);
   private static final Duration NOTE_RUN_EVERY = Duration.ofMinutes(10);
 
+  /** The operator speaks of one moment: the node may get a twin later. */
+  private static final Duration VOUCH_LASTS = Duration.ofMinutes(1);
+
   private final NodeDirectory node;
   private final RestoreMark mark;
   private volatile ClusterConfig clusterConfig;
   private volatile long votesFromVersion;
   private volatile boolean unproven;
   private volatile boolean idle;
+  private volatile long vouchedUntilNanos = System.nanoTime();
 
   /** An earlier confirmation was not about this store. */
   private volatile Instant since;
@@ -65,6 +69,26 @@ final class RestoreState {
     return idle;
   }
 
+  /** The store has found that it lacks rows which it had fsynced. */
+  void lostRows() {
+    Disk.write(node.lostRows(), "");
+  }
+
+  /** Takes the operator's word for the disk, unless the node knows better. */
+  boolean trustDisk() {
+    if (unproven || Files.exists(node.lostRows())) {
+      return false;
+    }
+    Log.line("the operator has vouched for this node's disk");
+    idle = false;
+    vouchedUntilNanos = System.nanoTime() + VOUCH_LASTS.toNanos();
+    return true;
+  }
+
+  boolean isDiskVouchedFor() {
+    return System.nanoTime() - vouchedUntilNanos < 0 && !Files.exists(node.lostRows());
+  }
+
   boolean isConfirmed() {
     return confirms(clusterConfig);
   }
@@ -90,6 +114,7 @@ final class RestoreState {
     }
     unproven = false;
     idle = false;
+    Disk.attempt("delete", node.lostRows(), () -> Files.deleteIfExists(node.lostRows()));
   }
 
   /**

@@ -171,6 +171,11 @@ final class Supervisor implements Runnable, NodeEvents {
   }
 
   @Override
+  public boolean isDiskVouchedFor() {
+    return restore.isDiskVouchedFor();
+  }
+
+  @Override
   public boolean wasIdle() {
     return restore.wasIdle();
   }
@@ -240,6 +245,7 @@ final class Supervisor implements Runnable, NodeEvents {
     if (rows > 0) {
       fsyncWatermark.set(new FsyncWatermark.Fsync(0, 0)); // Whatever the store says of itself.
       meters.add(Measure.ROWS_LOST, rows);
+      restore.lostRows();
       Log.error(
           ("the disk went back: the store's log is damaged, and at least " + rows + " fsynced rows")
               + " are gone. The node catches up from its peers before it votes; check the disk");

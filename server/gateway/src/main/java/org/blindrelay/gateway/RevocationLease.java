@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Fences;
 import org.blindrelay.host.KnownRevocations;
 import org.blindrelay.host.Maps;
 import org.blindrelay.reconcile.Loop;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry is acked only once a quorum of <em>every</em> partition has had it for longer than a
  * lease, unless all nodes have it. So a node that has the lists of a quorum of <em>any</em>
  * partition lacks no acked entry until a lease after it asked. Only nodes that are sure of their
- * lists count. One that may have lost its disk becomes so by hearing from the rest of a partition.
+ * lists count. One that may have lost its disk becomes so by hearing from the rest of a partition,
+ * or along with a replica that starts from one peer.
  */
 final class RevocationLease {
   private static final int MILLIS = 8000;
@@ -83,7 +85,13 @@ final class RevocationLease {
   /** Whether these nodes share one with any others that are enough, in each partition. */
   static boolean meetEveryLease(ClusterMap map, Set<Integer> nodes) {
     return IntStream.range(0, map.partitions().size())
-        .allMatch(partition -> areEnough(map, new Quorums(map, partition), nodes::contains));
+        .allMatch(
+            partition -> {
+              Fences.Fence fence = map.fences().of(partition);
+              IntPredicate counts =
+                  node -> nodes.contains(node) && (fence == null || fence.node() != node);
+              return areEnough(map, new Quorums(map, partition), counts);
+            });
   }
 
   private static boolean areEnough(ClusterMap map, Quorums partition, IntPredicate nodes) {

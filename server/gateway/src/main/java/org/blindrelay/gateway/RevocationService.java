@@ -21,6 +21,7 @@ import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.ReplicaHeader;
 import org.blindrelay.wire.Revocations;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,11 @@ public final class RevocationService implements RevocationSync.Holder {
     if (loop.nowMillis() > awaitingSince + MAX_AWAITING_MILLIS) {
       awaitingLease.clear();
     }
+  }
+
+  /** Whether this node can tell a late item as well as a peer that is in sync. */
+  public boolean hasListOf(ReplicaHeader peer) {
+    return peer.getInSync() && peer.getRevocations() == known.shortHash();
   }
 
   private boolean mayCopy() {

@@ -112,6 +112,11 @@ public final class KnownRevocations {
     }
   }
 
+  /** As {@link #beSure}, from any thread. */
+  public void beSureSoon() {
+    environment.gateway().execute(this::beSure);
+  }
+
   /** A node that had no list of its own is no surer than the restored ones that it has met. */
   public void learntFromBackups() {
     if (doubt == Doubt.UNKEPT) {

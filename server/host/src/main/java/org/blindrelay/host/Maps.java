@@ -27,7 +27,7 @@ public final class Maps {
   private static final byte[] KEY = "map".getBytes(UTF_8);
   private static final int MAX_CACHED_UPDATES = 16;
 
-  private record Span(long since, long version) {}
+  private record Span(long since, long version, boolean withFences) {}
 
   private final Engine engine;
   private final Map<Span, ByteString> updates =
@@ -99,11 +99,16 @@ public final class Maps {
 
   /** What the holder of some version lacks. May be called from any thread. */
   public Frame.Builder update(long since) {
+    return cachedUpdate(since, true);
+  }
+
+  private Frame.Builder cachedUpdate(long since, boolean withFences) {
     ClusterMap map = current;
     ByteString update =
         updates.computeIfAbsent(
-            new Span(Math.min(since, map.version()), map.version()),
-            span -> Wire.bytes(MapCodec.update(map, span.since)));
+            new Span(Math.min(since, map.version()), map.version(), withFences),
+            span ->
+                Wire.bytes(MapCodec.update(withFences ? map : map.withoutFences(), span.since)));
     return Frame.newBuilder().setMapUpdate(update).setMapVersion(map.version());
   }
 
@@ -111,15 +116,19 @@ public final class Maps {
   public Frame.Builder update(long since, String release) {
     ClusterMap map = current;
     if (map.generation() == 0 || !Build.claimed(release).matches("0\\.[12]\\..*")) {
-      return update(since);
+      return cachedUpdate(since, false);
     }
     return whole(map.withoutGeneration());
   }
 
-  /** The reply to a search for the cluster, which may come from a node or a device of 0.2.0. */
+  /**
+   * The reply to a search for the cluster, which may come from a node or a device of an earlier
+   * release. No node may take a version without its fences.
+   */
   public Frame.Builder directions(MapRequest request) {
     ClusterMap map = current;
-    return map.generation() == 0 || request.getReadsGeneration()
+    return (map.generation() == 0 || request.getReadsGeneration())
+            && (map.fences().isEmpty() || request.getReadsFences())
         ? update(request.getSince())
         : whole(map.asFirstVersion());
   }

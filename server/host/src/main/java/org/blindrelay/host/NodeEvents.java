@@ -37,6 +37,11 @@ public interface NodeEvents {
     return false;
   }
 
+  /** Whether the operator has just vouched that the store has all that it ever fsynced. */
+  default boolean isDiskVouchedFor() {
+    return false;
+  }
+
   /** Whether the operator has named this device as the one to bring back lost revocations. */
   default boolean isNamedAdministrator(PublicKey device) {
     return false;

@@ -92,7 +92,8 @@ public record ClusterConfig(
   /** What every node of a cluster derives from the map that the cluster was made with. */
   public static ClusterConfig founding(ClusterMap map) {
     check(map.version() == 1, "this map has changed since its cluster was made");
-    List<Integer> voters = VoterChoice.among(map, List.of(), node -> true, node -> false);
+    List<Integer> voters =
+        VoterChoice.among(map, List.of(), node -> true, node -> false, node -> false);
     return new ClusterConfig(map, voters, 1, DEFAULT_REPLACE_AFTER_SECONDS, List.of());
   }
 

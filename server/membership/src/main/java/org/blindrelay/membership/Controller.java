@@ -15,12 +15,14 @@ import org.blindrelay.replica.PartitionReport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes the next charter: it steps moves along, drains a node that stays silent, takes it back
- * if it returns, keeps the voters on sound nodes, and retires those that were told to depart.
+ * Proposes the next charter: it steps moves along, fences and later drains a node that stays
+ * silent, takes it back if it returns, keeps the voters on sound nodes, and retires those that were
+ * told to depart.
  *
  * <p>Safety rests on two kinds of report: a move finishes once its newcomer has voted in the joint
- * epoch, and a node is retired once it hands nothing over and nothing is {@link Endangered}. A
- * stale or wrong census can otherwise cost time, but no data. It never declares a node lost.
+ * epoch, and a node is retired once it hands nothing over and nothing is {@link Endangered}. The
+ * {@link FencePolicy} adds a third. A stale or wrong census can otherwise cost time, but no data.
+ * It never declares a node lost.
  */
 public final class Controller {
   /** How many partitions one node copies at a time. */
@@ -38,13 +40,35 @@ public final class Controller {
   private static final int MIN_ABSENT_LIMIT = 2;
   private static final int NODES_PER_ABSENT = 10;
 
+  /** Longer than a process takes to restart, so that a crash or an upgrade needs no sitting. */
+  public static final long FENCE_AFTER_MILLIS = 20_000;
+
+  private final long fenceAfterMillis;
   private @Nullable Plan plan;
+
+  public Controller() {
+    this(FENCE_AFTER_MILLIS);
+  }
+
+  public Controller(long fenceAfterMillis) {
+    this.fenceAfterMillis = fenceAfterMillis;
+  }
 
   /** Returns null if there is nothing to do now. */
   public @Nullable ClusterConfig next(
       ClusterConfig clusterConfig, FailureDetector failureDetector, long nowMillis) {
+    boolean mayFence = failureDetector.allKnowFences(clusterConfig.map());
+    IntPredicate staysSilent =
+        node ->
+            mayFence
+                && !clusterConfig.map().isGone(node)
+                && failureDetector.silentMillis(node, nowMillis) >= fenceAfterMillis;
+    MapEdit fences = FencePolicy.next(clusterConfig.map(), failureDetector, staysSilent);
+    if (fences != null) {
+      return with(clusterConfig, fences, clusterConfig.absent());
+    }
     ClusterConfig next = attendance(clusterConfig, failureDetector, nowMillis);
-    next = next == null ? voters(clusterConfig, failureDetector) : next;
+    next = next == null ? voters(clusterConfig, failureDetector, staysSilent) : next;
     next = next == null ? retirement(clusterConfig, failureDetector, nowMillis) : next;
     return next == null ? moves(clusterConfig, failureDetector, nowMillis) : next;
   }
@@ -115,7 +139,7 @@ public final class Controller {
   }
 
   private static @Nullable ClusterConfig voters(
-      ClusterConfig clusterConfig, FailureDetector failureDetector) {
+      ClusterConfig clusterConfig, FailureDetector failureDetector, IntPredicate staysSilent) {
     // With a newcomer in its seat, the nodes whose death stalls a move could not call that off.
     int[] loads = clusterConfig.loads();
     IntPredicate lingers =
@@ -123,7 +147,11 @@ public final class Controller {
             loads[node] > 0 && failureDetector.answers(node) && !failureDetector.isHindered(node);
     List<Integer> voters =
         VoterChoice.among(
-            clusterConfig.map(), clusterConfig.voters(), failureDetector::answers, lingers);
+            clusterConfig.map(),
+            clusterConfig.voters(),
+            failureDetector::answers,
+            lingers,
+            staysSilent);
     if (voters.equals(clusterConfig.voters())) {
       return null;
     }

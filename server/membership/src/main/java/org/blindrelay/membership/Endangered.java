@@ -41,7 +41,7 @@ public final class Endangered {
         lacking.addAll(needy);
       }
       List<Integer> doubtful =
-          left.stream().filter(node -> !failureDetector.votes(node, partition, map)).toList();
+          left.stream().filter(node -> !failureDetector.isCaughtUp(node, partition, map)).toList();
       if (!losesReplica) {
         boolean fewVote = left.size() - doubtful.size() < 2;
         mayInherit +=

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Fences;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.wire.control.Condition.Hindrance;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class FailureDetector {
   private final Set<Integer> unready = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
   private final Set<Integer> otherKeys = new HashSet<>();
+  private final Set<Integer> beforeFences = new HashSet<>();
 
   public void heard(int node, List<PartitionReport> report) {
     Map<Integer, PartitionReport> byPartition = new HashMap<>();
@@ -55,6 +57,15 @@ public final class FailureDetector {
   /** Whether the node answers that it came from a backup, and nobody has vouched for it yet. */
   boolean isRestored(int node) {
     return answers(node) && restored.contains(node);
+  }
+
+  public void setKnowsFences(int node, boolean knows) {
+    set(beforeFences, node, !knows);
+  }
+
+  /** Whether no present node was last heard to run a release that cannot read a fence. */
+  boolean allKnowFences(ClusterMap map) {
+    return beforeFences.stream().allMatch(map::isGone);
   }
 
   public void setUnready(int node, boolean startsOrStops) {
@@ -139,7 +150,18 @@ public final class FailureDetector {
     return report != null && report.phase() == PartitionReport.Phase.UNCONFIRMED;
   }
 
-  /** Whether any node says so of any partition. */
+  /** Whether the node is fenced there, and either other replica could catch up without it. */
+  public boolean isFencedOff(int node, int partition, ClusterMap map) {
+    Fences.Fence fence = map.fences().of(partition);
+    return fence != null
+        && fence.node() == node
+        && map.partitions().get(partition).replicas().stream()
+            .filter(other -> other != node)
+            .map(other -> report(other, partition))
+            .allMatch(report -> report != null && report.inSync());
+  }
+
+  /** Whether any node awaits that confirmation in any partition. */
   public boolean hasUnconfirmed() {
     return reports.values().stream()
         .flatMap(each -> each.values().stream())
@@ -158,10 +180,19 @@ public final class FailureDetector {
 
   /** Whether the node counts in a partition's quorums, or will once it has heard of this map. */
   public boolean votes(int node, int partition, ClusterMap map) {
+    return isIn(PartitionReport.Phase.VOTING, node, partition, map);
+  }
+
+  /** Whether it votes there, or would but for a fence. */
+  boolean isCaughtUp(int node, int partition, ClusterMap map) {
+    return votes(node, partition, map) || isIn(PartitionReport.Phase.FENCED, node, partition, map);
+  }
+
+  boolean isIn(PartitionReport.Phase phase, int node, int partition, ClusterMap map) {
     PartitionReport report = report(node, partition);
     return report != null
         && !map.isGone(node)
-        && report.phase() == PartitionReport.Phase.VOTING
+        && report.phase() == phase
         && report.epoch() >= map.generation(); // No vote is carried into one.
   }
 

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.wire.control.Condition.Hindrance;
 
 /**
@@ -25,6 +26,7 @@ import org.blindrelay.wire.control.Condition.Hindrance;
  */
 public record Trouble(
     boolean waiting, List<Integer> partitions, String reason, String remedy, String command) {
+  private static final String NOTHING_TO_DO = "nothing needs doing";
 
   /** The replicas vote, and yet every device is turned away. */
   public static Trouble awaitingAdministrator(ClusterMap map) {
@@ -68,6 +70,11 @@ public record Trouble(
     return troubles;
   }
 
+  /** Whether it ends with no operator's help. */
+  public boolean passesByItself() {
+    return remedy.endsWith(NOTHING_TO_DO);
+  }
+
   /** Such as "node 3" or "nodes 3, 4". */
   public static String name(List<Integer> nodes) {
     return (nodes.size() == 1 ? "node " : "nodes ")
@@ -108,6 +115,7 @@ public record Trouble(
       for (int node : replicas) {
         if (able.contains(node)) {
           voting++;
+
         } else if (!map.isGone(node) && failureDetector.isHindered(node)) {
           (failureDetector.hindrance(node) == Hindrance.DISK_FULL ? full : stuck).add(node);
         } else if (failureDetector.votes(node, partition, map)) {
@@ -213,6 +221,24 @@ public record Trouble(
             // The order can be decided only if it also names the voters that are missing.
             voters.stream().filter(n -> !failureDetector.answers(n)).forEach(dead::add);
           }
+          if (areAll(Phase.FENCED)) {
+            return of(
+                reason + ", and the voters have yet to lift the fence of " + name(behind),
+                "start "
+                    + name(List.copyOf(dead))
+                    + ". A node that is gone for good can be declared lost",
+                lose(dead));
+          }
+          if (areAll(Phase.UNVOUCHED)) {
+            return of(
+                reason + ", without which " + name(behind) + " cannot catch up after a restart",
+                ("start "
+                        + name(silent)
+                        + ". Or vouch that every running node has the disk that it")
+                    + " last had, and not an older copy. If you cannot, it takes 'cluster "
+                    + (lose(dead) + " --accept-data-loss'"),
+                "vouch");
+          }
           return of(
               behind.isEmpty()
                   ? reason
@@ -222,13 +248,23 @@ public record Trouble(
                   + " takes --accept-data-loss",
               lose(dead));
         }
+        if (failureDetector.isFencedOff(node, partition, clusterConfig.map())) {
+          reason += ", which is fenced, so that another node can reboot without it";
+        }
         return clusterConfig.map().nodes().get(node).state() == ClusterMap.State.ACTIVE
             ? of(reason, unlessReplaced(node, outage), "replace --node " + node)
             : leaving(plan, node, reason);
       }
       return behind.isEmpty()
           ? leaving(plan, lost.get(0), name(lost) + " declared lost")
-          : of(name(behind) + " catching up", "nothing needs doing", "");
+          : of(name(behind) + " catching up", NOTHING_TO_DO, "");
+    }
+
+    /** Whether some replicas answer and do not vote, and all of those are in this phase. */
+    private boolean areAll(Phase phase) {
+      return !behind.isEmpty()
+          && behind.stream()
+              .allMatch(node -> failureDetector.isIn(phase, node, partition, clusterConfig.map()));
     }
 
     private static String lose(NavigableSet<Integer> nodes) {
@@ -259,7 +295,7 @@ public record Trouble(
       }
       return plan.keeps(partition, node)
           ? of(reason, "no other zone has an active node, so add one", "add")
-          : of(reason, "a third copy is being made, and nothing needs doing", "");
+          : of(reason, "a third copy is being made, and " + NOTHING_TO_DO, "");
     }
 
     private Trouble of(String reason, String remedy, String command) {

@@ -354,9 +354,54 @@ class ControllerTest {
     clusterConfig = Maps.ring(12, 120);
     silent.addAll(List.of(5, 8, 11));
     pass(2 * LONG_MILLIS);
-    assertThat(clusterConfig.version()).isOne();
+    assertThat(clusterConfig.map().partitions()).allMatch(partition -> partition.epoch() == 1);
+    assertThat(clusterConfig.map().nodes()).allMatch(node -> node.changed() == 1);
     assertThat(Trouble.find(clusterConfig, failureDetector))
         .allMatch(t -> t.remedy().contains("not happen by itself"));
+  }
+
+  @Test
+  void aSilentNodeIsFencedUntilItHasCaughtUp() {
+    silent.add(4);
+    pass(Controller.FENCE_AFTER_MILLIS - 1);
+    assertThat(clusterConfig.version()).isOne();
+    pass(1);
+    assertThat(clusterConfig.map().fences().fenced()).hasSize(60);
+    assertThat(ClusterConfig.of(clusterConfig.whole())).isEqualTo(clusterConfig);
+
+    silent.clear();
+    copying.add(4);
+    settle();
+    assertThat(clusterConfig.map().fences().fenced()).hasSize(60);
+    copying.clear();
+    settle();
+    assertThat(clusterConfig.map().fences().isEmpty()).isTrue();
+  }
+
+  @Test
+  void nothingIsFencedWhileANodeRunsAnEarlierRelease() {
+    failureDetector.setKnowsFences(5, false);
+    silent.add(0);
+    pass(2 * Controller.FENCE_AFTER_MILLIS);
+    assertThat(clusterConfig.version()).isOne();
+  }
+
+  @Test
+  void silentVotersGiveUpTheirSeatsOnceNoOtherCouldRestart() {
+    silent.add(0);
+    pass(Controller.FENCE_AFTER_MILLIS);
+    assertThat(clusterConfig.voters()).containsExactly(0, 1, 2, 3, 4);
+    silent.add(4);
+    survey(4);
+    pass(Controller.FENCE_AFTER_MILLIS);
+    assertThat(clusterConfig.voters()).containsExactly(1, 2, 3);
+
+    clusterConfig = Maps.ring(3, 12);
+    settle();
+    assertThat(clusterConfig.voters()).containsExactly(1, 2);
+    silent.clear();
+    settle();
+    assertThat(clusterConfig.voters()).containsExactly(0, 1, 2);
   }
 
   @Test

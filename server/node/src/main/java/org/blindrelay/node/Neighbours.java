@@ -178,7 +178,9 @@ final class Neighbours implements Nodes {
       return;
     }
     pulls.received(node, frame);
-    if (frame.hasReplica() && frame.hasObjects()) {
+    if (frame.hasReplica()
+        && frame.hasObjects()
+        && !gateway.revocations.hasListOf(frame.getReplica())) {
       gateway.revocations.whenAbleToDate(() -> shards.dispatch(frame, reply -> {}));
     } else if (frame.hasReplica()) {
       shards.dispatch(frame, reply -> {});

@@ -233,6 +233,12 @@ final class Follower {
             });
   }
 
+  /** As {@link #poll}, and the peer replies even if it has nothing new. */
+  void pollNow() {
+    missed = true;
+    poll();
+  }
+
   /** Abandons whatever is under way, and asks afresh. */
   void poll() {
     turn++;
@@ -390,16 +396,18 @@ final class Follower {
       copiedVote = new Vote(slot, Incarnations.numbers(reply.getReplica().getIncarnationsList()));
     }
     if (!behind && !reply.getReplica().hasOutsider()) {
-      replica.restoreRule.copied(reply.getReplica());
+      replica.copied(reply.getReplica());
     }
     feedPosition = feed.getPosition();
     refreshAt = loop.nowMillis() + refreshMillis;
     replica.progressed();
     maintain();
-    if (!behind && replica.startup().lacksCopyFrom(this)) {
+    boolean levels = slot >= 0 && replica.fencing.lacksCopyFrom(slot);
+    if (!behind
+        && (replica.startup().lacksCopyFrom(this) || (levels && reply.getReplica().getVoting()))) {
       behind = true;
       pollAfter(RETRY_MILLIS);
-    } else if (!behind && announces && !missed) {
+    } else if (!behind && announces && !missed && !levels) {
       rest();
     } else {
       poll();

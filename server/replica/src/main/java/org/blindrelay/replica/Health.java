@@ -3,10 +3,17 @@ package org.blindrelay.replica;
 /**
  * The state of one replica, for monitoring.
  *
+ * @param awaitsSilentPeer whether it cannot vote until a silent peer is back, or the operator
+ *     vouches for its disk
  * @param lagMillis how long ago it last had all that the peer that it lags most had
  * @param damaged how many items and parts wait for repair
  * @param scrubProgress how much of the current pass is done, from 0 to 1
  * @param millisSinceScrub the running time since a pass last ended
  */
 public record Health(
-    boolean voting, long lagMillis, int damaged, double scrubProgress, long millisSinceScrub) {}
+    boolean voting,
+    boolean awaitsSilentPeer,
+    long lagMillis,
+    int damaged,
+    double scrubProgress,
+    long millisSinceScrub) {}

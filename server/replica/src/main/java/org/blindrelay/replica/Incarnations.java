@@ -170,7 +170,7 @@ final class Incarnations {
     awaited.addAll(peers);
   }
 
-  private static Incarnation incarnation(long number, long process) {
+  static Incarnation incarnation(long number, long process) {
     return Incarnation.newBuilder().setNumber(number).setProcess(process).build();
   }
 }

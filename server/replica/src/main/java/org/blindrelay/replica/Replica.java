@@ -24,6 +24,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Growth;
+import org.blindrelay.wire.Incarnation;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.ReplicaHeader;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,8 @@ final class Replica {
   final Cutoffs cutoffs;
   final Sheets sheets;
   final RestoreRule restoreRule;
+  final Fencing fencing;
+  final AbsentPeer absentPeer;
   final HandoffReceiver handoffReceiver = new HandoffReceiver(this);
   final int partition;
   private final long process;
@@ -75,7 +78,12 @@ final class Replica {
   private boolean reportedLacking;
 
   /** {@code process} is a name that no other incarnation has. */
-  Replica(Shard shard, int partition, Quorums quorums, long process) {
+  Replica(
+      Shard shard,
+      int partition,
+      Quorums quorums,
+      long process,
+      AbsentPeer.@Nullable Waiver waiver) {
     NodeConfig config = shard.host.config();
     this.shard = shard;
     this.partition = partition;
@@ -87,7 +95,9 @@ final class Replica {
     this.scrub = new Scrub(verifiedStore, shard.host.events());
     this.cutoffs = new Cutoffs(this);
     this.sheets = new Sheets(verifiedStore);
-    List<Integer> peers = quorums.peersOf(slot);
+    this.fencing = new Fencing(this);
+    this.absentPeer = new AbsentPeer(this, waiver);
+    List<Integer> peers = absentPeer.neededPeers();
     Incarnations saved =
         new Incarnations(quorums.placement(), slot, peers, process, store.meta(INCARNATIONS));
     this.resumed = continuesFrom(store.meta(VOTED), saved.own());
@@ -108,13 +118,16 @@ final class Replica {
     }
     this.restoreRule = new RestoreRule(this, restored, store.meta(INCARNATIONS) == null);
     this.feed = new FeedServer(store, shard.loop, process);
-    peers.forEach(peer -> followers.add(new Follower(this, peer)));
+    quorums.peersOf(slot).forEach(peer -> followers.add(new Follower(this, peer)));
     this.startup = new Startup(this, List.copyOf(followers), this::vote);
     verifiedStore.observe(this::added);
   }
 
   void start() {
     running = true;
+    fencing.start();
+    fencing.adopt();
+    merge(fencing.registered());
     if (unproven) {
       noteUnproven(true);
     }
@@ -125,6 +138,27 @@ final class Replica {
     setBehind(resumed && !followers.isEmpty());
     followers.forEach(Follower::poll);
     startup.advance();
+    absentPeer.recoverRevocations();
+    absentPeer.watch();
+  }
+
+  /** Call it in the turn in which the shard takes a newer map. */
+  void adoptFences() {
+    boolean changed = fencing.adopt();
+    absentPeer.recoverRevocations();
+    if (merge(fencing.registered())) {
+      incarnationsChanged();
+    }
+    if (incarnations.isSuperseded()) {
+      giveWay();
+    } else if (changed) {
+      getInSync();
+      report();
+    }
+  }
+
+  private void getInSync() {
+    followers.stream().filter(one -> fencing.lacksCopyFrom(one.slot())).forEach(Follower::pollNow);
   }
 
   /** After this it neither speaks nor touches the disk. */
@@ -216,6 +250,10 @@ final class Replica {
     return running && voting && !incarnations.isSuperseded();
   }
 
+  private boolean isInQuorums() {
+    return isVoting() && !fencing.isFenced(slot);
+  }
+
   /** Whether it carries on for a predecessor that voted, as if that had only been paused. */
   boolean isResumed() {
     return resumed;
@@ -247,7 +285,8 @@ final class Replica {
 
   Health health() {
     return new Health(
-        isVoting(),
+        isInQuorums(),
+        absentPeer.awaitsOperator(),
         followers.stream().mapToLong(Follower::lagMillis).max().orElse(0),
         verifiedStore.store().damageCount(),
         scrub.progress(),
@@ -259,7 +298,7 @@ final class Replica {
     if (epoch != quorums.epoch()) {
       throw Refused.wrongEpoch();
     }
-    if (!isVoting()) {
+    if (!isInQuorums()) {
       throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
     }
     shard.slowLane.yieldForAWhile();
@@ -267,7 +306,7 @@ final class Replica {
 
   /** The numbers to put in a receipt or an answer. Read them after the data is durable. */
   List<Long> incarnations() {
-    return Incarnations.numbers(incarnations.known());
+    return fencing.withoutFenced(Incarnations.numbers(incarnations.known()));
   }
 
   /** Fetches what the peers have of a space, ahead of background work. */
@@ -298,6 +337,9 @@ final class Replica {
         .setProcess(process)
         .setVoting(voting)
         .setResumed(resumed)
+        .setFence(fencing.since())
+        .setInSync(fencing.isInSync())
+        .setRevocations(fencing.since() == 0 ? 0 : shard.host.revocations().shortHash())
         .setHistory(restoreRule.own())
         .addAllIncarnations(incarnations.known());
   }
@@ -319,12 +361,14 @@ final class Replica {
         || !quorums.arePeers(slot, from)) {
       return;
     }
+    if (!voting && absentPeer.isWaived(from) && !absentPeer.allowsVote()) {
+      shard.seats.startAfresh(partition, null); // With all its peers, it needs no voters.
+      return;
+    }
     restoreRule.heard(header);
-    long claimed = incarnations.own();
-    if (incarnations.merge(header.getIncarnationsList())) {
-      if (incarnations.own() > claimed) {
-        restoreRule.hadPredecessor();
-      }
+    fencing.heard(header);
+    absentPeer.heard(header);
+    if (merge(header.getIncarnationsList())) {
       incarnationsChanged();
     }
     if (incarnations.isSuperseded()) {
@@ -352,11 +396,20 @@ final class Replica {
     }
   }
 
+  private boolean merge(List<Incarnation> theirs) {
+    long claimed = incarnations.own();
+    boolean changed = incarnations.merge(theirs);
+    if (incarnations.own() > claimed) {
+      restoreRule.hadPredecessor();
+    }
+    return changed;
+  }
+
   /** A process that has yet to vote is the later one, and only its predecessor was superseded. */
   private void giveWay() {
     if (resumed && !voting) {
       noteVoted(new byte[0]);
-      shard.seats.startAfresh(partition);
+      shard.seats.startAfresh(partition, null);
     } else {
       shard.host.events().superseded();
     }
@@ -387,6 +440,13 @@ final class Replica {
         verifiedStore.store().putMeta(new Batch(), INCARNATIONS, incarnations.encode()));
   }
 
+  /** All that a peer held when it sent this is here. */
+  void copied(ReplicaHeader peer) {
+    restoreRule.copied(peer);
+    absentPeer.copied(peer);
+    fencing.copied(peer);
+  }
+
   /** A follower has got further. */
   void progressed() {
     // Whatever was acked without this replica is on both of its peers, so one will do.
@@ -412,17 +472,26 @@ final class Replica {
       }
       noteVoted(votedNote());
       announcer.start();
+      getInSync();
     }
     report();
   }
 
   void report() {
     if (running) {
-      Phase phase = voting ? Phase.VOTING : startup.phase();
+      Phase ready = fencing.isFenced(slot) ? Phase.FENCED : Phase.VOTING;
+      Phase phase = voting ? ready : startup.phase();
       List<Integer> waitsFor = voting ? List.of() : startup.waitsFor();
       reportedLacking = isLacking();
       shard.report(
-          new PartitionReport(partition, quorums.epoch(), phase, waitsFor, reportedLacking));
+          new PartitionReport(
+              partition,
+              quorums.epoch(),
+              phase,
+              waitsFor,
+              reportedLacking,
+              fencing.isInSync(),
+              absentPeer.claim()));
     }
   }
 

@@ -92,11 +92,16 @@ final class ReplicaManager {
   }
 
   private void update(int partition) {
+    update(partition, null);
+  }
+
+  private void update(int partition, AbsentPeer.@Nullable Waiver waiver) {
     Quorums quorums = new Quorums(map, partition);
     boolean member = isMember(partition);
     Replica old = replicas.get(partition);
     if (old != null) {
       if (member && (old.quorums().epoch() == quorums.epoch() || old.carryOn(quorums))) {
+        old.adoptFences();
         return;
       }
       old.stop();
@@ -116,7 +121,7 @@ final class ReplicaManager {
       copy.offer(() -> mayComeAgain(partition), () -> erase(partition));
     }
     if (member && !erasing.contains(partition)) {
-      Replica replica = new Replica(shard, partition, quorums, newProcess(partition));
+      Replica replica = new Replica(shard, partition, quorums, newProcess(partition), waiver);
       replicas.put(partition, replica);
       replica.start();
     } else {
@@ -138,9 +143,9 @@ final class ReplicaManager {
   }
 
   /** Replaces a replica with a new one. */
-  void startAfresh(int partition) {
+  void startAfresh(int partition, AbsentPeer.@Nullable Waiver waiver) {
     requireNonNull(replicas.remove(partition)).stop();
-    update(partition);
+    update(partition, waiver);
     shard.pulls.dropAbandoned();
   }
 

@@ -41,7 +41,7 @@ final class RestoreRule {
     this.events = replica.shard.host.events();
     // A newcomer copies from two replicas that vote, and no ack rests on it.
     this.peers =
-        replica.quorums().peersOf(replica.slot()).stream()
+        replica.absentPeer.neededPeers().stream()
             .filter(peer -> peer != NEWCOMER && replica.slot() != NEWCOMER)
             .toList();
     byte[] noted = replica.verifiedStore.store().meta(HISTORY);

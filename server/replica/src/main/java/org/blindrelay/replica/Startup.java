@@ -2,6 +2,7 @@ package org.blindrelay.replica;
 
 import static org.blindrelay.reconcile.Quorums.NEWCOMER;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.blindrelay.reconcile.ReceiptDigests;
@@ -13,7 +14,7 @@ import org.blindrelay.replica.PartitionReport.Phase;
  *
  * <p>A disk does not show whether it is old. So a process votes only after three steps: all its
  * peers have recorded its incarnation; it has then read all their feeds to the end; and any lease
- * that an earlier process gave has run out.
+ * that an earlier process gave has run out. {@link AbsentPeer} says when one peer can be spared.
  *
  * <p>A <em>resumed</em> replica has proof from elsewhere that its disk is not old, and that its
  * predecessor has ended. It holds all that it vouched for, as after a pause, so it only waits for
@@ -45,9 +46,15 @@ final class Startup {
 
   Startup(Replica replica, List<Follower> followers, Runnable vote) {
     this.replica = replica;
-    this.followers = followers;
+    this.followers =
+        followers.stream().filter(one -> !replica.absentPeer.isWaived(one.slot())).toList();
     this.notices = new LostNotices(replica);
-    List<Integer> peers = followers.stream().map(Follower::node).toList();
+    // A peer that is in sync has every item, but the absent one may have had it in time.
+    List<Integer> peers =
+        followers.stream()
+            .sorted(Comparator.comparing(one -> !this.followers.contains(one)))
+            .map(Follower::node)
+            .toList();
     this.vote = () -> onceProven(() -> replica.cutoffs.redating.run(peers, vote));
   }
 
@@ -95,10 +102,10 @@ final class Startup {
         : followers.stream().allMatch(Follower::isConfirmed);
   }
 
-  /** Whether a newcomer must read this peer's feed again, because that did not count yet. */
+  /** Whether it must read this peer's feed again, because that did not count yet. */
   boolean lacksCopyFrom(Follower follower) {
     if (replica.slot() != NEWCOMER || waitingOutLeases) {
-      return false;
+      return replica.absentPeer.lacksCopy();
     }
     Vote copied = follower.copiedVote();
     for (Follower other : followers) {
@@ -112,6 +119,7 @@ final class Startup {
 
   private void onceProven(Runnable then) {
     boolean allowed = isVouchedFor() && replica.restoreRule.allowsVote();
+    allowed &= replica.fencing.knowsPeersFences() && replica.absentPeer.allowsVote();
     outsiders = List.of();
     if (allowed && mayLackLeftovers()) {
       outsiders = replica.handoffReceiver.readAll();
@@ -140,6 +148,9 @@ final class Startup {
   Phase phase() {
     if (replica.restoreRule.awaitsOperator()) {
       return Phase.UNCONFIRMED;
+    }
+    if (replica.absentPeer.awaitsOperator()) {
+      return Phase.UNVOUCHED;
     }
     if (!replica.incarnations.isEstablished() || !isVouchedFor()) {
       return Phase.ANNOUNCING;

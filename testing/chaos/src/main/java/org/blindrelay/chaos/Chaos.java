@@ -51,11 +51,15 @@ public final class Chaos {
 
   /** Starts a local cluster, inflicts faults on it under load, and checks the record. */
   public Verdict run(int nodes, int faultCount, long seed) throws IOException {
-    return run(nodes, faultCount, seed, false);
+    return run(nodes, faultCount, seed, false, false);
   }
 
-  /** With {@code moves}, nodes are also added, removed and lost while the faults go on. */
-  public Verdict run(int nodes, int faultCount, long seed, boolean moves) throws IOException {
+  /**
+   * With {@code moves}, nodes are also added, removed and lost while the faults go on. With {@code
+   * outage}, an {@link Outage} comes before them.
+   */
+  public Verdict run(int nodes, int faultCount, long seed, boolean moves, boolean outage)
+      throws IOException {
     LocalCluster.Options options =
         LocalCluster.Options.defaults().withIsolatable(true).withMemoryMib(NODE_MEMORY_MIB);
     create(
@@ -80,7 +84,14 @@ public final class Chaos {
                 ? new Reshaping(cluster, operator, faults, record, new Random(~seed), progress)
                 : null;
         Schedule schedule = new Schedule(faults, reshaping, random, progress);
-        load.during(random.nextLong(), () -> schedule.run(faultCount));
+        load.during(
+            random.nextLong(),
+            () -> {
+              if (outage) {
+                new Outage(faults, operator, progress).run(new Random(seed));
+              }
+              schedule.run(faultCount);
+            });
       }
       if (finish(load, audit) && moves) {
         try (Absence absence = load.absence(random)) {

@@ -105,7 +105,17 @@ final class Faults {
     noticeExits();
     Kind kind = repairing && (drawn == Kind.WIPE || drawn == Kind.ROLL_BACK) ? Kind.KILL : drawn;
     int node = victim(kind);
-    List<Integer> nodes = kind == Kind.RESTART_ALL ? nodes() : List.of(node);
+    return inflict(kind, node, kind == Kind.RESTART_ALL ? nodes() : List.of(node));
+  }
+
+  /** A fault that kills, after which these nodes also have no mark in memory. */
+  Active cutPower(Kind kind, List<Integer> nodes) {
+    Active fault = inflict(kind, nodes.get(0), List.copyOf(nodes));
+    nodes.forEach(cluster::loseMark);
+    return fault;
+  }
+
+  private Active inflict(Kind kind, int node, List<Integer> nodes) {
     switch (kind) {
       case PAUSE -> cluster.pause(node);
       case ISOLATE -> cluster.isolate(node);
@@ -157,17 +167,21 @@ final class Faults {
   /** Audits each restarted node as soon as it votes. Call it only with no fault active. */
   boolean allCaughtUp() {
     noticeExits();
-    for (Map.Entry<Integer, Long> entry : Map.copyOf(catchingUpSince).entrySet()) {
-      int node = entry.getKey();
-      if (audit.restarted(node, entry.getValue())) {
-        catchingUpSince.remove(node);
-        ranSinceBackup.add(node);
-      }
-    }
+    List.copyOf(catchingUpSince.keySet()).forEach(this::hasCaughtUp);
     if (lostData >= 0 && !catchingUpSince.containsKey(lostData) && allVotersReturned()) {
       lostData = -1;
     }
     return catchingUpSince.isEmpty() && lostData < 0;
+  }
+
+  /** Audits a restarted node, if it votes by now. */
+  boolean hasCaughtUp(int node) {
+    Long since = catchingUpSince.get(node);
+    if (since != null && audit.restarted(node, since)) {
+      catchingUpSince.remove(node);
+      ranSinceBackup.add(node);
+    }
+    return !catchingUpSince.containsKey(node);
   }
 
   /** The final audit asks nothing of the voters, so a run that ends early could otherwise pass. */

@@ -40,4 +40,12 @@ class ChaosTest {
     assertThat(verdict.examples()).as("the record is in %s", dir).isEmpty();
     assertThat(verdict.checked()).containsKeys(Promise.P1, Promise.P4);
   }
+
+  @Test
+  void promisesHoldWhileNodesRebootBesideADeadOne(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+    Verdict verdict = new Chaos(dir, System.out::println).run(3, 0, 1, false, true);
+    assertThat(verdict.examples()).as("the record is in %s", dir).isEmpty();
+    assertThat(verdict.checked()).containsKeys(Promise.P1, Promise.P4, Promise.CATCH_UP);
+  }
 }

@@ -26,7 +26,7 @@ import org.blindrelay.wire.control.Order;
 final class Authority {
   private final World world;
   private final Scheduler dice;
-  private final Controller controller = new Controller();
+  private final Controller controller;
   private final FailureDetector failureDetector = new FailureDetector();
   private final Map<Integer, Long> cutOffUntil = new HashMap<>();
   private final long usualTick;
@@ -39,6 +39,7 @@ final class Authority {
     this.world = world;
     this.dice = world.scheduler;
     this.usualTick = dice.span(30 * MILLI, SECOND);
+    this.controller = new Controller(dice.span(500, Controller.FENCE_AFTER_MILLIS));
     this.reach = dice.pick(List.of(0.05, 0.5, 1.0));
     ClusterConfig founding = ClusterConfig.founding(world.map);
     this.clusterConfig =

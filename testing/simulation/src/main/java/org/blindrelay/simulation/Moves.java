@@ -34,13 +34,20 @@ final class Moves {
     this.operator = new Operator(world, authority);
     MapChecks checks = new MapChecks(world);
     world.network.tap(checks);
-    world.afterDecision = checks::checkNewestMap;
+    FenceChecks fences = new FenceChecks(world);
+    world.network.tap(fences);
+    world.afterDecision =
+        () -> {
+          checks.checkNewestMap();
+          fences.noteNewestMap();
+        };
   }
 
   void start(Workload workload) {
     authority.start();
     List<Runnable> all = new ArrayList<>(operator.all());
     all.addAll(new MoveFaults(world, authority, operator, workload).all());
+    all.addAll(new FenceFaults(world, authority, workload).all());
     double share = dice.pick(List.of(0.15, 0.4, 1.0));
     List<Runnable> mix = new ArrayList<>(List.of(dice.pick(all), dice.pick(all)));
     all.stream().filter(fault -> dice.chance(share)).forEach(mix::add);

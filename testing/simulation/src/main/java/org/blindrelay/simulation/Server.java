@@ -50,6 +50,7 @@ final class Server implements Durability.Replica {
   private boolean restored;
   private boolean hasVoted;
   private @Nullable Disk confirmed;
+  private @Nullable Run vouchedFor;
 
   /** The newest version of the map when it last lost a disk. */
   private long versionAtLoss;
@@ -214,6 +215,10 @@ final class Server implements Durability.Replica {
     return world.scheduler.pick(backups).backUp();
   }
 
+  Disk lastBackup() {
+    return backups.get(backups.size() - 1).backUp();
+  }
+
   /** Kills the process. The page cache survives, still unsynced. */
   void kill(long restartAt) {
     current.exit();
@@ -265,6 +270,11 @@ final class Server implements Durability.Replica {
   /** The operator accepts its present disk, whatever that lacks. */
   void confirm() {
     confirmed = disk();
+  }
+
+  /** The operator says that the present process has the node's last disk, and no twin. */
+  void vouch() {
+    vouchedFor = current;
   }
 
   boolean isConfirmed() {
@@ -385,13 +395,18 @@ final class Server implements Durability.Replica {
       List<PartitionReport> reports = node.report();
       for (int number = 0; number < partitions.size(); number++) {
         ClusterMap.Partition placement = partitions.get(number);
-        if (placement.members().contains(node())
-            && !reports.contains(
-                new PartitionReport(number, placement.epoch(), Phase.VOTING, List.of()))) {
+        if (placement.members().contains(node()) && !isReady(reports, number, placement.epoch())) {
           return false;
         }
       }
       return program.isAlive();
+    }
+
+    /** Lifting a fence is the authority's step, which {@link #isSettled} waits for. */
+    private static boolean isReady(List<PartitionReport> reports, int partition, long epoch) {
+      return reports.stream()
+          .filter(one -> one.partition() == partition && one.epoch() == epoch)
+          .anyMatch(one -> one.phase() == Phase.VOTING || one.phase() == Phase.FENCED);
     }
 
     private void guard(Runnable turn) {
@@ -440,6 +455,11 @@ final class Server implements Durability.Replica {
       } else if (amount > 0 && what == Measure.SCRUB_FINDS) {
         world.note("scrub finds damage", Server.this);
       }
+    }
+
+    @Override
+    public boolean isDiskVouchedFor() {
+      return equals(vouchedFor) && equals(current);
     }
 
     @Override

@@ -90,6 +90,10 @@ class SimulationTest {
         .containsKeys(
             "move called off",
             "node added",
+            "replica fenced",
+            "fence lifted",
+            "start from one peer",
+            "operator vouches for disks",
             "node retired",
             "node declared lost",
             "node's keys rotated",

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * process cannot tell a good disk from an old one, so no Raft identity outlives a process:
  *
  * <ol>
- *   <li>A voter starts by <em>returning</em>. It claims a turn above any known for its node. More
- *       than half the voters' number of <em>others</em> record it, leave any sitting with its
+ *   <li>A voter starts by <em>returning</em>. It claims a turn above any known for its node. At
+ *       least half the voters' number of <em>others</em> record it, leave any sitting with its
  *       predecessor, and hand over what they accepted. That covers every decision that the
  *       predecessor took part in, whatever is on this disk. Only then is it <em>sure</em>.
  *   <li>When there is something to decide, a sure voter <em>convenes</em>: a majority of sure
@@ -64,6 +64,7 @@ public final class Voter {
   private Turn own = Turn.getDefaultInstance();
   private Set<Integer> answered = Set.of();
   private boolean sure;
+  private boolean diskIsCurrent;
   private boolean asking;
   private boolean closed;
   private int retryMillis = FIRST_RETRY_MILLIS;
@@ -88,6 +89,12 @@ public final class Voter {
   /** Whether a charter is still for these voters to follow up. */
   public boolean decidesAfter(ClusterConfig clusterConfig) {
     return clusterConfig.votersSince() == since;
+  }
+
+  /** The operator has vouched that this disk holds all that its predecessors pledged. */
+  public void trustDisk() {
+    diskIsCurrent = true;
+    quietUntil = sure ? quietUntil : now();
   }
 
   public boolean isSure() {
@@ -196,7 +203,8 @@ public final class Voter {
             claimAbove(rival);
             quietUntil = now();
           } else if (acceptance.turn(self).equals(own)
-              && (pledges.size() >= majority() || allElseExcused(pledges.keySet(), excused))) {
+              && (pledges.size() >= othersToReturn()
+                  || allElseExcused(pledges.keySet(), excused))) {
             pledges.values().forEach(acceptance::inherit);
             sure = true;
             retryMillis = FIRST_RETRY_MILLIS;
@@ -329,6 +337,11 @@ public final class Voter {
     return voters.stream()
         .filter(node -> node != self && !present.contains(node))
         .allMatch(node -> excused.contains(node) && !answered.contains(node));
+  }
+
+  /** Enough to meet every majority in another voter, or else in this one's own disk. */
+  private int othersToReturn() {
+    return voters.size() - majority() + (diskIsCurrent ? 0 : 1);
   }
 
   private int majority() {

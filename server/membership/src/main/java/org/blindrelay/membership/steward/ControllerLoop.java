@@ -31,7 +31,10 @@ final class ControllerLoop {
   /** Keeps a voter to 200 questions a second, however large the cluster. */
   private static final long SURVEY_MILLIS_PER_NODE = 5;
 
-  private static final int SURVEYS_BEFORE_REPLACING = 10;
+  /** While all is settled. A fence, and a start or a return beside one, each wait for a survey. */
+  private static final long IDLE_SURVEY_MILLIS = 2000;
+
+  private static final long IDLE_SURVEY_MILLIS_PER_NODE = 40;
 
   /** How long an order keeps a voter at work. The operator repeats it until it is decided. */
   private static final long ORDER_MILLIS = 10_000;
@@ -168,17 +171,15 @@ final class ControllerLoop {
     if (work || business || voter.sitting() != null) {
       return Math.max(least, IDLE_TICK_MILLIS);
     }
-    long after = clusterConfig.replaceAfterSeconds();
-    long patience =
-        Math.min(ClusterConfig.DEFAULT_REPLACE_AFTER_SECONDS, after == 0 ? Long.MAX_VALUE : after);
-    return Math.max(least, 1000 * patience / SURVEYS_BEFORE_REPLACING);
+    return Math.max(
+        IDLE_SURVEY_MILLIS, IDLE_SURVEY_MILLIS_PER_NODE * clusterConfig.map().nodes().size());
   }
 
   /** A voter that hears from few of the others is more likely cut off than they are dead. */
   private void distrustOwnIsolation(ClusterConfig clusterConfig) {
     FailureDetector failureDetector = watch.failureDetector();
     if (2 * clusterConfig.voters().stream().filter(failureDetector::answers).count()
-        < clusterConfig.voters().size()) {
+        <= clusterConfig.voters().size()) {
       failureDetector.forgetSilences();
     }
   }

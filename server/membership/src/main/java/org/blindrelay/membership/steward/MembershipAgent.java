@@ -50,6 +50,12 @@ public final class MembershipAgent implements Callee.Service {
 
     /** A restored node may vote from now on, under this version of the map or a later one. */
     void vouchedFor(long version);
+
+    /**
+     * The operator says that the node has the disk that it last had, and runs nowhere else. Returns
+     * false if the node knows better.
+     */
+    boolean trustDisk();
   }
 
   private final int self;
@@ -125,8 +131,10 @@ public final class MembershipAgent implements Callee.Service {
       Condition.Builder condition = host.condition(operator).setRestored(!probation.isOver());
       reply.accept(
           Note.newBuilder().setCondition(condition.setSeat(seat).setNovice(host.isNovice())));
-    } else if (!operator && (request.hasOrder() || request.hasMakeKeys())) {
+    } else if (!operator && (request.hasOrder() || request.hasMakeKeys() || request.hasVouch())) {
       reply.accept(Note.newBuilder().setRefusal("that needs the operator's key"));
+    } else if (request.hasVouch()) {
+      reply.accept(trustDisk());
     } else if (request.hasMakeKeys()) {
       reply.accept(Note.newBuilder().setKeys(host.makeKeys()));
     } else if (controllerLoop != null && request.hasOrder()) {
@@ -137,6 +145,16 @@ public final class MembershipAgent implements Callee.Service {
     } else {
       reply.accept(Calls.failure("node " + self + " and its caller are not both voters"));
     }
+  }
+
+  private Note.Builder trustDisk() {
+    if (!probation.isOver() || !host.trustDisk()) {
+      return Calls.failure("node " + self + " knows that its store is restored, new or damaged");
+    }
+    if (controllerLoop != null) {
+      controllerLoop.voter().trustDisk();
+    }
+    return Calls.done();
   }
 
   /** A node that does not serve may have missed a decision about itself, so it asks around. */

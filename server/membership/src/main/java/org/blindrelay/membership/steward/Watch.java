@@ -45,15 +45,25 @@ public final class Watch {
 
   /** Puts a report in the form in which it travels. */
   public static Condition.Builder describe(List<PartitionReport> reports) {
-    Condition.Builder condition = Condition.newBuilder().setStoreOpen(true);
+    Condition.Builder condition = Condition.newBuilder().setStoreOpen(true).setKnowsFences(true);
     for (PartitionReport report : reports) {
-      condition.addShares(
+      Condition.Share.Builder share =
           Condition.Share.newBuilder()
               .setPartition(report.partition())
               .setEpoch(report.epoch())
               .setPhase(PHASES.indexOf(report.phase()))
               .addAllWaitsFor(report.waitsFor())
-              .setLacking(report.lacking()));
+              .setLacking(report.lacking())
+              .setInSync(report.inSync());
+      PartitionReport.Claim claim = report.claim();
+      if (claim != null) {
+        share.setClaim(
+            Condition.Claim.newBuilder()
+                .setFence(claim.fence())
+                .setIncarnation(claim.incarnation())
+                .setProcess(claim.process()));
+      }
+      condition.addShares(share);
     }
     return condition;
   }
@@ -102,6 +112,7 @@ public final class Watch {
       failureDetector.heard(
           node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
       failureDetector.setRestored(node, reply.getCondition().getRestored());
+      failureDetector.setKnowsFences(node, reply.getCondition().getKnowsFences());
       failureDetector.setUnready(node, reply.getCondition().getUnready());
       failureDetector.setHindrance(node, reply.getCondition().getHindrance());
       failureDetector.setUnreachable(node, reply.getCondition().getUnreachableList());
@@ -114,7 +125,17 @@ public final class Watch {
 
   private static PartitionReport read(Condition.Share share) {
     Phase phase = PHASES.get(Integer.remainderUnsigned(share.getPhase(), PHASES.size()));
+    Condition.Claim claim = share.getClaim();
     return new PartitionReport(
-        share.getPartition(), share.getEpoch(), phase, share.getWaitsForList(), share.getLacking());
+        share.getPartition(),
+        share.getEpoch(),
+        phase,
+        share.getWaitsForList(),
+        share.getLacking(),
+        share.getInSync(),
+        share.hasClaim()
+            ? new PartitionReport.Claim(
+                claim.getFence(), claim.getIncarnation(), claim.getProcess())
+            : null);
   }
 }

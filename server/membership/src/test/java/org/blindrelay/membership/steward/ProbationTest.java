@@ -173,4 +173,9 @@ class ProbationTest implements MembershipAgent.Host {
   public Keys makeKeys() {
     throw new AssertionError();
   }
+
+  @Override
+  public boolean trustDisk() {
+    return false;
+  }
 }

@@ -1,0 +1,61 @@
+# Fencing through the map
+
+## The problem
+
+A rebooted replica distrusts its disk until both peers have answered, so one dead node plus one reboot stopped every partition that the two share
+([K15](bug-k15-reboot-beside-a-dead-node.md)). In a study of 0.3.0, not my own, 44 of 120 tablets got up to date after a node rebooted beside a dead zone.
+After a power cut from which 11 of 12 nodes returned, 23 did, and the only way out was `cluster lost --accept-data-loss`.
+
+Call the dead replica B, the rebooted one A, and the third C. If A may start from C alone, then A and B must never have acked anything behind C's back.
+So either they never do once B is out, or someone else knows that they did.
+
+## Options
+
+Only the last was built. [The protocol](../docs/protocol.md#fencing) describes it.
+
+| Option | Verdict |
+| --- | --- |
+| A pledges to C that it signs nothing with B, until C releases it | It needs no voters. But if C then dies and B returns, two sound replicas wait for ever, in a cluster of any size. |
+| A fence begins a new epoch, as a move does | The least code. But every sync in flight in a quarter of the partitions starts its round again, twice, just when a server has failed. Tablets of 0.3.0 could not read the map either. |
+| A and C raise B's incarnation | B would take itself for replaced, and a process that was only paused would have to catch up before it votes. |
+| A and C sign zero for B's incarnation, and the map registers each start from one peer | Taken. The rule for quorums does not change, so devices of every release keep to the fence without knowing of it. |
+
+The voters had the same problem, since one that restarts must hear from both others. They now pass a silent voter's seat on, to a second node of one zone if need be.
+In a cluster of three the two that are left decide together, and either may return from the other.
+
+The 20 s are a judgement. The storm's killed server is away for 15 s, and a first sitting costs each voter 1.5 s of CPU. A shorter wait would spend that at the peak, for nothing.
+
+## The price
+
+- **In a cluster of three:** if B is fenced, C dies, and B's process returns with its memory, A and B wait for C or for `cluster lost`. 0.3.0 served there.
+  That cannot be had together with K15's fix: it is exactly the history that a rebooted A cannot rule out. Larger clusters lift the fence and serve, now also if B has rebooted.
+- A process that returns after more than about 25 s votes only after a sitting.
+- A start from one peer is recorded on two disks and in the map, not on three disks. So a twin counts as an old disk for as long as it runs, as it already did for voters and moves.
+- Voters survey every 2 s instead of every 90 s.
+
+## The model
+
+`FenceModel` has one partition, one item, receipts and answers that outlive their signers, one-way messages, and maps that each process learns late or never. It has no leases, moves or resuming.
+States are kept as 64-bit hashes. Its `main` takes a flaw, the restarts, the fences, and whether there are twins.
+
+MODEL
+
+The first version had every process sign all that it could, and kept the sets. It did not finish even one restart in 25 s. Keeping just one pending vote gave 1.05 million states,
+and dropping the states from which no wrong answer can follow gave a third of that.
+
+## What the model missed
+
+The first stories in the simulation failed with a replica that voted and a cluster that served nobody: "it reaches too few other nodes to know who is revoked". The revocation list has a restart rule of its own.
+Twelve nodes would have hidden it, since any whole partition makes a node sure. So being in sync now includes the list, an ack of a revocation does not count a fenced node, and a registered start makes the list sure.
+
+A second mistake was to judge one peer's silence by the time of the other's last frame. Two starting replicas stop talking once each has answered the other, so after a power cut neither ever asked for the operator.
+
+## The operator's word
+
+After a power cut nobody is in sync, and only the operator can know that the disks are the same. `cluster vouch` goes straight to each running node, not through the voters, which may be waiting too.
+It holds for that process and for one minute. A vouched disk holds all that it signed for, so its replica needs one peer only to take a new incarnation.
+Taking up the old incarnation, as a resumed process does, would save 4 s. But the note of the last vote is erased at each start, long before the operator comes.
+
+## Results
+
+RESULTS

@@ -1,0 +1,230 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.format.Hash;
+import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.wire.control.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One replica is dead, and a second reboots. The fourth node holds nothing at first. */
+class FenceStoriesTest {
+  private static final long NEVER = 100_000 * SECOND;
+
+  private final Quay quay =
+      new Quay(1, new Scenario(HONEST, 4, 1, 1, 3, 0, 0, 0, true), 10 * MILLI);
+  private final Hash space = quay.found(quay.anna, quay.ben);
+  private final Server rebooted = quay.world.servers.get(0);
+  private final Server dead = quay.world.servers.get(1);
+  private final Server source = quay.world.servers.get(2);
+  private final Authority authority = new Authority(quay.world);
+
+  FenceStoriesTest() {
+    quay.world.network.tap(new FenceChecks(quay.world));
+    authority.order(Order.newBuilder().setReplaceAfterSeconds(0));
+    authority.start();
+    quay.world.tablets.forEach(quay::upToDate);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"its own", "an old one", "an empty one"})
+  void besideAFenceAReplicaComesBackFromAnyDiskWithAllThatWasSaved(String disk) {
+    Disk old = rebooted.disk().backUp();
+    saveWithoutTheSource();
+    dieAndBeFenced();
+
+    switch (disk) {
+      case "its own" -> reboot(rebooted);
+      case "an old one" -> rebooted.replaceDisk(old, 0);
+      default -> rebooted.replaceDisk(quay.world.newDisk(), 0);
+    }
+
+    assertThat(within(10, () -> isIn(Phase.VOTING, rebooted))).isTrue();
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
+    save();
+  }
+
+  @Test
+  void theTwoMayRebootInTurnAndTheSourcesProcessMayRestartMeanwhile() {
+    dieAndBeFenced();
+    for (Server server : List.of(rebooted, source, rebooted)) {
+      reboot(server);
+      (server.equals(source) ? rebooted : source).kill(0);
+      awaitInSync();
+      save();
+    }
+  }
+
+  @Test
+  void theFencedReplicaRejoinsFromOnePeerToo() {
+    dieAndBeFenced();
+    save();
+    rebooted.kill(NEVER);
+
+    reboot(dead);
+
+    assertThat(within(20, () -> isIn(Phase.VOTING, dead))).isTrue();
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
+  }
+
+  @Test
+  void aRebootDoesNotStopTheDeadNodesReplacement() {
+    dieAndBeFenced();
+    save();
+    authority.edit(edit -> edit.startMove(0, dead.node(), 3));
+    quay.scheduler.sleep(SECOND);
+
+    rebooted.replaceDisk(quay.world.newDisk(), 0);
+
+    assertThat(within(30, () -> !dead.isMember() && isIn(Phase.VOTING, rebooted))).isTrue();
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
+  }
+
+  @Test
+  void aSourceThatLacksARevocationIsNotInSync() {
+    quay.loses =
+        (from, frame) ->
+            joins(source, from) && (frame.hasRevocations() || Quay.sends(quay.admin, from));
+    Quay.core(quay.admin).with(parts -> parts.revoker().revoke(quay.anna.name, Erase.NO));
+    quay.sync(quay.admin);
+    dead.kill(NEVER);
+
+    assertThat(within(40, () -> reports(source, PartitionReport::inSync))).isFalse();
+    dieAndBeFenced();
+  }
+
+  @Test
+  void aSourceThatHasYetToCopyIsNone() {
+    Disk old = rebooted.disk().backUp();
+    saveWithoutTheSource();
+    dead.kill(NEVER);
+    quay.scheduler.sleep(30 * SECOND);
+
+    rebooted.replaceDisk(old, 0);
+    quay.loses = (from, frame) -> false;
+
+    assertThat(quay.world.map.fences().of(0)).isNotNull();
+    assertThat(within(30, () -> isIn(Phase.VOTING, rebooted))).isFalse();
+  }
+
+  @Test
+  void aSourceThatMissedTheLiftIsNone() {
+    dieAndBeFenced();
+    Disk old = rebooted.disk().backUp();
+    authority.cutOff(source, NEVER);
+    quay.loses = (from, frame) -> joins(source, from);
+    dead.kill(0);
+    assertThat(within(20, () -> isIn(Phase.VOTING, dead))).isTrue();
+    save();
+    dead.kill(NEVER);
+    authority.downUntil(NEVER);
+
+    rebooted.replaceDisk(old, 0);
+    quay.loses = (from, frame) -> frame.hasMapUpdate();
+
+    assertThat(within(30, () -> isIn(Phase.VOTING, rebooted))).isFalse();
+    assertThat(reports(source, PartitionReport::inSync)).isTrue();
+  }
+
+  @Test
+  void aTwinThatHearsOfNoPeerLearnsFromTheMapThatItWasReplaced() {
+    dieAndBeFenced();
+    Program twin = rebooted.program();
+    quay.loses = (from, frame) -> from.other().program().equals(twin);
+
+    rebooted.replaceLeavingGhost(rebooted.disk().backUp(), NEVER);
+
+    assertThat(within(60, () -> !rebooted.hasGhost())).isTrue();
+  }
+
+  @Test
+  void afterAPowerCutTwoReplicasWaitUntilTheOperatorVouches() {
+    saveWithoutTheSource();
+    dead.kill(NEVER);
+    List.of(rebooted, source).forEach(this::reboot);
+    quay.loses = (from, frame) -> false;
+    assertThat(within(60, () -> isIn(Phase.VOTING, rebooted))).isFalse();
+    assertThat(List.of(rebooted, source)).allMatch(server -> isIn(Phase.UNVOUCHED, server));
+
+    List.of(rebooted, source).forEach(Server::vouch);
+
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
+    reboot(dead);
+    assertThat(within(20, () -> isIn(Phase.VOTING, dead))).isTrue();
+  }
+
+  @Test
+  void anEmptyStoreDoesNotTakeTheOperatorsWord() {
+    saveWithoutTheSource();
+    dead.kill(NEVER);
+    rebooted.replaceDisk(quay.world.newDisk(), 0);
+    quay.scheduler.sleep(SECOND);
+
+    rebooted.vouch();
+
+    assertThat(within(60, () -> isIn(Phase.VOTING, rebooted))).isFalse();
+  }
+
+  private void dieAndBeFenced() {
+    dead.kill(NEVER);
+    quay.loses = (from, frame) -> false;
+    awaitInSync();
+  }
+
+  private void awaitInSync() {
+    List<Server> both = List.of(rebooted, source);
+    assertThat(
+            within(40, () -> both.stream().allMatch(one -> reports(one, PartitionReport::inSync))))
+        .isTrue();
+  }
+
+  private void reboot(Server server) {
+    server.cutPower(0);
+    server.loseMark();
+  }
+
+  private void save() {
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+  }
+
+  private void saveWithoutTheSource() {
+    quay.loses =
+        (from, frame) ->
+            joins(source, from)
+                && (frame.hasPut()
+                    || NetworkFaults.carriesItems(frame)
+                    || Quay.sends(quay.anna, from));
+    save();
+  }
+
+  private static boolean joins(Server server, Socket socket) {
+    return List.of(socket.program(), socket.other().program()).contains(server.program());
+  }
+
+  private boolean within(int seconds, BooleanSupplier condition) {
+    return quay.scheduler.await(seconds * SECOND, condition);
+  }
+
+  private static boolean isIn(Phase phase, Server server) {
+    return reports(server, report -> report.phase() == phase);
+  }
+
+  private static boolean reports(Server server, Predicate<PartitionReport> what) {
+    List<PartitionReport> reports = server.report();
+    return reports != null && reports.stream().anyMatch(what);
+  }
+}
