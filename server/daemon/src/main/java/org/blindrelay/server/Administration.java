@@ -264,7 +264,7 @@ public final class Administration {
     ClusterConfig clusterConfig = operator.clusterConfig();
     int[] loads = clusterConfig.loads();
     List<Integer> left = nodes.stream().filter(node -> loads[node] > 0).toList();
-    if (!left.isEmpty() && Plan.of(clusterConfig.map()).movesLeft(clusterConfig.map()) == 0) {
+    if (!left.isEmpty() && Plan.of(clusterConfig).movesLeft(clusterConfig.map()) == 0) {
       throw new BlindrelayException(
           ("partitions of " + Trouble.name(left) + " have nowhere to go; ")
               + "add a node in a zone that their other replicas are not in");

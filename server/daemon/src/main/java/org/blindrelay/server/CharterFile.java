@@ -15,6 +15,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.Confirmed;
+import org.blindrelay.membership.Weights;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.transport.JsonFiles;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class CharterFile {
       @Nullable List<ClusterConfig.Departure> departures,
       long confirmedAt,
       @Nullable String administrator,
+      @Nullable Weights weights,
       JsonElement map) {}
 
   private CharterFile() {}
@@ -81,7 +83,8 @@ final class CharterFile {
           text.departures == null ? List.of() : numbers(text.departures),
           new Confirmed(
               Instant.ofEpochMilli(text.confirmedAt),
-              text.administrator == null ? null : PublicKey.fromHex(text.administrator)));
+              text.administrator == null ? null : PublicKey.fromHex(text.administrator)),
+          Objects.requireNonNullElse(text.weights, Weights.NONE));
     } catch (JsonParseException | FormatException e) {
       throw new BlindrelayException(file + " is damaged (" + e.getMessage() + ")" + remedy, e);
     }
@@ -107,6 +110,7 @@ final class CharterFile {
             clusterConfig.departures(),
             clusterConfig.confirmed().at().toEpochMilli(),
             Objects.toString(clusterConfig.confirmed().administrator(), null),
+            clusterConfig.weights(),
             map);
     Disk.write(dir.resolve(name), GSON.toJson(text) + "\n");
   }

@@ -8,7 +8,8 @@ import org.blindrelay.store.rocksdb.RocksEngine;
 
 /**
  * Work on a whole open store that is too slow for a shard's loop, on a thread of its own: making a
- * checkpoint when a backup asks for one, and giving reclaimed room back to the disk.
+ * checkpoint when a backup asks for one, measuring partitions, and giving reclaimed room back to
+ * the disk.
  */
 final class Chores implements AutoCloseable {
   private static final int TICK_MILLIS = 500;
@@ -16,6 +17,7 @@ final class Chores implements AutoCloseable {
   /** So that one compaction follows a whole scrub, and not each of its steps. */
   private static final int QUIET_TICKS = 2 * 60 * 60;
 
+  final UsageMeter usage;
   private final RocksEngine engine;
   private final CheckpointRequest request;
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -25,7 +27,8 @@ final class Chores implements AutoCloseable {
   /** An earlier run may have ended before its turn came. */
   private int ticksToRelease = QUIET_TICKS;
 
-  Chores(RocksEngine engine, NodeDirectory node) {
+  Chores(RocksEngine engine, NodeDirectory node, long capacityBytes) {
+    this.usage = new UsageMeter(engine, node.data(), capacityBytes);
     this.engine = engine;
     this.request = new CheckpointRequest(node);
     thread.start();
@@ -36,6 +39,7 @@ final class Chores implements AutoCloseable {
       while (!closed.await(TICK_MILLIS, TimeUnit.MILLISECONDS)) {
         try {
           request.serve(engine);
+          usage.step();
           releaseRoom();
         } catch (BlindrelayException e) {
           Log.warn(String.valueOf(e.getMessage()));

@@ -171,7 +171,7 @@ public record ClusterStatus(
         clusterConfig.replaceAfterSeconds(),
         map.seeds(),
         (int) map.partitions().stream().filter(partition -> partition.move() != null).count(),
-        Plan.of(map).movesLeft(map),
+        Plan.of(clusterConfig).movesLeft(map),
         count(troubles, false),
         count(troubles, true),
         troubles);

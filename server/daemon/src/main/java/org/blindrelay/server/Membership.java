@@ -140,6 +140,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         .setAwaitsAdministrator(awaitsAdministrator())
         .setUnready(!supervisor.isServing())
         .setRelease(Build.VERSION)
+        .setUsage(supervisor.usage())
         .setDiskFreeBytes(disk.getUsableSpace())
         .setDiskTotalBytes(disk.getTotalSpace());
   }

@@ -23,15 +23,21 @@ import org.jspecify.annotations.Nullable;
  * @param listen where to listen, which may differ from the address in the map
  * @param monitor where to serve metrics and health over HTTP, or null for nowhere
  * @param scrub null if the scrub is off
+ * @param capacityBytes the most that placement takes the disk to hold
  */
 record NodeSettings(
-    String listen, @Nullable String monitor, QuotaPolicy quota, @Nullable ScrubPolicy scrub) {
+    String listen,
+    @Nullable String monitor,
+    QuotaPolicy quota,
+    @Nullable ScrubPolicy scrub,
+    long capacityBytes) {
   static final String FILE = "node.json";
   static final LongSupplier WALL_CLOCK = System::currentTimeMillis;
   private static final List<String> KEYS =
       List.of(
           "listen",
           "monitor",
+          "capacity_bytes",
           "device_quota_bytes",
           "device_quota_bytes_per_day",
           "scrub_mib_per_second",
@@ -84,7 +90,12 @@ record NodeSettings(
             (long) (pace * (1 << 20)),
             (long) (hours * TimeUnit.HOURS.toMillis(1)),
             (long) (days * TimeUnit.DAYS.toMillis(1)));
-    return new NodeSettings(listen, address(json, "monitor"), quota, pace > 0 ? scrub : null);
+    return new NodeSettings(
+        listen,
+        address(json, "monitor"),
+        quota,
+        pace > 0 ? scrub : null,
+        (long) number(json, "capacity_bytes", Long.MAX_VALUE, 1e6, 1e18));
   }
 
   private static @Nullable String address(JsonObject json, String key) {

@@ -17,6 +17,7 @@ import org.blindrelay.reconcile.Link;
 import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.rocksdb.RocksEngine;
+import org.blindrelay.wire.control.Usage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ final class Supervisor implements Runnable, NodeEvents {
   private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
   private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
   private volatile @Nullable NodeRun current;
+  private volatile @Nullable UsageMeter usageMeter;
   private volatile ClusterMap newestMap;
 
   private volatile boolean leaving;
@@ -212,7 +214,8 @@ final class Supervisor implements Runnable, NodeEvents {
     CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
     interruption = ended;
     try (RocksEngine engine = RocksEngine.open(directory.data());
-        Chores unusedChores = new Chores(engine, directory)) {
+        Chores chores = new Chores(engine, directory, settings.capacityBytes())) {
+      usageMeter = chores.usage;
       hadStore = true;
       new RestoreMark(directory).storeOpened(config.self());
       reportLoss(engine.lostRows());
@@ -250,6 +253,11 @@ final class Supervisor implements Runnable, NodeEvents {
           ("the disk went back: the store's log is damaged, and at least " + rows + " fsynced rows")
               + " are gone. The node catches up from its peers before it votes; check the disk");
     }
+  }
+
+  Usage usage() {
+    UsageMeter meter = usageMeter;
+    return meter == null ? Usage.getDefaultInstance() : meter.latest();
   }
 
   /** Hands a link to the node, or drops it while there is none. */

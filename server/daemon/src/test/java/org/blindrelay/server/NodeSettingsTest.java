@@ -31,7 +31,8 @@ class NodeSettingsTest {
                 "h:1",
                 null,
                 new QuotaPolicy(16L << 30, 16L << 30, NodeSettings.WALL_CLOCK),
-                weekly));
+                weekly,
+                Long.MAX_VALUE));
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap.Partition;
 import org.blindrelay.membership.Planner;
+import org.blindrelay.membership.Weights;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,7 +64,9 @@ class PlacementTest {
               .map(one -> one.replicas().stream().sorted().toList())
               .toList();
       List<Planner.Site> sites = zones.stream().map(zone -> new Planner.Site(zone, true)).toList();
-      assertThat(Planner.plan(sites, placed)).as("%d zones", zoneCount).isEqualTo(placed);
+      assertThat(Planner.plan(sites, placed, Weights.NONE))
+          .as("%d zones", zoneCount)
+          .isEqualTo(placed);
     }
   }
 

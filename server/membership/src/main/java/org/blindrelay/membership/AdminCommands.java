@@ -108,7 +108,8 @@ public final class AdminCommands {
             after,
             absent,
             departures,
-            clusterConfig.confirmed());
+            clusterConfig.confirmed(),
+            clusterConfig.weights());
   }
 
   private static void put(ClusterMap map, MapEdit edit, Order.Entry entry) {

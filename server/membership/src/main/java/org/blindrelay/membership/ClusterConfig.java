@@ -33,7 +33,8 @@ public record ClusterConfig(
     long replaceAfterSeconds,
     List<Integer> absent,
     List<Departure> departures,
-    Confirmed confirmed) {
+    Confirmed confirmed,
+    Weights weights) {
   /** A node that leaves once it is empty, and its successor, if it has one, has come. */
   public record Departure(int node, @Nullable Integer successor) {
     static Departure of(org.blindrelay.wire.control.Departure sent) {
@@ -79,14 +80,22 @@ public record ClusterConfig(
     departures = departures.stream().filter(each -> !map.isGone(each.node)).toList();
   }
 
-  /** One in which no node is to depart, and no restore was confirmed. */
+  /** One in which no node is to depart, no restore was confirmed, and no size is known. */
   public ClusterConfig(
       ClusterMap map,
       List<Integer> voters,
       long votersSince,
       long replaceAfterSeconds,
       List<Integer> absent) {
-    this(map, voters, votersSince, replaceAfterSeconds, absent, List.of(), Confirmed.NEVER);
+    this(
+        map,
+        voters,
+        votersSince,
+        replaceAfterSeconds,
+        absent,
+        List.of(),
+        Confirmed.NEVER,
+        Weights.NONE);
   }
 
   /** What every node of a cluster derives from the map that the cluster was made with. */
@@ -110,7 +119,8 @@ public record ClusterConfig(
             Instant.ofEpochMilli(update.getConfirmedAt()),
             update.getAdministrator().isEmpty()
                 ? null
-                : PublicKey.fromBytes(update.getAdministrator().toByteArray())));
+                : PublicKey.fromBytes(update.getAdministrator().toByteArray())),
+        new Weights(update.getCapacitiesList(), update.getSizesList()));
   }
 
   public static ClusterConfig of(CharterUpdate whole) {
@@ -131,9 +141,24 @@ public record ClusterConfig(
         .setReplaceAfterSeconds(replaceAfterSeconds)
         .addAllAbsent(absent)
         .addAllDepartures(departures.stream().map(Departure::toWire).toList())
+        .addAllCapacities(weights.capacities())
+        .addAllSizes(weights.sizes())
         .setConfirmedAt(confirmed.at().toEpochMilli())
         .setAdministrator(administrator == null ? ByteString.EMPTY : Wire.bytes(administrator))
         .build();
+  }
+
+  /** The next version, which differs only in its weights. */
+  ClusterConfig nextWith(Weights measured) {
+    return new ClusterConfig(
+        map.edit().build(),
+        voters,
+        votersSince,
+        replaceAfterSeconds,
+        absent,
+        departures,
+        confirmed,
+        measured);
   }
 
   public long version() {

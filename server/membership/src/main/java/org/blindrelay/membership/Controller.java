@@ -37,6 +37,9 @@ public final class Controller {
   /** The same while the newcomer only waits out the leases, with time to report its vote. */
   private static final long SETTLE_MILLIS = 8000;
 
+  /** Planning can take a second, and a partition that fits nowhere would cause it for ever. */
+  private static final long REWEIGH_MILLIS = 30_000;
+
   private static final int MIN_ABSENT_LIMIT = 2;
   private static final int NODES_PER_ABSENT = 10;
 
@@ -45,6 +48,7 @@ public final class Controller {
 
   private final long fenceAfterMillis;
   private @Nullable Plan plan;
+  private long reweighAt = Long.MIN_VALUE;
 
   public Controller() {
     this(FENCE_AFTER_MILLIS);
@@ -57,7 +61,7 @@ public final class Controller {
   /** Returns null if there is nothing to do now. */
   public @Nullable ClusterConfig next(
       ClusterConfig clusterConfig, FailureDetector failureDetector, long nowMillis) {
-    boolean mayFence = failureDetector.allKnowFences(clusterConfig.map());
+    boolean mayFence = failureDetector.allKnowCurrentFormat(clusterConfig.map());
     IntPredicate staysSilent =
         node ->
             mayFence
@@ -70,12 +74,13 @@ public final class Controller {
     ClusterConfig next = attendance(clusterConfig, failureDetector, nowMillis);
     next = next == null ? voters(clusterConfig, failureDetector, staysSilent) : next;
     next = next == null ? retirement(clusterConfig, failureDetector, nowMillis) : next;
+    next = next == null ? reweigh(clusterConfig, failureDetector, nowMillis) : next;
     return next == null ? moves(clusterConfig, failureDetector, nowMillis) : next;
   }
 
   /** Whether partitions are moving, or are yet to. */
   public boolean hasWork(ClusterConfig clusterConfig) {
-    return plan(clusterConfig.map()).movesLeft(clusterConfig.map()) > 0;
+    return plan(clusterConfig).movesLeft(clusterConfig.map()) > 0;
   }
 
   /**
@@ -88,11 +93,30 @@ public final class Controller {
   }
 
   /** The same plan serves until a node comes or goes, so that its runs are not broken up. */
-  private Plan plan(ClusterMap map) {
-    if (plan == null || !plan.suits(map)) {
-      plan = Plan.of(map);
+  private Plan plan(ClusterConfig clusterConfig) {
+    if (plan == null || !plan.suits(clusterConfig)) {
+      plan = Plan.of(clusterConfig);
+      reweighAt = Long.MIN_VALUE;
     }
     return plan;
+  }
+
+  /** Takes up the measured sizes, if the plan that follows from them is better by a margin. */
+  private @Nullable ClusterConfig reweigh(
+      ClusterConfig clusterConfig, FailureDetector failureDetector, long nowMillis) {
+    Weights measured = clusterConfig.weights().updated(clusterConfig.map(), failureDetector);
+    double excess = plan(clusterConfig).excess(measured);
+    if (excess < 1
+        || nowMillis < reweighAt
+        || !failureDetector.allKnowCurrentFormat(clusterConfig.map())) {
+      return null;
+    }
+    ClusterConfig next = clusterConfig.nextWith(measured);
+    if (Plan.of(next).excess(measured) <= excess - 1) {
+      return next;
+    }
+    reweighAt = nowMillis + REWEIGH_MILLIS;
+    return null;
   }
 
   private static @Nullable ClusterConfig attendance(
@@ -128,7 +152,7 @@ public final class Controller {
     if (active.isEmpty() || dead.stream().filter(n -> loads[n] > 0).count() > absentLimit(map)) {
       return List.of();
     }
-    Plan without = new Plan(map, Set.copyOf(active));
+    Plan without = new Plan(clusterConfig, Set.copyOf(active));
     return active.stream()
         .filter(
             node ->
@@ -163,7 +187,8 @@ public final class Controller {
         clusterConfig.replaceAfterSeconds(),
         clusterConfig.absent(),
         clusterConfig.departures(),
-        clusterConfig.confirmed());
+        clusterConfig.confirmed(),
+        clusterConfig.weights());
   }
 
   /** A node first hands over its copies if it can, and goes only if the replicas need none. */
@@ -218,9 +243,9 @@ public final class Controller {
     // Repairs before mere balance.
     resting.sort(
         Comparator.comparing(number -> allAnswer(map.partitions().get(number), failureDetector)));
-    Plan wanted = plan(map);
+    Plan wanted = plan(clusterConfig);
     Set<Integer> hindered = failureDetector.hindered();
-    Plan detour = hindered.isEmpty() ? wanted : new Plan(map, hindered);
+    Plan detour = hindered.isEmpty() ? wanted : new Plan(clusterConfig, hindered);
     for (int number : resting) {
       Partition partition = map.partitions().get(number);
       for (Move move : steps(wanted, detour, map, number, failureDetector)) {
@@ -313,7 +338,8 @@ public final class Controller {
         clusterConfig.replaceAfterSeconds(),
         absent,
         clusterConfig.departures(),
-        clusterConfig.confirmed());
+        clusterConfig.confirmed(),
+        clusterConfig.weights());
   }
 
   /** Counts the moves that each node has a part in. */

@@ -12,6 +12,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Fences;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.wire.control.Condition.Hindrance;
+import org.blindrelay.wire.control.Usage;
 import org.jspecify.annotations.Nullable;
 
 /** What one observer last heard from each node. A node not yet asked is silent, for no time. */
@@ -20,11 +21,12 @@ public final class FailureDetector {
   private final Map<Integer, Long> silentSince = new HashMap<>();
   private final Map<Integer, Hindrance> hindrances = new HashMap<>();
   private final Map<Integer, List<Integer>> unreachable = new HashMap<>();
+  private final Map<Integer, Usage> usages = new HashMap<>();
   private final Set<Integer> restored = new HashSet<>();
   private final Set<Integer> unready = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
   private final Set<Integer> otherKeys = new HashSet<>();
-  private final Set<Integer> beforeFences = new HashSet<>();
+  private final Set<Integer> ofEarlierFormat = new HashSet<>();
 
   public void heard(int node, List<PartitionReport> report) {
     Map<Integer, PartitionReport> byPartition = new HashMap<>();
@@ -59,13 +61,13 @@ public final class FailureDetector {
     return answers(node) && restored.contains(node);
   }
 
-  public void setKnowsFences(int node, boolean knows) {
-    set(beforeFences, node, !knows);
+  public void setCurrentFormat(int node, boolean knows) {
+    set(ofEarlierFormat, node, !knows);
   }
 
-  /** Whether no present node was last heard to run a release that cannot read a fence. */
-  boolean allKnowFences(ClusterMap map) {
-    return beforeFences.stream().allMatch(map::isGone);
+  /** Whether no present node was last heard to run a release that knows no fences or weights. */
+  boolean allKnowCurrentFormat(ClusterMap map) {
+    return ofEarlierFormat.stream().allMatch(map::isGone);
   }
 
   public void setUnready(int node, boolean startsOrStops) {
@@ -75,6 +77,15 @@ public final class FailureDetector {
   /** Whether the node votes everywhere, has fetched what it missed, and is not stopping. */
   public boolean isReady(int node) {
     return answers(node) && !unready.contains(node);
+  }
+
+  public void setUsage(int node, Usage usage) {
+    usages.put(node, usage);
+  }
+
+  /** What the node last said of its sizes, even if it is silent now. */
+  Usage usage(int node) {
+    return usages.getOrDefault(node, Usage.getDefaultInstance());
   }
 
   public void setHindrance(int node, Hindrance hindrance) {

@@ -125,6 +125,7 @@ public final class Generation {
         base.replaceAfterSeconds(),
         base.absent(),
         base.departures(),
-        confirmed);
+        confirmed,
+        base.weights());
   }
 }

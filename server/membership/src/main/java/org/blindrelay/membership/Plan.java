@@ -11,23 +11,33 @@ import org.blindrelay.format.ClusterMap.Move;
 public final class Plan {
   private final List<Planner.Site> sites;
   private final int[] zone;
+  private final Weights weights;
   private final List<List<Integer>> wanted;
 
   /** Plans as if the moves in progress had finished, and some active nodes were draining. */
-  Plan(ClusterMap map, Set<Integer> closed) {
+  Plan(ClusterConfig clusterConfig, Set<Integer> closed) {
+    ClusterMap map = clusterConfig.map();
+    weights = clusterConfig.weights();
     sites = sites(map, closed);
     zone = Planner.zones(sites.stream().map(Planner.Site::zone).toList());
     wanted =
-        Planner.plan(sites, map.partitions().stream().map(ClusterMap.Partition::next).toList());
+        Planner.plan(
+            sites, map.partitions().stream().map(ClusterMap.Partition::next).toList(), weights);
   }
 
-  public static Plan of(ClusterMap map) {
-    return new Plan(map, Set.of());
+  public static Plan of(ClusterConfig clusterConfig) {
+    return new Plan(clusterConfig, Set.of());
   }
 
-  /** Whether it was made for the same nodes, in the same states. */
-  boolean suits(ClusterMap map) {
-    return sites.equals(sites(map, Set.of()));
+  /** Whether it was made for the same nodes, in the same states, and the same weights. */
+  boolean suits(ClusterConfig clusterConfig) {
+    return sites.equals(sites(clusterConfig.map(), Set.of()))
+        && weights.equals(clusterConfig.weights());
+  }
+
+  /** The {@link DiskFill#excess} that it would end with, by these sizes. */
+  double excess(Weights measured) {
+    return new DiskFill(measured, sites, wanted).excess();
   }
 
   /** Whether the partition is to stay on this node, or come to it. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import java.util.stream.IntStream;
  * hardly any moves that need not. Partitions that share a triple travel in runs, and a run that
  * makes no new triple goes first. No step puts two replicas in one zone: a replica that has nowhere
  * to go stays, even on a node that is leaving.
+ *
+ * <p>Bytes come before counts. No run goes to a node that would pass its {@linkplain DiskFill
+ * limit}, and a node above its limit gives partitions to any that would still be emptier than it.
  */
 public final class Planner {
   /**
@@ -46,16 +50,24 @@ public final class Planner {
           .thenComparingInt(run -> -run.givers)
           .thenComparingInt(run -> -run.count);
 
+  /** One partition's move, and how full the fuller of its two nodes and its taker would be. */
+  private record Relief(int partition, List<Integer> triple, int to, double fuller, double taker) {}
+
+  private static final Comparator<Relief> EMPTIEST_FIRST =
+      Comparator.comparingDouble(Relief::fuller).thenComparingDouble(Relief::taker);
+
   private final List<Site> sites;
   private final int[] zone;
   private final int[] load;
   private final int[] quota;
   private final List<Integer> open;
+  private final DiskFill fill;
 
   /** The partitions of each triple, which is sorted. */
   private final Map<List<Integer>, Deque<Integer>> groups = new LinkedHashMap<>();
 
-  private Planner(List<Site> sites, List<List<Integer>> placed) {
+  private Planner(List<Site> sites, List<List<Integer>> placed, Weights weights) {
+    this.fill = new DiskFill(weights, sites, placed);
     this.sites = sites;
     this.zone = zones(sites.stream().map(Site::zone).toList());
     this.load = new int[sites.size()];
@@ -69,11 +81,15 @@ public final class Planner {
   }
 
   /** Returns each partition's three nodes, in ascending order. */
-  public static List<List<Integer>> plan(List<Site> sites, List<List<Integer>> placed) {
-    Planner planner = new Planner(sites, placed);
+  public static List<List<Integer>> plan(
+      List<Site> sites, List<List<Integer>> placed, Weights weights) {
+    Planner planner = new Planner(sites, placed, weights);
     planner.fillQuotas();
     planner.emptyClosedNodes();
-    planner.level();
+    planner.relieve();
+    do {
+      planner.level();
+    } while (planner.relieve());
     List<List<Integer>> wanted = new ArrayList<>(placed);
     planner.groups.forEach((triple, partitions) -> partitions.forEach(p -> wanted.set(p, triple)));
     return wanted;
@@ -157,7 +173,9 @@ public final class Planner {
         if (sites.get(from).open) {
           count = Math.min(count, load[from] - load[to] - 1); // So that planning comes to rest.
         }
-        if (count > 0 && fits(zone, triple, from, to)) {
+        count =
+            count > 0 && fits(zone, triple, from, to) ? withRoomAt(to, triple, count).size() : 0;
+        if (count > 0) {
           int added = groups.containsKey(swap(triple, from, to)) ? 0 : 1;
           Run run =
               new Run(triple, from, to, count, count == size ? added - 1 : added, givers(triple));
@@ -166,7 +184,7 @@ public final class Planner {
       }
     }
     if (best != null) {
-      move(best);
+      move(withRoomAt(to, best.triple, best.count), best.triple, best.from, to);
     }
     return best != null;
   }
@@ -175,17 +193,64 @@ public final class Planner {
     return (int) triple.stream().filter(node -> load[node] > quota[node]).count();
   }
 
-  private void move(Run run) {
-    Deque<Integer> source = group(run.triple);
-    Deque<Integer> target = group(swap(run.triple, run.from, run.to));
-    for (int i = 0; i < run.count; i++) {
-      target.add(source.removeLast());
+  /** Up to so many of a triple's partitions, the last first, that leave a node within its limit. */
+  private List<Integer> withRoomAt(int node, List<Integer> triple, int most) {
+    List<Integer> chosen = new ArrayList<>();
+    double bytes = 0;
+    for (Iterator<Integer> rest = group(triple).descendingIterator();
+        rest.hasNext() && chosen.size() < most; ) {
+      int partition = rest.next();
+      if (fill.hasRoom(node, bytes + fill.size(partition))) {
+        chosen.add(partition);
+        bytes += fill.size(partition);
+      }
     }
+    return chosen;
+  }
+
+  /** Also empties closed nodes of what no node had room for. Returns whether anything moved. */
+  private boolean relieve() {
+    boolean moved = false;
+    for (int from = 0; from < sites.size(); from++) {
+      while (load[from] > 0 && !(sites.get(from).open && fill.hasRoom(from, 0)) && shed(from)) {
+        moved = true;
+      }
+    }
+    return moved;
+  }
+
+  /** Makes the move after which the fuller of its two nodes is emptiest, if that is a gain. */
+  private boolean shed(int from) {
+    boolean stays = sites.get(from).open;
+    Relief best = null;
+    for (Map.Entry<List<Integer>, Deque<Integer>> group : groups.entrySet()) {
+      List<Integer> triple = group.getKey();
+      for (int to : triple.contains(from) ? open : List.<Integer>of()) {
+        for (int partition : fits(zone, triple, from, to) ? group.getValue() : List.<Integer>of()) {
+          double taker = fill.with(to, fill.size(partition));
+          double fuller = Math.max(taker, stays ? fill.with(from, -fill.size(partition)) : 0);
+          Relief relief = new Relief(partition, triple, to, fuller, taker);
+          best = best == null || EMPTIEST_FIRST.compare(relief, best) < 0 ? relief : best;
+        }
+      }
+    }
+    if (best == null || (stays && best.fuller >= fill.with(from, 0))) {
+      return false;
+    }
+    move(List.of(best.partition), best.triple, from, best.to);
+    return true;
+  }
+
+  private void move(List<Integer> partitions, List<Integer> triple, int from, int to) {
+    Deque<Integer> source = group(triple);
+    partitions.forEach(source::removeLastOccurrence);
+    group(swap(triple, from, to)).addAll(partitions);
     if (source.isEmpty()) {
-      groups.remove(run.triple);
+      groups.remove(triple);
     }
-    load[run.from] -= run.count;
-    load[run.to] += run.count;
+    load[from] -= partitions.size();
+    load[to] += partitions.size();
+    partitions.forEach(partition -> fill.move(partition, from, to));
   }
 
   private Deque<Integer> group(List<Integer> triple) {

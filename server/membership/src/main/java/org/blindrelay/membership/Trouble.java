@@ -52,7 +52,7 @@ public record Trouble(
 
   /** Explains every such partition, those that wait first. */
   public static List<Trouble> find(ClusterConfig clusterConfig, FailureDetector failureDetector) {
-    Plan plan = Plan.of(clusterConfig.map());
+    Plan plan = Plan.of(clusterConfig);
     boolean outage = isOutage(clusterConfig, failureDetector);
     Map<Trouble, List<Integer>> found = new LinkedHashMap<>();
     for (int partition = 0; partition < clusterConfig.map().partitions().size(); partition++) {

@@ -15,6 +15,7 @@ import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.wire.control.Condition.Hindrance;
 import org.blindrelay.wire.control.Order;
+import org.blindrelay.wire.control.Usage;
 import org.junit.jupiter.api.Test;
 
 /** The controller, orders and explanations, on nodes that do at once what the map says. */
@@ -350,6 +351,31 @@ class ControllerTest {
   }
 
   @Test
+  void aDiskThatFillsIsRelievedOnceAndSmallChangesThenMoveNothing() {
+    measure(10);
+    pass(LONG_MILLIS);
+    assertThat(clusterConfig.version()).isOne();
+
+    measure(400);
+    pass(LONG_MILLIS);
+    assertThat(clusterConfig.loads()[0]).isLessThan(50);
+    assertThat(ClusterConfig.of(clusterConfig.whole())).isEqualTo(clusterConfig);
+    assertThat(new Controller().hasWork(clusterConfig)).isFalse();
+
+    ClusterConfig relieved = clusterConfig;
+    measure(410);
+    pass(LONG_MILLIS);
+    assertThat(clusterConfig).isSameAs(relieved);
+  }
+
+  private void measure(long firstPartitionBytes) {
+    Usage.Builder usage = Usage.newBuilder().setCapacityBytes(2000);
+    IntStream.range(0, 120)
+        .forEach(p -> usage.putPartitionBytes(p, p == 0 ? firstPartitionBytes : 10));
+    IntStream.range(0, 6).forEach(node -> failureDetector.setUsage(node, usage.build()));
+  }
+
+  @Test
   void anOutageMovesNothing() {
     clusterConfig = Maps.ring(12, 120);
     silent.addAll(List.of(5, 8, 11));
@@ -380,7 +406,7 @@ class ControllerTest {
 
   @Test
   void nothingIsFencedWhileANodeRunsAnEarlierRelease() {
-    failureDetector.setKnowsFences(5, false);
+    failureDetector.setCurrentFormat(5, false);
     silent.add(0);
     pass(2 * Controller.FENCE_AFTER_MILLIS);
     assertThat(clusterConfig.version()).isOne();

@@ -94,7 +94,7 @@ class PlannerTest {
   /** Returns how many replicas moved. */
   private int replan() {
     List<List<Integer>> before = placed;
-    placed = Planner.plan(sites, before);
+    placed = Planner.plan(sites, before, Weights.NONE);
     return IntStream.range(0, before.size())
         .map(p -> (int) placed.get(p).stream().filter(n -> !before.get(p).contains(n)).count())
         .sum();

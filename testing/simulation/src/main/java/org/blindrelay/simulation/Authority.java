@@ -17,6 +17,7 @@ import org.blindrelay.membership.FailureDetector;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.wire.control.Order;
+import org.blindrelay.wire.control.Usage;
 
 /**
  * Stands for the consensus group, and runs its production controller. It keeps the group's one
@@ -64,6 +65,19 @@ final class Authority {
     tickOnce();
   }
 
+  /** From now on the nodes report these sizes, whatever their disks hold. */
+  void hearUnevenSizes() {
+    world.note("nodes report uneven sizes", "");
+    Usage.Builder usage = Usage.newBuilder();
+    for (int partition = 0; partition < world.map.partitions().size(); partition++) {
+      usage.putPartitionBytes(partition, dice.span(1, 1000));
+    }
+    world.servers.forEach(
+        server ->
+            failureDetector.setUsage(
+                server.node(), usage.setCapacityBytes(dice.span(500, 5000)).build()));
+  }
+
   boolean isSettled() {
     return !controller.hasWork(clusterConfig)
         && world.map.partitions().stream().allMatch(partition -> partition.move() == null);
@@ -87,7 +101,10 @@ final class Authority {
                   clusterConfig.voters(),
                   clusterConfig.votersSince(),
                   clusterConfig.replaceAfterSeconds(),
-                  clusterConfig.absent()));
+                  clusterConfig.absent(),
+                  List.of(),
+                  clusterConfig.confirmed(),
+                  clusterConfig.weights()));
         });
   }
 

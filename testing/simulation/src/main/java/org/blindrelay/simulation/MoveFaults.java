@@ -45,6 +45,7 @@ final class MoveFaults {
         this::startMove,
         () -> authority.edit(edit -> edit.abortMove(anyPartition())),
         this::authorityDown,
+        authority::hearUnevenSizes,
         () -> keepInTheDark(dice.pick(world.servers).node(), world.endOfFault(SECOND, 20 * SECOND)),
         this::oldMap,
         this::dieForGood,

@@ -45,7 +45,7 @@ public final class Watch {
 
   /** Puts a report in the form in which it travels. */
   public static Condition.Builder describe(List<PartitionReport> reports) {
-    Condition.Builder condition = Condition.newBuilder().setStoreOpen(true).setKnowsFences(true);
+    Condition.Builder condition = Condition.newBuilder().setStoreOpen(true).setCurrentFormat(true);
     for (PartitionReport report : reports) {
       Condition.Share.Builder share =
           Condition.Share.newBuilder()
@@ -112,8 +112,9 @@ public final class Watch {
       failureDetector.heard(
           node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
       failureDetector.setRestored(node, reply.getCondition().getRestored());
-      failureDetector.setKnowsFences(node, reply.getCondition().getKnowsFences());
+      failureDetector.setCurrentFormat(node, reply.getCondition().getCurrentFormat());
       failureDetector.setUnready(node, reply.getCondition().getUnready());
+      failureDetector.setUsage(node, reply.getCondition().getUsage());
       failureDetector.setHindrance(node, reply.getCondition().getHindrance());
       failureDetector.setUnreachable(node, reply.getCondition().getUnreachableList());
     } else {

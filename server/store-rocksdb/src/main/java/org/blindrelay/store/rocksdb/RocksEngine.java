@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.store.Batch;
@@ -201,6 +202,13 @@ public final class RocksEngine implements Engine {
     } else {
       Engine.super.scanKeys(table, from, to, visitor);
     }
+  }
+
+  /** Visits keys with their bodies' lengths, and reads no body. It omits those that 0.1.0 wrote. */
+  public void scanBodyLengths(byte[] from, byte[] to, BiPredicate<byte[], Integer> visitor) {
+    checkUsable();
+    Visitor lengths = (key, row) -> visitor.test(key, BodyAddress.decode(row).length());
+    attempt(() -> index.scan(Family.ADDRESSES, from, to, lengths));
   }
 
   @Override
