@@ -18,8 +18,11 @@ import org.blindrelay.wire.ReplicaHeader;
 final class FenceChecks implements Network.Tap {
   private final World world;
 
-  /** By process, the latest fence that it has named. */
-  private final Map<Long, Long> named = new HashMap<>();
+  /** Only on one socket do frames leave in the order in which they were made. */
+private record Sender(Socket socket, long process) {}
+
+/** The latest fence that each has named. */
+ private final Map<Sender, Long> named = new HashMap<>();
 
   FenceChecks(World world) {
     this.world = world;
@@ -45,7 +48,7 @@ final class FenceChecks implements Network.Tap {
     ReplicaHeader header = frame.getReplica();
     if (header.getVoting() && world.scenario.host() == Scenario.Host.HONEST) {
       checkInSync(from, header);
-      checkKnowsRegistered(header);
+      checkKnowsRegistered(from, header);
     }
     return List.of(frame);
   }
@@ -69,8 +72,8 @@ final class FenceChecks implements Network.Tap {
   }
 
   /** A process that has seen a fence lifted knows of all that started beside it. */
-  private void checkKnowsRegistered(ReplicaHeader header) {
-    long fence = named.merge(header.getProcess(), header.getFence(), Math::max);
+  private void checkKnowsRegistered(Socket from, ReplicaHeader header) {
+    long fence = named.merge(new Sender(from, header.getProcess()), header.getFence(), Math::max);
     int partition = header.getPartition();
     if (header.getFence() != 0 || fence == 0) {
       return;
