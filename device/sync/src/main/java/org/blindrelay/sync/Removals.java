@@ -2,6 +2,7 @@ package org.blindrelay.sync;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.blindrelay.access.Action;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -79,4 +80,7 @@ public interface Removals {
    * answered: their word decides nothing on a device that lacks what it names.
    */
   void answerWitnesses();
+
+  /** Starts the new keys that are too slow to leave to an edit, in spaces that were just read. */
+  void renewKeys(Set<Hash> read);
 }

@@ -115,6 +115,7 @@ final class RevocationRound {
           () -> {
             if (round.troubles.isEmpty()) {
               removals.answerWitnesses();
+              removals.renewKeys(read);
             }
             done.run();
           });

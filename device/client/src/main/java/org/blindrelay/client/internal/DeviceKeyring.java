@@ -132,7 +132,8 @@ public final class DeviceKeyring implements Keyring {
     return ChangeContext.of(space, author, grant, writeContext(space).epoch());
   }
 
-  private @Nullable Hash currentEpoch(SpaceAccess access) {
+  /** The epoch to write under, or null if the next edit must start one. */
+  @Nullable Hash currentEpoch(SpaceAccess access) {
     return recorder.safeEpochs.newest(
         access,
         epoch ->

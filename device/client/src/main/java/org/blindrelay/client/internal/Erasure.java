@@ -68,7 +68,9 @@ public final class Erasure {
         .forEach(each -> removals.add(each.id()));
     Batch batch = new Batch();
     batch.put(PRIVATE, Rows.ERASED.key(space), new Encoder().ids(removals).toBytes());
-    for (Rows rows : List.of(Rows.KEY, Rows.KEPT, Rows.HELD, Rows.LATE, Rows.REVOKED_MEMBERS)) {
+    for (Rows rows :
+        List.of(
+            Rows.KEY, Rows.KEPT, Rows.HELD, Rows.LATE, Rows.REVOKED_MEMBERS, Rows.KEY_TO_CHECK)) {
       rows.deleteAll(engine, batch, space);
     }
     workspace.coverage.forget(batch, space);

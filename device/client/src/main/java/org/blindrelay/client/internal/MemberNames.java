@@ -2,6 +2,7 @@ package org.blindrelay.client.internal;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,14 @@ final class MemberNames {
 
   private record Shared(Object stamp, Set<String> names) {}
 
+  private record Index(Hash space, Object stamp, Map<String, List<PublicKey>> devices) {}
+
   private final EpochKeys keys;
   private final Map<Hash, Shared> shared = new LruMap<>(MAX_CACHED_SPACES);
   private final Map<Hash, List<String>> byRecord = new LruMap<>(MAX_CACHED_RECORDS);
+
+  /** One command may look up thousands of names in one space. */
+  private @Nullable Index lastSearched;
 
   MemberNames(EpochKeys keys) {
     this.keys = keys;
@@ -67,9 +73,25 @@ final class MemberNames {
   /** The one candidate that a user means, or null. Throws if the reference fits several. */
   @Nullable PublicKey find(SpaceAccess access, String reference, Predicate<PublicKey> isCandidate) {
     String name = Names.base(reference);
-    List<PublicKey> namesakes = new ArrayList<>(access.rights().everGranted());
-    namesakes.removeIf(device -> !plain(access, device).equals(name) || !isCandidate.test(device));
+    List<PublicKey> namesakes = new ArrayList<>(byName(access).getOrDefault(name, List.of()));
+    namesakes.removeIf(isCandidate.negate());
     return Names.pick(reference, namesakes);
+  }
+
+  private Map<String, List<PublicKey>> byName(SpaceAccess access) {
+    Index last = lastSearched;
+    if (last != null && last.space.equals(access.space()) && last.stamp.equals(access.stamp())) {
+      return last.devices;
+    }
+    Map<String, List<PublicKey>> devices = new HashMap<>();
+    boolean lacksKey = false;
+    for (PublicKey device : access.rights().everGranted()) {
+      String name = plain(access, device);
+      lacksKey |= name.equals(device.brief());
+      devices.computeIfAbsent(name, unused -> new ArrayList<>(1)).add(device);
+    }
+    lastSearched = lacksKey ? null : new Index(access.space(), access.stamp(), devices);
+    return devices;
   }
 
   private String nameIn(Hash space, AccessRecord grant, PublicKey device) {

@@ -322,7 +322,10 @@ public final class Membership {
     workspace.recorder.record(space, authority, removal, Wrapping.NONE, new Batch());
   }
 
-  /** Removes a revoked device, so that of all its items just the late ones lose effect. */
+  /**
+   * Removes a revoked device, so that of all its items just the late ones lose effect. The caller
+   * starts a new key, once for all that it removes.
+   */
   void removeRevoked(
       Hash authority, PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
     closeCarriedOver(
@@ -358,11 +361,10 @@ public final class Membership {
     }
     removals.forEach(
         each -> workspace.recorder.record(space, authority, each, Wrapping.NONE, new Batch()));
-    rotateIfAble();
   }
 
   /** Overruling can revive a removal of this very device. The next writer then starts the epoch. */
-  private void rotateIfAble() {
+  void rotateIfAble() {
     if (Recorder.grantOf(access(), workspace.identity.id(), Role.WRITER) != null) {
       workspace.recorder.rotate(space);
     }

@@ -54,6 +54,7 @@ final class RevokedMembers implements Removals {
     Set<PublicKey> due = dueIn(access);
     byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
     forgetVoidRevocations(access, batch);
+    new KeyRenewals(workspace).review(access, batch);
     if (!due.isEmpty()
         || !workspace.trust.unremoved(access).isEmpty()
         || !OpenCase.in(access, access.rights()).isEmpty()
@@ -313,6 +314,9 @@ final class RevokedMembers implements Removals {
       }
     }
     membership.removeRevoked(authority, due.device(), cutoff.late, cutoff.heads);
+    if (dueIn(workspace.verifiedStore.access(due.space())).isEmpty()) {
+      membership.rotateIfAble();
+    }
   }
 
   @Override
@@ -368,5 +372,10 @@ final class RevokedMembers implements Removals {
   @Override
   public void answerWitnesses() {
     spacesUnderReview().forEach(space -> new Witnessing(workspace, space).answer());
+  }
+
+  @Override
+  public void renewKeys(Set<Hash> read) {
+    new KeyRenewals(workspace).renew(read);
   }
 }

@@ -37,6 +37,8 @@ enum Rows {
   REVOKED('v'),
   /** A space, to the revoked devices that are yet to be removed; none if it has only suspects. */
   REVOKED_MEMBERS('M'),
+  /** A space whose key {@link KeyRenewals} has yet to look at, to itself. */
+  KEY_TO_CHECK('N'),
   /** A device, to a directory entry that has not been shared yet. */
   UNSHARED('p');
 

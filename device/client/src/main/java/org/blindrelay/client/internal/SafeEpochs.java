@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Decoder;
@@ -21,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Finds an epoch whose key is known to have been kept from all whom the revocation list bars.
  *
  * <p>A revoked device may have a grant that is not here, so no epoch from before its revocation is
- * safe, in any space. Each epoch therefore says which list its author had, and is safe only under
- * that list. A key opens all earlier ones, so a record that may bring one to a barred member spoils
- * those too.
+ * safe, in any space. Each epoch therefore says which list its author had, and is safe only while
+ * no later entry could bar anyone. A key opens all earlier ones, so a record that may bring one to
+ * a barred member spoils those too.
  */
 final class SafeEpochs {
   private static final int COUNT_BYTES = 4;
@@ -80,8 +81,7 @@ final class SafeEpochs {
     List<AccessRecord> records = barred.isEmpty() ? access.epochs() : access.records();
     for (int i = records.size() - 1; i >= 0; i--) {
       AccessRecord record = records.get(i);
-      if (allAreSafe
-          || (!barred.contains(record.author()) && ownList().equals(listOf(access, record)))) {
+      if (allAreSafe || (!barred.contains(record.author()) && barsAsMany(listOf(access, record)))) {
         if (usable.test(record)) {
           return record.id();
         }
@@ -91,6 +91,17 @@ final class SafeEpochs {
       }
     }
     return null;
+  }
+
+  /** Whether this device's list is that one, followed at most by entries that only clear doubts. */
+  private boolean barsAsMany(@Nullable ListMark theirs) {
+    List<RevocationEntry> entries = trust.list().entries();
+    return theirs != null
+        && theirs.entries <= entries.size()
+        && theirs.hash.equals(trust.list().hashOfFirst((int) theirs.entries))
+        && (theirs.entries < entries.size() || theirs.equals(ownList()))
+        && entries.subList((int) theirs.entries, entries.size()).stream()
+            .allMatch(entry -> entry.content() instanceof RevocationEntry.Vouch);
   }
 
   private ListMark ownList() {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
@@ -247,6 +248,58 @@ class RevokedKeysTest {
   }
 
   /** The other device gets every record, and has every chance to ask for the key. */
+  @Test
+  void oneSyncStartsOneKeyForAllThatItRemoves() {
+    List<Core> lost =
+        List.of("a", "b", "c").stream().map(name -> office.member(name, Role.WRITER)).toList();
+    lost.forEach(device -> Office.revoke(admin, device.identity().name()));
+
+    Office.finishSync(admin);
+
+    assertThat(epochs(admin)).isEqualTo(2);
+    lost.forEach(device -> assertWritesOutOfReach(admin, device));
+    assertThat(epochs(admin)).isEqualTo(2);
+  }
+
+  @Test
+  void inALargeSpaceAnAdminsSyncStartsTheKeySoThatNoEditHasTo() {
+    for (int i = 0; i < 70; i++) {
+      admin.grant(office.space, Map.of(office.enrol("r" + i).identity().name(), Role.READER));
+    }
+    Core anna = office.member("anna", Role.WRITER);
+    office.enrol("outsider");
+    Office.revoke(admin, "outsider");
+
+    for (int sync = 0; sync < 2; sync++) {
+      admin.run(() -> admin.removals().renewKeys(Set.of(office.space)));
+    }
+    assertThat(epochs(admin)).isEqualTo(2);
+    inform(anna);
+    office.settle(admin, anna);
+    office.write(anna, "note");
+
+    assertThat(epochs(anna)).isEqualTo(2);
+  }
+
+  @Test
+  void vouchingBarsNobodyAndSoStartsNoKey() {
+    Core thief = office.administrator("thief");
+    Hash doubted = thief.createSpace("doubted");
+    Office.revoke(admin, "thief");
+    Office.finishSync(admin);
+    office.write(admin, "before");
+    int before = epochs(admin);
+
+    admin.run(() -> admin.workspace().revoker().vouchForSpace(doubted));
+    office.write(admin, "after");
+
+    assertThat(epochs(admin)).isEqualTo(before);
+  }
+
+  private int epochs(Core device) {
+    return device.verifiedStore().access(office.space).epochs().size();
+  }
+
   private void assertWritesOutOfReach(Core writer, Core other) {
     office.write(writer, writer.identity().name());
     Hash epoch = office.context(writer).epoch();
