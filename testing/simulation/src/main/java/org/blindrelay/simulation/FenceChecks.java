@@ -1,11 +1,16 @@
 package org.blindrelay.simulation;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Fences;
+import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Network;
+import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.wire.Frame;
@@ -19,10 +24,18 @@ final class FenceChecks implements Network.Tap {
   private final World world;
 
   /** Only on one socket do frames leave in the order in which they were made. */
-private record Sender(Socket socket, long process) {}
+  private record Sender(Socket socket, long process) {}
 
-/** The latest fence that each has named. */
- private final Map<Sender, Long> named = new HashMap<>();
+  /** The latest fence that each has named. */
+  private final Map<Sender, Long> named = new HashMap<>();
+
+  /** A host has sent its feed of a partition to a process. */
+  private record Answered(Program process, int partition, String host) {}
+
+  private final Set<Answered> answered = new HashSet<>();
+
+  /** By process, the epoch in which it has yet to be seen voting. */
+  private final Map<Long, Long> startingIn = new HashMap<>();
 
   FenceChecks(World world) {
     this.world = world;
@@ -46,9 +59,17 @@ private record Sender(Socket socket, long process) {}
   @Override
   public List<Frame> pass(Socket from, Frame frame) {
     ReplicaHeader header = frame.getReplica();
+    if (frame.hasFeed()) {
+      answered.add(
+          new Answered(from.other().program(), header.getPartition(), from.program().host()));
+    }
     if (header.getVoting() && world.scenario.host() == Scenario.Host.HONEST) {
       checkInSync(from, header);
+      checkRegistered(from, header);
       checkKnowsRegistered(from, header);
+    }
+    if (frame.hasReplica() && !header.getVoting() && !header.getResumed()) {
+      startingIn.put(header.getProcess(), header.getEpoch());
     }
     return List.of(frame);
   }
@@ -71,6 +92,29 @@ private record Sender(Socket socket, long process) {}
     }
   }
 
+  /** A process that votes without a peer's feed is vouched for, or registered. */
+  private void checkRegistered(Socket from, ReplicaHeader header) {
+    Long epoch = startingIn.remove(header.getProcess());
+    if (epoch == null
+        || world.servers.stream().anyMatch(one -> one.wasVouchedFor(from.program()))) {
+      return;
+    }
+    int partition = header.getPartition();
+    Quorums quorums = new Quorums(world.maps.get(Math.toIntExact(epoch) - 1), partition);
+    List<String> hosts = quorums.members().stream().map(Server::host).toList();
+    boolean heardAll =
+        quorums.peersOf(hosts.indexOf(from.program().host())).stream()
+            .allMatch(
+                peer ->
+                    answered.contains(new Answered(from.program(), partition, hosts.get(peer))));
+    if (!heardAll
+        && world.maps.stream()
+            .flatMap(map -> map.fences().registeredIn(partition).stream())
+            .noneMatch(one -> one.process() == header.getProcess())) {
+      throw new Violation("fence: " + from.program().host() + " votes unregistered without a peer");
+    }
+  }
+
   /** A process that has seen a fence lifted knows of all that started beside it. */
   private void checkKnowsRegistered(Socket from, ReplicaHeader header) {
     long fence = named.merge(new Sender(from, header.getProcess()), header.getFence(), Math::max);
@@ -78,7 +122,7 @@ private record Sender(Socket socket, long process) {}
     if (header.getFence() != 0 || fence == 0) {
       return;
     }
-    for (var map : world.maps) {
+    for (ClusterMap map : world.maps) {
       Fences.Fence then = map.fences().of(partition);
       var placement = map.partitions().get(partition);
       if (then != null && then.since() == fence && placement.epoch() == header.getEpoch()) {

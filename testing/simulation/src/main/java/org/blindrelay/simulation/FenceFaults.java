@@ -34,6 +34,7 @@ final class FenceFaults {
     return List.of(
         () -> restartBesideAFence(draw()),
         () -> fenceWhileTheSourceLags(draw()),
+        () -> lagOnceInSync(draw()),
         () -> powerCutBesideADeadNode(draw().fenced),
         () -> liftBehindTheSourcesBack(draw()),
         () -> authority.edit(edit -> edit.lift(draw().partition)));
@@ -73,13 +74,29 @@ final class FenceFaults {
 
   /** Acks rest on the other two, one of which may be slow to hear of the fence. */
   private void fenceWhileTheSourceLags(Roles roles) {
-    long lagEnds = world.endOfFault(2 * SECOND, 8 * SECOND);
-    Predicate<Frame> data = frame -> frame.hasPut() || NetworkFaults.carriesItems(frame);
-    lose((from, to) -> runs(roles.source, to), data, lagEnds);
     keepInTheDark(roles.restarting, world.endOfFault(MILLI, 4 * SECOND));
+    lag(roles.source, world.endOfFault(2 * SECOND, 8 * SECOND));
+    later(SECOND, () -> restartBesideAFence(roles));
+  }
+
+  /** The other two must now ack nothing, even if one of them has yet to hear of the fence. */
+  private void lagOnceInSync(Roles roles) {
+    long until = fence(roles);
+    roles.source.adopt(world.map);
+    if (dice.chance(0.5)) {
+      keepInTheDark(roles.restarting, until);
+    } else {
+      roles.restarting.adopt(world.map);
+    }
+    later(SECOND, () -> lag(roles.source, world.endOfFault(2 * SECOND, 8 * SECOND)));
+  }
+
+  /** New items reach only the other replicas, and writers rush in. */
+  private void lag(Server server, long until) {
+    Predicate<Frame> data = frame -> frame.hasPut() || NetworkFaults.carriesItems(frame);
+    lose((from, to) -> runs(server, to), data, until);
     workload.rush();
     later(2 * SECOND, workload::rush);
-    later(SECOND, () -> restartBesideAFence(roles));
   }
 
   /** The source goes on saying that it is in sync, to a disk from before the lift. */
@@ -89,11 +106,9 @@ final class FenceFaults {
         () -> {
           roles.restarting.backUp();
           keepInTheDark(roles.source, until);
-          lose((from, to) -> runs(roles.source, to), NetworkFaults::carriesItems, until);
-          lose((from, to) -> runs(roles.source, to), Frame::hasPut, until);
           authority.edit(edit -> edit.lift(roles.partition));
           roles.restarting.adopt(world.map);
-          later(200 * MILLI, workload::rush);
+          lag(roles.source, until);
           dice.after(
               2 * SECOND,
               world.ifStormy(

@@ -47,10 +47,14 @@ final class Moves {
     authority.start();
     List<Runnable> all = new ArrayList<>(operator.all());
     all.addAll(new MoveFaults(world, authority, operator, workload).all());
-    all.addAll(new FenceFaults(world, authority, workload).all());
+
     double share = dice.pick(List.of(0.15, 0.4, 1.0));
     List<Runnable> mix = new ArrayList<>(List.of(dice.pick(all), dice.pick(all)));
     all.stream().filter(fault -> dice.chance(share)).forEach(mix::add);
+    if (dice.chance(0.4)) {
+      strikeLater(
+          new FenceFaults(world, authority, workload).all(), dice.span(3 * SECOND, 12 * SECOND));
+    }
     strikeLater(mix, dice.span(SECOND / 2, 4 * SECOND));
   }
 

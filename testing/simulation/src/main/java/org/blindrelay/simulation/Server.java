@@ -50,7 +50,7 @@ final class Server implements Durability.Replica {
   private boolean restored;
   private boolean hasVoted;
   private @Nullable Disk confirmed;
-  private @Nullable Run vouchedFor;
+  private final Set<Program> vouchedFor = new HashSet<>();
 
   /** The newest version of the map when it last lost a disk. */
   private long versionAtLoss;
@@ -274,7 +274,11 @@ final class Server implements Durability.Replica {
 
   /** The operator says that the present process has the node's last disk, and no twin. */
   void vouch() {
-    vouchedFor = current;
+    vouchedFor.add(program());
+  }
+
+  boolean wasVouchedFor(Program process) {
+    return vouchedFor.contains(process);
   }
 
   boolean isConfirmed() {
@@ -459,7 +463,7 @@ final class Server implements Durability.Replica {
 
     @Override
     public boolean isDiskVouchedFor() {
-      return equals(vouchedFor) && equals(current);
+      return wasVouchedFor(program) && equals(current);
     }
 
     @Override
