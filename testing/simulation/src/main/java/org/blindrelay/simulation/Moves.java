@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.wire.control.Order;
 
 /** The part of a run that changes the map: all through the storm, and to the end of it after. */
 final class Moves {
@@ -43,7 +44,7 @@ final class Moves {
         };
   }
 
-  void start(Workload workload) {
+  void start(Workload workload, boolean aimsAtFences) {
     authority.start();
     List<Runnable> all = new ArrayList<>(operator.all());
     all.addAll(new MoveFaults(world, authority, operator, workload).all());
@@ -51,11 +52,14 @@ final class Moves {
     double share = dice.pick(List.of(0.15, 0.4, 1.0));
     List<Runnable> mix = new ArrayList<>(List.of(dice.pick(all), dice.pick(all)));
     all.stream().filter(fault -> dice.chance(share)).forEach(mix::add);
-    if (dice.chance(0.4)) {
+    if (aimsAtFences) {
+      authority.order(Order.newBuilder().setReplaceAfterSeconds(dice.between(2, 30)));
       strikeLater(
-          new FenceFaults(world, authority, workload).all(), dice.span(3 * SECOND, 12 * SECOND));
+          new FenceFaults(world, authority, workload).all(), dice.span(2 * SECOND, 10 * SECOND));
+      strikeLater(mix, dice.span(4 * SECOND, 60 * SECOND));
+    } else {
+      strikeLater(mix, dice.span(SECOND / 2, 4 * SECOND));
     }
-    strikeLater(mix, dice.span(SECOND / 2, 4 * SECOND));
   }
 
   private void strikeLater(List<Runnable> mix, long gap) {

@@ -25,6 +25,9 @@ record Scenario(
   /** From this seed on, the map changes during a run. */
   static final long FIRST_SEED_WITH_MOVES = 100_000_000;
 
+  /** From this one on, most faults are aimed at fences. */
+  static final long FIRST_SEED_WITH_FENCES = 200_000_000;
+
   Scenario(
       Host host,
       int nodes,
@@ -68,6 +71,20 @@ record Scenario(
         dice.span(900 * MILLI, 4 * SECOND),
         dice.span(700 * MILLI, 12 * SECOND),
         dice.span(12 * SECOND, 45 * SECOND),
+        true);
+  }
+
+  /** Other faults are rare, or a fenced partition would hardly ever ack anything. */
+  static Scenario drawWithFences(Scheduler dice) {
+    return new Scenario(
+        Host.HONEST,
+        dice.between(3, 5),
+        dice.between(1, 2),
+        dice.between(1, 2),
+        3,
+        dice.span(900 * MILLI, 3 * SECOND),
+        dice.span(3 * SECOND, 60 * SECOND),
+        dice.span(15 * SECOND, 35 * SECOND),
         true);
   }
 

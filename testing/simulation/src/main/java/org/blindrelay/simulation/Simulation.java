@@ -24,12 +24,15 @@ public final class Simulation {
   /** {@code trace}, if there is one, gets a line for everything that happens. */
   public static Outcome run(long seed, @Nullable Consumer<String> trace) {
     Scheduler scheduler = new Scheduler(seed, trace);
+    boolean aimsAtFences = seed >= Scenario.FIRST_SEED_WITH_FENCES;
     World world =
         new World(
             scheduler,
             seed < Scenario.FIRST_SEED_WITH_MOVES
                 ? Scenario.draw(scheduler)
-                : Scenario.drawWithMoves(scheduler));
+                : aimsAtFences
+                    ? Scenario.drawWithFences(scheduler)
+                    : Scenario.drawWithMoves(scheduler));
     world.note("host " + world.scenario.host(), world.scenario);
     Violation violation = null;
     try {
@@ -39,7 +42,7 @@ public final class Simulation {
       Storm.start(world, workload);
       Moves moves = world.scenario.moves() ? new Moves(world) : null;
       if (moves != null) {
-        moves.start(workload);
+        moves.start(workload, aimsAtFences);
       }
       scheduler.sleep(world.scenario.storm() + MILLI - scheduler.now());
       new Calm(world).demandProgress(moves);

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
   private static final int SEEDS = 600;
   private static final int SEEDS_WITH_MOVES = 60;
+  private static final int SEEDS_WITH_FENCES = 40;
 
   @Test
   void promisesHoldAndEveryKindOfFaultOccurs() {
@@ -91,9 +92,7 @@ class SimulationTest {
             "move called off",
             "node added",
             "replica fenced",
-            "fence lifted",
-            "start from one peer",
-            "operator vouches for disks",
+            "nodes report uneven sizes",
             "node retired",
             "node declared lost",
             "node's keys rotated",
@@ -103,6 +102,17 @@ class SimulationTest {
             "map authority down",
             "calm with the authority down",
             "tablet has an old map");
+  }
+
+  @Test
+  void promisesHoldWhileReplicasAreFenced() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_FENCES, SEEDS_WITH_FENCES, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts())
+        .containsKeys("fence lifted", "start from one peer", "operator vouches for disks");
   }
 
   /** In these, an old process and a lagging replica once set off a false warning of loss. */
