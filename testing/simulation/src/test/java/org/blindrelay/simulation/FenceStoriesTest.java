@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import org.blindrelay.transport.ClusterMapJson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -55,6 +56,19 @@ class FenceStoriesTest {
     assertThat(within(10, () -> isIn(Phase.VOTING, rebooted))).isTrue();
     assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
     save();
+  }
+
+  @Test
+  void nodesKeepFencesInTheirFilesAndDevicesAreSentNone() {
+    dieAndBeFenced();
+    reboot(rebooted);
+    awaitInSync();
+
+    save();
+
+    assertThat(quay.world.map.fences().registeredIn(0)).hasSize(1);
+    assertThat(ClusterMapJson.parse(ClusterMapJson.print(quay.world.map))).isEqualTo(quay.world.map);
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(quay.world.map.withoutFences());
   }
 
   @Test
