@@ -150,7 +150,7 @@ class MoveStoriesTest {
     world.servers.get(0).loseMark();
     assertThat(quay.sync(quay.anna).upToDate()).isFalse();
     assertThat(world.servers.get(0).report())
-        .containsExactly(new PartitionReport(0, 1, Phase.ANNOUNCING, List.of(2)));
+        .containsExactly(new PartitionReport(0, 1, Phase.UNVOUCHED, List.of(2)));
 
     decide(edit -> edit.setState(2, ClusterMap.State.LOST));
 
