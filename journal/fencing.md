@@ -38,7 +38,16 @@ The 20 s are a judgement. The storm's killed server is away for 15 s, and a firs
 `FenceModel` has one partition, one item, receipts and answers that outlive their signers, one-way messages, and maps that each process learns late or never. It has no leases, moves or resuming.
 States are kept as 64-bit hashes. Its `main` takes a flaw, the restarts, the fences, and whether there are twins.
 
-MODEL
+| Left out | Restarts | Fences | Twins | States | Result |
+| --- | --: | --: | --- | --: | --- |
+| Nothing, as in `FenceModelTest` | 1 | 1 | Yes | 333,276 | Exhausted, with no wrong answer |
+| Nothing | 1 | 2 | Yes | 11.8 million | The same |
+| Nothing | 2 | 1 | No | 9.9 million | The same |
+| Signing zero; copying before it is in sync; that the peer names the fence; registering; registering only before the lift; merging registrations | 1 | 1 | Yes | | A wrong answer for each |
+| That a starter learns its peers' fences | 2 | 1 | No | 6.8 million | Wrong answer |
+| That the peer is its slot's latest process | 2 | 1 | Yes | 7.7 million | Wrong answer |
+| That a twin counts as the old disk | 2 | 1 | Yes | 3.9 million | Wrong answer |
+| The same, under the rule of 0.3.0 | 2 | 0 | Yes | 13,227 | Wrong answer |
 
 The first version had every process sign all that it could, and kept the sets. It did not finish even one restart in 25 s. Keeping just one pending vote gave 1.05 million states,
 and dropping the states from which no wrong answer can follow gave a third of that.
@@ -58,4 +67,22 @@ Taking up the old incarnation, as a resumed process does, would save 4 s. But th
 
 ## Results
 
-RESULTS
+The study's trial has 12 nodes in three zones and 120 tablets. It ran twice on four cores of a busy machine; in the first run my script failed to start the command. Neither lost a saved edit.
+
+| Event | Up to date, in the study | Now |
+| --- | --: | --- |
+| A zone is dead, and a node reboots. Three did so in turn, one of them a voter. | 44 | 120 each time. The node served 4.5 to 5.3 s after it began to listen. |
+| A power cut, and 11 nodes return | 23 | 40 and 43. After `cluster vouch`, which took 8.1 s, 120. |
+| The same, and the dead node is a voter | 34 | 41 and 38. After `cluster vouch`, which took 8.8 s, 120. |
+
+The faults for fences were first mixed into the simulation's runs with moves. 400 seeds had 762 fences and 74 starts from one peer, and yet 300 seeds caught neither of the two planted faults that I tried:
+in such a storm a fenced partition hardly acks anything. They now have seeds of their own, with few other faults. The one failure in those 400 was the new check's: it took frames that had waited
+for a link for later ones, and now compares only frames of one socket.
+
+| Planted fault | Caught by seed 200,000,000 plus |
+| --- | --: |
+| `fenced-votes-count` | 4 |
+| `in-sync-without-copying` | 1 |
+| `in-sync-with-an-unfenced-peer` | 1 |
+| `vote-unregistered` | 4 |
+| `registrations-ignored` | 67 |

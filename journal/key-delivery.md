@@ -45,3 +45,22 @@ was under a good key, but depended on a *held* edit under the ignored one. A dev
 key that it lacks, and waits if any change in effect depends on one. It follows changes' dependencies
 and not bundles' headers, because a header can name anything, which would let the vandal make the wait
 permanent.
+
+## Revocations
+
+Any entry in the revocation list spoils every space's key, since a member [cannot know of every grant](bug-access-13-key-of-an-unknown-grantee.md). The first column is from a study of 0.3.0, and not my own.
+The second is one run of its trial with 40,000 members, on a machine so busy that one key took 11 s of CPU where the study's took 7.
+
+| | 0.3.0 | Now | By which change |
+| --- | --- | --- | --- |
+| The admin's sync after ten revocations | 72 s, 37 MB | 11.9 s, 3.7 MB | One key, after the last removal that is due |
+| A writer's next edit, after a device in no space is revoked | 6.5 to 6.9 s and 3.7 MB for each writer | 24 to 29 ms, 1.9 KB | The admin's sync starts the key of a large space, in 11.4 s |
+| Removing 2,000 in one call | 103 s | 13.5 s | An index of the members' names |
+
+| Not built | Why |
+| --- | --- |
+| No key if the device was in no space, by the cluster's records or the revoker's | That is no proof: another administrator, or the recovery key, may have granted it at sea. Only a voucher provably bars nobody, and that now starts no key. |
+| A second secret that only new epochs deliver, never grants, and under which the next key is sealed | It makes an outsider's revocation cost one wrap. But on a fleet's board nearly every revoked tablet is a member, and it needs a new kind of record. |
+| Let the edit commit first, and wrap later | A change's hash covers its epoch's id, which covers the wraps. |
+
+So a writer still wraps to everyone if it hears of a revocation before it can get the admin's key: at sea, or in the seconds for which that sync is wrapping.

@@ -70,3 +70,27 @@ some to spare gave 704.
 
 Planning took at most 1 s for these, on a busy 32-core AMD EPYC VM. Adding 192 nodes to 8,000 took 9 s
 with the first version. A voter answers nothing meanwhile, so that size needs a faster search.
+
+## Bytes and capacity
+
+A study of 0.3.0, not my own, gave one of 48 ships 28% of the data. Twelve disks held 217 to 816 MB, and nothing moved. Only the last option here was built.
+
+| Option | Verdict |
+| --- | --- |
+| Equal bytes, always | It copies data all day to even out disks that are nearly empty, and gives up the even counts that spread the devices. |
+| Swap heavy partitions for light ones, so that counts stay equal | With a quarter of the data in one partition, its nodes would still hold 43% of their zone's, against 19%. |
+| Let each voter plan from its latest survey | A new leader with no sizes yet would move everything back, and the status would disagree with both. |
+| Keep the counts, let bytes overrule them above a limit, and have the voters decide the sizes | Taken. The limit closes in on the mean as the disks fill. New sizes are decided only if the plan gains a whole margin by them, so growth does not churn the map. |
+
+A node adds up its partitions from the index's body addresses, 4,096 every half second. A counter would be exact, but would sit on the write path and need a migration. With 7.5 million bodies a pass takes a quarter of an hour, by arithmetic. Bodies that 0.1.0 wrote are not counted.
+
+The study's trial, run once with `capacity_bytes` of 1 GB. The figures are the photos that the map puts on each node, in MB. With the machine's own 270 GB nothing moves, by design.
+
+| Moment | Fullest | Emptiest | Partitions on the large ship's nodes |
+| --- | --: | --: | --- |
+| Just after the upload, with moves under way | 546 | 336 | 24 |
+| A minute later | 450, which is that ship alone | 312 | 10 or 11 |
+| 70 s after another node died | 546 | 312 | 10, 11 and 32 |
+| It is back, and a 13th has joined | 450 | 264 | 10, 11 and 16 |
+
+A node's files shrink only an hour after a partition has left. The plan bounds where the moves end, not their order, so a node may take before it gives.
