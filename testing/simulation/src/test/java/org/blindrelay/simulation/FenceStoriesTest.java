@@ -1,6 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.transport.ClusterMapJson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -16,6 +15,7 @@ import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +67,8 @@ class FenceStoriesTest {
     save();
 
     assertThat(quay.world.map.fences().registeredIn(0)).hasSize(1);
-    assertThat(ClusterMapJson.parse(ClusterMapJson.print(quay.world.map))).isEqualTo(quay.world.map);
+    assertThat(ClusterMapJson.parse(ClusterMapJson.print(quay.world.map)))
+        .isEqualTo(quay.world.map);
     assertThat(Quay.core(quay.anna).map()).isEqualTo(quay.world.map.withoutFences());
   }
 
