@@ -10,7 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.blindrelay.simulation.model.FenceState.Process;
+import org.blindrelay.simulation.model.FenceState.Run;
 import org.blindrelay.simulation.model.FenceState.Version;
 
 /**
@@ -99,7 +99,7 @@ final class FenceModel {
   }
 
   private void act(FenceState state, int index) {
-    Process process = state.processes.get(index);
+    Run process = state.processes.get(index);
     for (int version = process.version + 1; version < state.maps.size(); version++) {
       int learnt = version;
       step(state, index, (next, own) -> learn(next, own, learnt));
@@ -107,7 +107,7 @@ final class FenceModel {
     for (int partner = 0; partner < SLOTS; partner++) {
       sign(state, index, partner);
     }
-    for (Process peer : state.processes) {
+    for (Run peer : state.processes) {
       if (peer.slot != process.slot && peer.slot != process.without) {
         step(state, index, (next, own) -> hear(next, own, peer));
         if (process.voting ? canLevel(state, process, peer) : process.echoed == peersOf(process)) {
@@ -126,17 +126,17 @@ final class FenceModel {
     }
   }
 
-  private static void doWithout(Process own, int slot) {
+  private static void doWithout(Run own, int slot) {
     own.without = slot;
     own.forgetProgress();
   }
 
-  private static int peersOf(Process process) {
+  private static int peersOf(Run process) {
     int all = (1 << SLOTS) - 1 - (1 << process.slot);
     return process.without == NOBODY ? all : all - (1 << process.without);
   }
 
-  private void learn(FenceState state, Process own, int version) {
+  private void learn(FenceState state, Run own, int version) {
     Version map = state.maps.get(version);
     own.version = version;
     own.inSync = own.inSync == map.since() ? own.inSync : 0;
@@ -146,7 +146,7 @@ final class FenceModel {
     }
   }
 
-  private void hear(FenceState state, Process own, Process peer) {
+  private void hear(FenceState state, Run own, Run peer) {
     for (int slot = 0; slot < SLOTS; slot++) {
       merge(state, own, slot, peer.known[slot]);
     }
@@ -159,7 +159,7 @@ final class FenceModel {
     }
   }
 
-  private static void merge(FenceState state, Process own, int slot, int theirs) {
+  private static void merge(FenceState state, Run own, int slot, int theirs) {
     boolean higher = theirs / NAMES > own.number(slot);
     if (slot != own.slot) {
       own.known[slot] = higher ? theirs : own.known[slot];
@@ -174,7 +174,7 @@ final class FenceModel {
   }
 
   /** Reads the peer's feed to its end. */
-  private void copy(FenceState state, Process own, Process peer) {
+  private void copy(FenceState state, Run own, Run peer) {
     hear(state, own, peer);
     own.hasItem |= peer.hasItem && !(own.voting && flaw == Flaw.IN_SYNC_WITHOUT_COPYING);
     if (!own.voting && (own.without == NOBODY || peer.inSync != 0)) {
@@ -184,7 +184,7 @@ final class FenceModel {
     own.inSync = own.voting ? state.maps.get(own.version).since() : 0;
   }
 
-  private boolean canLevel(FenceState state, Process own, Process peer) {
+  private boolean canLevel(FenceState state, Run own, Run peer) {
     Version map = state.maps.get(own.version);
     return peer.voting
         && own.inSync != map.since()
@@ -197,7 +197,7 @@ final class FenceModel {
   }
 
   private void finishStart(FenceState state, int index) {
-    Process process = state.processes.get(index);
+    Run process = state.processes.get(index);
     int slot = process.slot;
     Version newest = state.newest();
     if (process.without == NOBODY
@@ -215,7 +215,7 @@ final class FenceModel {
     }
   }
 
-  private static void beginVoting(Process own) {
+  private static void beginVoting(Run own) {
     own.voting = true;
     own.without = NOBODY;
     own.forgetProgress();
@@ -244,13 +244,13 @@ final class FenceModel {
     return state.processes.get(index).slot != index;
   }
 
-  private static void startBeside(FenceState state, int index, Process successor) {
+  private static void startBeside(FenceState state, int index, Run successor) {
     state.processes.add(state.processes.set(index, successor));
   }
 
-  private static Process successor(FenceState state, int slot, Disk disk) {
-    Process old = state.processes.get(slot);
-    Process next = new Process();
+  private static Run successor(FenceState state, int slot, Disk disk) {
+    Run old = state.processes.get(slot);
+    Run next = new Run();
     next.slot = slot;
     next.voting = false;
 
@@ -264,9 +264,9 @@ final class FenceModel {
     return next;
   }
 
-  private void step(FenceState state, int index, BiConsumer<FenceState, Process> change) {
-    Process before = state.processes.get(index);
-    Process own = before.copy();
+  private void step(FenceState state, int index, BiConsumer<FenceState, Run> change) {
+    Run before = state.processes.get(index);
+    Run own = before.copy();
     FenceState next = state.copy();
     next.processes.set(index, own);
     change.accept(next, own);
@@ -287,7 +287,7 @@ final class FenceModel {
   private boolean canGoWrong(FenceState state) {
     int lacking = 0;
     boolean pairs = state.vote == 0;
-    for (Process one : state.processes) {
+    for (Run one : state.processes) {
       lacking |= one.hasItem ? 0 : 1 << one.slot;
       int numbers = state.vote / SLOTS / SLOTS;
       pairs |=
@@ -323,7 +323,7 @@ final class FenceModel {
       state.oldDisk = NOBODY;
     }
     // Two processes that start together could outbid each other for ever.
-    for (Process one : state.processes) {
+    for (Run one : state.processes) {
       if (one.number(one.slot) > maxRestarts + 1) {
         return false;
       }
@@ -331,7 +331,7 @@ final class FenceModel {
     return true;
   }
 
-  private static boolean isCurrent(FenceState state, Process process) {
+  private static boolean isCurrent(FenceState state, Run process) {
     int slot = process.slot;
     return process.voting
         && state.processes.stream().allMatch(one -> one.number(slot) <= process.number(slot));
@@ -339,7 +339,7 @@ final class FenceModel {
 
   /** A process is sent the item only when it signs, since an earlier copy could only help. */
   private void sign(FenceState state, int index, int partner) {
-    Process signer = state.processes.get(index);
+    Run signer = state.processes.get(index);
     int slot = signer.slot;
     int fenced = flaw == Flaw.FENCED_VOTES_COUNT ? NOBODY : state.maps.get(signer.version).fenced();
     if (!signer.voting
@@ -364,7 +364,7 @@ final class FenceModel {
   }
 
   /** The first slot's vote for a quorum with the second, by the numbers that this process knows. */
-  private static int vote(Process view, int slot, int partner) {
+  private static int vote(Run view, int slot, int partner) {
     return ((view.number(slot) * NAMES + view.number(partner)) * SLOTS + slot) * SLOTS + partner;
   }
 }

@@ -16,7 +16,7 @@ final class FenceState {
   record Version(int fenced, int since, List<Integer> registered) {}
 
   /** One process, with its disk. */
-  static final class Process {
+  static final class Run {
     int slot;
     int[] known = {NAMES, NAMES, NAMES};
     int version;
@@ -33,8 +33,8 @@ final class FenceState {
     int copiedUnder;
     int fenceHeardOf;
 
-    Process copy() {
-      Process copy = new Process();
+    Run copy() {
+      Run copy = new Run();
       copy.slot = slot;
       copy.known = known.clone();
       copy.version = version;
@@ -60,7 +60,7 @@ final class FenceState {
     }
 
     long packed() {
-      long bits = (hasItem ? 2 : 0) + (voting ? 1 : 0);
+      long bits = (hasItem ? 2L : 0L) + (voting ? 1 : 0);
       for (int incarnation : known) {
         bits = bits << 6 | incarnation;
       }
@@ -75,7 +75,7 @@ final class FenceState {
   }
 
   /** One for each slot, and then any twin: a process that was replaced and still runs. */
-  final List<Process> processes = new ArrayList<>();
+  final List<Run> processes = new ArrayList<>();
 
   List<Version> maps = List.of(new Version(NOBODY, 0, List.of(0, 0, 0)));
 
@@ -90,7 +90,7 @@ final class FenceState {
   static FenceState first() {
     FenceState state = new FenceState();
     for (int slot = 0; slot < SLOTS; slot++) {
-      state.processes.add(new Process());
+      state.processes.add(new Run());
       state.processes.get(slot).slot = slot;
     }
     return state;
@@ -121,7 +121,7 @@ final class FenceState {
   /** A 64-bit hash of the whole state, which the search keeps in its place. */
   long fingerprint() {
     long hash = mix(1, ((restarts * 16L + fences) * 4 + oldDisk + 1) * 2 + (acked ? 1 : 0));
-    for (Process process : processes) {
+    for (Run process : processes) {
       hash = mix(hash, process.packed());
     }
     for (Version map : maps) {
