@@ -43,6 +43,7 @@ States are kept as 64-bit hashes. Its `main` takes a flaw, the restarts, the fen
 | Nothing, as in `FenceModelTest` | 1 | 1 | Yes | 333,276 | Exhausted, with no wrong answer |
 | Nothing | 1 | 2 | Yes | 11.8 million | The same |
 | Nothing | 2 | 1 | No | 9.9 million | The same |
+| Nothing | 2 | 1 | Yes | 134 million | The same |
 | Signing zero; copying before it is in sync; that the peer names the fence; registering; registering only before the lift; merging registrations | 1 | 1 | Yes | | A wrong answer for each |
 | That a starter learns its peers' fences | 2 | 1 | No | 6.8 million | Wrong answer |
 | That the peer is its slot's latest process | 2 | 1 | Yes | 7.7 million | Wrong answer |
