@@ -140,6 +140,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         .setAwaitsAdministrator(awaitsAdministrator())
         .setUnready(!supervisor.isServing())
         .setRelease(Build.VERSION)
+        .setUsage(supervisor.usage())
         .setDiskFreeBytes(disk.getUsableSpace())
         .setDiskTotalBytes(disk.getTotalSpace());
   }
@@ -201,6 +202,11 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   @Override
   public void vouchedFor(long version) {
     restore.vouchedFor(version);
+  }
+
+  @Override
+  public boolean trustDisk() {
+    return restore.trustDisk();
   }
 
   @Override

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Fences;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.wire.control.Condition.Hindrance;
+import org.blindrelay.wire.control.Usage;
 import org.jspecify.annotations.Nullable;
 
 /** What one observer last heard from each node. A node not yet asked is silent, for no time. */
@@ -19,10 +21,12 @@ public final class FailureDetector {
   private final Map<Integer, Long> silentSince = new HashMap<>();
   private final Map<Integer, Hindrance> hindrances = new HashMap<>();
   private final Map<Integer, List<Integer>> unreachable = new HashMap<>();
+  private final Map<Integer, Usage> usages = new HashMap<>();
   private final Set<Integer> restored = new HashSet<>();
   private final Set<Integer> unready = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
   private final Set<Integer> otherKeys = new HashSet<>();
+  private final Set<Integer> ofEarlierFormat = new HashSet<>();
 
   public void heard(int node, List<PartitionReport> report) {
     Map<Integer, PartitionReport> byPartition = new HashMap<>();
@@ -57,6 +61,15 @@ public final class FailureDetector {
     return answers(node) && restored.contains(node);
   }
 
+  public void setCurrentFormat(int node, boolean knows) {
+    set(ofEarlierFormat, node, !knows);
+  }
+
+  /** Whether no present node was last heard to run a release that knows no fences or weights. */
+  boolean allKnowCurrentFormat(ClusterMap map) {
+    return ofEarlierFormat.stream().allMatch(map::isGone);
+  }
+
   public void setUnready(int node, boolean startsOrStops) {
     set(unready, node, startsOrStops);
   }
@@ -64,6 +77,15 @@ public final class FailureDetector {
   /** Whether the node votes everywhere, has fetched what it missed, and is not stopping. */
   public boolean isReady(int node) {
     return answers(node) && !unready.contains(node);
+  }
+
+  public void setUsage(int node, Usage usage) {
+    usages.put(node, usage);
+  }
+
+  /** What the node last said of its sizes, even if it is silent now. */
+  Usage usage(int node) {
+    return usages.getOrDefault(node, Usage.getDefaultInstance());
   }
 
   public void setHindrance(int node, Hindrance hindrance) {
@@ -139,7 +161,18 @@ public final class FailureDetector {
     return report != null && report.phase() == PartitionReport.Phase.UNCONFIRMED;
   }
 
-  /** Whether any node says so of any partition. */
+  /** Whether the node is fenced there, and either other replica could catch up without it. */
+  public boolean isFencedOff(int node, int partition, ClusterMap map) {
+    Fences.Fence fence = map.fences().of(partition);
+    return fence != null
+        && fence.node() == node
+        && map.partitions().get(partition).replicas().stream()
+            .filter(other -> other != node)
+            .map(other -> report(other, partition))
+            .allMatch(report -> report != null && report.inSync());
+  }
+
+  /** Whether any node awaits that confirmation in any partition. */
   public boolean hasUnconfirmed() {
     return reports.values().stream()
         .flatMap(each -> each.values().stream())
@@ -158,10 +191,19 @@ public final class FailureDetector {
 
   /** Whether the node counts in a partition's quorums, or will once it has heard of this map. */
   public boolean votes(int node, int partition, ClusterMap map) {
+    return isIn(PartitionReport.Phase.VOTING, node, partition, map);
+  }
+
+  /** Whether it votes there, or would but for a fence. */
+  boolean isCaughtUp(int node, int partition, ClusterMap map) {
+    return votes(node, partition, map) || isIn(PartitionReport.Phase.FENCED, node, partition, map);
+  }
+
+  boolean isIn(PartitionReport.Phase phase, int node, int partition, ClusterMap map) {
     PartitionReport report = report(node, partition);
     return report != null
         && !map.isGone(node)
-        && report.phase() == PartitionReport.Phase.VOTING
+        && report.phase() == phase
         && report.epoch() >= map.generation(); // No vote is carried into one.
   }
 
