@@ -39,6 +39,9 @@ public final class AttachmentCache {
   /** Deleting overwrites, so a step needs as much room as it frees. */
   private static final int EVICTED_BYTES_PER_STEP = 8 << 20;
 
+  /** For each document in one round. It is less than one photo from a camera. */
+  private static final int MAX_UNASKED_BYTES = 2_000_000;
+
   private static final Comparator<Row> DEAREST_FIRST =
       Comparator.comparing(Row::isPreview).thenComparing(Row::arrival).reversed();
 
@@ -176,6 +179,7 @@ public final class AttachmentCache {
   List<Row> choose(List<Row> wanted, SyncHost host) {
     long budget = budget();
     Map<Place, Predicate<Hash>> shown = new HashMap<>();
+    withLittleWanted(wanted, budget).forEach(place -> shown.put(place, content -> true));
     List<Row> chosen = new ArrayList<>();
     for (Row row : wanted) {
       Policy policy = policyOf(row);
@@ -197,6 +201,22 @@ public final class AttachmentCache {
     }
     chosen.sort(DEAREST_FIRST);
     return chosen;
+  }
+
+  /**
+   * The documents that are not asked what they show, since merging one costs more than fetching a
+   * few files in vain. All are asked when such a file might take another's room.
+   */
+  private Set<Place> withLittleWanted(List<Row> wanted, long budget) {
+    if (wanted.isEmpty() || AttachmentIndex.bytesOf(wanted) > budget - index.heldBytes()) {
+      return Set.of();
+    }
+    Map<Place, Long> bytes = new HashMap<>();
+    for (Row row : wanted) {
+      bytes.merge(new Place(row.space(), row.document()), (long) row.bytes(), Long::sum);
+    }
+    bytes.values().removeIf(sum -> sum > MAX_UNASKED_BYTES);
+    return bytes.keySet();
   }
 
   /** Evicts saved attachments, if those held exceed the budget. */
