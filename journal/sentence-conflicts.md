@@ -98,8 +98,5 @@ overwritten writes. Keeping each eraser who lacked the erased character adds one
 
 ## Still open
 
-**note-12** (76038983). Someone erases in the winner of two rival strings. Meanwhile another removes the winner alone, and then types in the loser. The erasure is not offered.
-It seems that `SharedText.isLost` takes it for an erasure in the loser, which its author also had. No fix was tried.
-
 The judge takes a fragment that follows a sentence for a part of it (72082221, 73042091, 73066859, 73093402, 74003090, 74097881, 75063704, 76007199), and cannot tell two copies of a row apart
 (73076986, 74036643). It also wants an undo to keep offering a sentence that the same user had overwritten (74096124).

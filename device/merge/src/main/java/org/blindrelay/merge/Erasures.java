@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 
@@ -45,6 +47,16 @@ final class Erasures {
 
     String text() {
       return buffer.codePoints(start, length);
+    }
+
+    /** A full list may have lost that eraser. */
+    private boolean mayBeErasedBy(int eraser) {
+      for (int each : erasers) {
+        if (each == eraser) {
+          return true;
+        }
+      }
+      return erasers.length == MAX_ERASERS;
     }
 
     Piece part(long from, long to, int[] partErasers) {
@@ -174,17 +186,31 @@ final class Erasures {
     return 128 + loaded.unreadFootprint() + 64 * pieces + 6 * characters + 40L * ranges.size();
   }
 
+  /**
+   * Whether {@link #pieces} has anything that this change erased. Recent ones are found quickly.
+   */
+  boolean hasPieceBy(int eraser, Supplier<Sequence> sequence, History history) {
+    Predicate<Piece> isBy = piece -> piece.mayBeErasedBy(eraser) && !isOverwritten(piece, history);
+    for (int i = hidden.size() - 1; i >= 0; i--) {
+      if (isBy.test(hidden.get(i))) {
+        return true;
+      }
+    }
+    return loaded.get().stream().anyMatch(isBy)
+        || pieces(sequence.get(), history).values().stream().anyMatch(isBy);
+  }
+
+  private boolean isOverwritten(Piece piece, History history) {
+    int inserter = Ids.node(piece.id);
+    return overwrites.anyMatch(node -> node != inserter && history.saw(node, inserter));
+  }
+
   /** The erased characters by id. */
   NavigableMap<Long, Piece> pieces(Sequence sequence, History history) {
     NavigableMap<Long, Piece> pieces = new TreeMap<>();
     loaded.get().forEach(piece -> pieces.put(piece.id, piece));
     hidden.forEach(piece -> pieces.put(piece.id, piece));
-    overwrites.forEach(
-        node ->
-            pieces
-                .values()
-                .removeIf(
-                    piece -> node != Ids.node(piece.id) && history.saw(node, Ids.node(piece.id))));
+    pieces.values().removeIf(piece -> isOverwritten(piece, history));
     for (Range range : ranges) {
       sequence.forEachHidden(
           range.first(),

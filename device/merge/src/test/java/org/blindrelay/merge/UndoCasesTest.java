@@ -377,6 +377,27 @@ class UndoCasesTest extends TwoDevices {
         });
   }
 
+  // note-12
+  @Test
+  void anErasureInARemovedRivalIsOfferedThoughTheOtherRivalIsTypedIn() {
+    inEachOrder(
+        "{'t':'None.'}",
+        () -> {
+          a.edit(edit -> edit.set("/t", "So that the next overwrite is the later."));
+          a.edit(edit -> edit.set("/t", "Bow ok. Keel bent. Chain ok."));
+          b.edit(edit -> edit.set("/t", "Keel bent."));
+          b.pull(a);
+          a.edit(edit -> edit.remove("/t"));
+          a.pull(b);
+          retype(b, "Bow ok. Chain ok.");
+          retype(a, "Keel bent. Rudder ok.");
+          assertOffers("Keel bent. Rudder ok.", "Bow ok. Chain ok.");
+          a.takeSnapshot();
+          retype(a, "Keel bent. Rudder ok");
+          assertOffers("Keel bent. Rudder ok", "Bow ok. Chain ok.");
+        });
+  }
+
   // note-11
   @Test
   void backspacesInAnOverwriteLeaveARivalErasureOnOffer() {
