@@ -20,6 +20,8 @@ Heads alone do not name a version: an edit before them may be held or admitted l
 We first meant to call a report amended when it had changes after the seal. Comparing digests is simpler, and a second approver's seal is then no amendment. It missed one case: a late edit that loses
 to the signed value changes nothing that shows. So a conflict counts as an amendment too.
 
+The simulation, whose clocks are wildly wrong, failed 5 of its first 200 seeds: a seal made thousands of years ahead was stored but could not be read. Times are now clamped.
+
 ## Who may sign
 
 Servers were to learn nothing new.

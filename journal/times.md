@@ -14,7 +14,7 @@ and may add at most 5% to a change, which is 54 bytes on the wire in the relay b
 | One time for each bundle | 4 bytes a bundle | A bundle is sealed at the sync, which may be three weeks after the edit. |
 | **Minutes, left out while an author goes on in the same document and minute** | 5 bytes for each document and minute | Chosen. |
 
-`TimesTest` writes 5,001 changes within a minute, and they grow by 5 bytes together. The worst case is one edit a minute, or each
+`TimesTest` writes 5,001 changes within a minute, and they grow by 5 bytes together. The relay benchmark, one run, gave 54.0 bytes a change up and 54.9 down, against the 54 that the docs had (not our figure). The worst case is one edit a minute, or each
 to another document: 5 bytes each. That is under 5% only for changes of over 100 bytes. A tablet's clock drifts for weeks at sea, so seconds
 would have claimed more than it knows.
 

@@ -123,6 +123,15 @@ class OwnFormsTest extends OpenSurvey {
     assertThat(ship.ours(SURVEY).history()).hasSize(2);
   }
 
+  @Test
+  void backLeadsToTheListWhichCanBeExported() {
+    browser.driver.navigate().back();
+    browser.awaitText(".placeholder", "Choose a report");
+    browser.press("Export list");
+    eventually(
+        () -> assertThat(downloads.resolve("reports.csv")).content().contains("\"MV Aurora\""));
+  }
+
   private int found(String state) {
     return ship.caller()
         .ok("POST", "/v1/spaces/aurora/query", "{'where': {'sign_off': '" + state + "'}}")

@@ -75,6 +75,7 @@ class SpreadsheetsTest {
     assertThat(exported().replace("\"", ""))
         .contains("\na,12,7.9,", "\nb,12,10,", "\nc,12,9,", "\ne,1,2,")
         .hasLineCount(5);
+    assertThat(load("point,measured\nTotal,30\nChecked by Rita", BY_POINT).refused()).isEqualTo(2);
     assertThat(load("point;measured\na;1.234", BY_POINT).problems().toString())
         .contains("thousands");
   }

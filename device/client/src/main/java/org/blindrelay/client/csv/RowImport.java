@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import org.blindrelay.client.CsvResult;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Form.Field;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class RowImport {
   private static final int MAX_QUOTED_CHARACTERS = 40;
   private static final int ROWS_AT_ONCE = 256;
+  private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?");
 
   /** {@code path} is empty for a column with no heading. */
   private record Column(String heading, List<String> path, @Nullable Field field) {}
@@ -145,6 +147,10 @@ final class RowImport {
     try {
       check(keyColumn < cells.size() && !cells.get(keyColumn).isEmpty(), "it has no key");
       String key = comparable(value(columns.get(keyColumn), cells.get(keyColumn), null));
+      check(cells.size() > 1 || columns.size() == 1, "it has only one cell, so it may be a note");
+      check(
+          !TOTAL.matcher(key).matches(),
+          "it looks like a total; remove it, or give it another key");
       Long first = lineOfKey.putIfAbsent(key, line);
       check(first == null, "line " + first + " has the same key; keep one");
       action.accept(key, cells);

@@ -28,8 +28,8 @@ export function parse(json) {
 }
 
 /** Returns bytes with no type, so that a browser never runs them as a page. */
-export async function download(target) {
-  return whole((await send('GET', target)).blob());
+export async function download(target, body) {
+  return whole((await send(body ? 'POST' : 'GET', target, body)).blob());
 }
 
 /**

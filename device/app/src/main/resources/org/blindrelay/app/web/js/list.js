@@ -1,9 +1,9 @@
 // The searchable list of a space's reports, newest first.
 
 import { call, path } from './api.js';
-import { button, count, h, icon, keyed, redraw, sentence } from './dom.js';
+import { button, count, h, icon, keyed, redraw, saveAs, sentence } from './dom.js';
 import { asText, openFindings, titleOf } from './layout.js';
-import { search as find } from './search.js';
+import { exportFound, search as find } from './search.js';
 import { badge, isUnsaved } from './status.js';
 import { inOwnWords, withTab } from './warnings.js';
 
@@ -60,7 +60,13 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     limit += PAGE;
     refresh();
   });
-  more.hidden = true;
+  const exporter = button('link', 'Export list', () =>
+    exportFound(space, search.value, FILTERS[filter]).then(
+      (bytes) => saveAs('reports.csv', bytes),
+      (error) => (footer.textContent = sentence(error.message)),
+    ),
+  );
+  more.hidden = exporter.hidden = true;
   const adder = button('primary', 'New report', onNew, 'plus');
   const element = h(
     'nav.list',
@@ -69,7 +75,7 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     h('label.search', {}, icon('search'), search),
     scope,
     h('div.segments', { role: 'radiogroup', 'aria-label': 'Show' }, chips),
-    h('div.scroll', {}, list, footer, more),
+    h('div.scroll', {}, list, footer, more, exporter),
   );
 
   async function refresh() {
@@ -101,6 +107,7 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     if (asked !== space) return;
     [rows, answered] = [result.rows, asks];
     more.hidden = rows.length >= result.total || limit >= MAX_ROWS;
+    exporter.hidden = rows.length === 0 || isEverywhere || search.disabled;
     footer.textContent = [tally(result.total), ...warnings].join(' ');
     draw();
   }

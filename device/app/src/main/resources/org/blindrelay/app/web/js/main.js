@@ -86,6 +86,8 @@ function open(name) {
   fill(pane, view?.element ?? placeholder('Choose a report, or start a new one.'));
   document.body.classList.toggle('reading', view !== null);
   rememberPlace({ space, name });
+  // So that the browser's Back leads to the list. The entry names no report.
+  if (view && !history.state && window === top) history.pushState('reading', '');
   readForms();
   view?.editor.refresh();
   update();
@@ -248,6 +250,7 @@ document.body.append(
   h('div.panes', {}, list.element, pane),
 );
 addEventListener('hashchange', acceptLink);
+addEventListener('popstate', () => view && !history.state && !location.hash && open(null));
 for (const type of ['pointerdown', 'beforeunload', 'visibilitychange']) {
   addEventListener(type, () => editors.forEach((editor) => editor.releaseKeys()), true);
 }

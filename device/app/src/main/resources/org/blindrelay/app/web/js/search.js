@@ -1,6 +1,6 @@
 // Finds reports by what the page shows of them. The ids that the app makes up are no words.
 
-import { call, path } from './api.js';
+import { call, download, path } from './api.js';
 
 const INDEXES = {
   'app-words': { text: ['', '-/findings/*/id', '-$name'] },
@@ -19,10 +19,7 @@ export function newName(date) {
 
 /** Up to `limit` rows that have these words and pass the filter, newest first. Null is all spaces. */
 export async function search(space, words, filter, { limit, select }) {
-  // Signs that stand alone are no word, so they stay with the next one, or the last.
-  const pieces = words.toWellFormed().split(/(?<=[\p{L}\p{N}]\S*)\s+(?=.*?[\p{L}\p{N}])/u);
-  const where = { and: [filter, ...pieces.map(hasWord)] };
-  const query = { where, order_by: 'app-date', descending: true, select };
+  const query = { ...queryOf(words, filter), select };
   // Long reports make a page short.
   const found = new Map();
   let page;
@@ -32,6 +29,18 @@ export async function search(space, words, filter, { limit, select }) {
     for (const row of page.rows) found.set(JSON.stringify([row.space, row.name]), row);
   } while (page.next && found.size < limit);
   return { ...page, rows: [...found.values()] };
+}
+
+/** All that a search of one space has found, as CSV. */
+export function exportFound(space, words, filter) {
+  return download(path('spaces', space, 'query', 'csv'), queryOf(words, filter));
+}
+
+function queryOf(words, filter) {
+  // Signs that stand alone are no word, so they stay with the next one, or the last.
+  const pieces = words.toWellFormed().split(/(?<=[\p{L}\p{N}]\S*)\s+(?=.*?[\p{L}\p{N}])/u);
+  const where = { and: [filter, ...pieces.map(hasWord)] };
+  return { where, order_by: 'app-date', descending: true };
 }
 
 function hasWord(matches) {
