@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Loop;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public final class Background {
 
   private static final int MAX_CONFIRM_MILLIS = 5000;
 
-  /** A sync holds up others' receipts, so on a slow link it waits this many times as long. */
+  /** On a slow link or a busy cluster, that sync waits this many times as long as the last took. */
   private static final int CONFIRM_PAUSE_FACTOR = 5;
 
   /** Twice round a space's replicas. */
@@ -94,6 +95,9 @@ public final class Background {
     /** Starts a whole sync, and tells the ending how it went. */
     void sync(Ending ending);
 
+    /** See {@link LiveSync#syncPartly}. {@code done} may be called on any thread. */
+    void syncPartly(boolean confirmPushes, Consumer<Boolean> done);
+
     /** See {@link LiveSync#edited}. */
     void edited();
 
@@ -120,15 +124,20 @@ public final class Background {
   private @Nullable Session session;
   private Loop.Timer timer = () -> {};
 
-  /** Whether a sync was asked for that must start later than the running one did. */
+  /** Whether a whole sync was asked for that must start later than the running one did. */
   private boolean again;
+
+  /** Whether an access record has come since the last whole sync, which may call for an erasure. */
+  private volatile boolean accessChanged;
 
   private long movedBeforeSync;
   private long searchMillis;
   private long syncStartedAt;
 
-  /** How long a push now waits for its sync, or 0 if that is on its way. */
+  /** How long a push now waits for the sync that confirms it. */
   private long confirmMillis;
+
+  private long confirmAt = Long.MAX_VALUE;
 
   /** It does nothing before {@link #syncNow}. */
   public Background(Host host, Loop loop, BackOff backOff, SyncObserver listener) {
@@ -195,31 +204,40 @@ public final class Background {
     if (session != null && status.state != State.UP_TO_DATE) {
       session.connection.edited(); // It may be waiting only for attachments, over another link.
     }
-    if ((status.state == State.UP_TO_DATE || status.state == State.RENEWING) && host.hasUnsent()) {
-      fellBehind();
-    } else if (status.state == State.UP_TO_DATE) {
-      confirmPushesSoon();
+    if (status.state == State.UP_TO_DATE) {
+      carryOn();
+    } else if (status.state == State.RENEWING && host.hasUnsent()) {
+      enter(State.SYNCING);
     }
   }
 
-  private void confirmPushesSoon() {
-    if (confirmMillis > 0 && host.hasUnsaved()) {
-      startAfter(confirmMillis);
-      confirmMillis = 0;
+  /** With no sync running, starts the one that is due, or sets the timer for the next. */
+  private void carryOn() {
+    long now = loop.nowMillis();
+    boolean unsent = host.hasUnsent();
+    if (!unsent && confirmAt == Long.MAX_VALUE && host.hasUnsaved()) {
+      confirmAt = now + confirmMillis;
+    }
+    long untilRenewal = renewals.millisLeft(now, moved());
+    Session over = requireNonNull(session);
+    if (!again && !unsent && untilRenewal > 0 && now < confirmAt) {
+      enter(State.UP_TO_DATE);
+      timer.cancel();
+      timer = loop.after(Math.min(now + untilRenewal, confirmAt) - now, this::carryOn);
+    } else if (!host.isOnline() || !over.connection.isOpen()) {
+      start();
+    } else if (again || accessChanged || untilRenewal == 0) {
+      sync(over, again || unsent ? State.SYNCING : State.RENEWING);
+    } else {
+      syncPartly(over, unsent ? State.SYNCING : State.RENEWING, now >= confirmAt);
     }
   }
 
   /** A running sync goes on over the next link. */
   private void linkLost() {
     if (status.state == State.UP_TO_DATE) {
-      fellBehind();
-    } else {
-      enter(State.SYNCING);
+      start();
     }
-  }
-
-  private void fellBehind() {
-    start();
     if (status.state == State.RENEWING) {
       enter(State.SYNCING);
     }
@@ -239,12 +257,33 @@ public final class Background {
     }
   }
 
-  private void sync(Session over, State state) {
+  private void begin(State state) {
     timer.cancel();
-    again = false;
     movedBeforeSync = moved();
     syncStartedAt = loop.nowMillis();
     enter(state);
+  }
+
+  /** The status keeps the times of the last whole sync. */
+  private void syncPartly(Session over, State state, boolean confirmPushes) {
+    begin(state);
+    if (confirmPushes) {
+      confirmAt = Long.MAX_VALUE;
+    }
+    over.connection.syncPartly(
+        confirmPushes,
+        sufficed ->
+            over.decide(
+                () -> {
+                  again |= !sufficed;
+                  afterSync();
+                }));
+  }
+
+  private void sync(Session over, State state) {
+    begin(state);
+    again = false;
+    confirmAt = Long.MAX_VALUE;
     over.connection.sync(
         (asOf, current, problems) -> over.decide(() -> ended(asOf, current, problems)));
   }
@@ -256,17 +295,16 @@ public final class Background {
     }
     backOff.reset();
     searchMillis = 0;
-    boolean more = again || host.hasUnsent();
-    State next = more ? State.SYNCING : State.UP_TO_DATE;
-    status = new Status(next, asOf != null ? asOf : status.asOf, currentAsOf, null, problems);
-    if (more) {
-      sync(requireNonNull(session), State.SYNCING);
-    } else {
-      startAfter(renewals.nextMillis(moved()));
-      long pause = CONFIRM_PAUSE_FACTOR * (loop.nowMillis() - syncStartedAt);
-      confirmMillis = Math.max(MIN_CONFIRM_MILLIS, Math.min(pause, MAX_CONFIRM_MILLIS));
-      confirmPushesSoon();
-    }
+    accessChanged = false;
+    renewals.renewed(loop.nowMillis(), moved());
+    status = new Status(status.state, asOf != null ? asOf : status.asOf, currentAsOf, null, problems);
+    afterSync();
+  }
+
+  private void afterSync() {
+    long pause = CONFIRM_PAUSE_FACTOR * (loop.nowMillis() - syncStartedAt);
+    confirmMillis = Math.max(MIN_CONFIRM_MILLIS, Math.min(pause, MAX_CONFIRM_MILLIS));
+    carryOn();
   }
 
   private void enter(State state) {
@@ -314,6 +352,9 @@ public final class Background {
     @Override
     public void stored(Item item) {
       changesReceived.addAndGet(item.changeCount());
+      if (!item.isContent() && !item.isCache()) {
+        accessChanged = true;
+      }
       written();
       listener.stored(item);
     }

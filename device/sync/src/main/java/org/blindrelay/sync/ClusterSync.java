@@ -37,6 +37,7 @@ public final class ClusterSync {
   private static final int MAX_ROUNDS_MISSING_REPLICA = 2;
 
   private static final String CUT_OFF = "it cannot reach the other replicas";
+  private static final List<String> FELL_SHORT = List.of("it takes a whole sync");
 
   /** A moment by both of the device's clocks. */
   public record Moment(Instant time, long nanos) {}
@@ -50,8 +51,13 @@ public final class ClusterSync {
   public record Environment(
       Loop loop, Dialer dialer, Supplier<Moment> lastReading, Supplier<Instant> wallClock) {}
 
-  /** What a connection that outlives the sync lends to it. */
-  record Lasting(Connector connector, Arrivals arrivals, BooleanSupplier keptUp) {}
+  /**
+   * What a connection that outlives the sync lends to it.
+   *
+   * @param only if set, the sync is a {@link PartialPass} that reads these spaces. It has sufficed
+   *     if it ends with no problem.
+   */
+  record Lasting(Connector connector, Arrivals arrivals, BooleanSupplier keptUp, @Nullable Set<Hash> only) {}
 
   private final SyncHost host;
   private final Environment environment;
@@ -65,12 +71,14 @@ public final class ClusterSync {
   /** Whether pushes have kept the device current, so that there is no bulk to download. */
   private final BooleanSupplier keptUp;
 
+  private final @Nullable Set<Hash> only;
   private final long bytesSentBefore;
   private final long bytesReceivedBefore;
   private final Connector connector;
   private final Rounds rounds;
   private final Deadline deadline;
   private final Set<String> troubles = new LinkedHashSet<>();
+  private @Nullable PartialPass partialPass;
   private @Nullable Moment completed;
   private @Nullable Instant currentAsOf;
   private int notEnrolledReplies;
@@ -120,6 +128,7 @@ public final class ClusterSync {
         new Findings(
             host, lasting != null ? lasting.arrivals : new Arrivals(host), options.listener());
     this.keptUp = lasting != null ? lasting.keptUp : () -> false;
+    this.only = lasting != null ? lasting.only : null;
     this.tally = findings.tally;
     this.acks = findings.acks;
     acks.seal();
@@ -140,6 +149,17 @@ public final class ClusterSync {
     } catch (RuntimeException e) {
       abandon();
       throw e;
+    }
+  }
+
+  boolean isPartial() {
+    return only != null;
+  }
+
+  /** Lets a partial sync take on a new edit. */
+  void edited() {
+    if (partialPass != null && stage == Stage.PARTIAL) {
+      partialPass.edited();
     }
   }
 
@@ -191,6 +211,10 @@ public final class ClusterSync {
   private final class LinkEvents implements Rounds.Events {
     @Override
     public void connected() {
+      if (only != null) {
+        startPartialPass(only);
+        return;
+      }
       acks.doubtConfirmed();
       checksFreed = !keptUp.getAsBoolean();
       if (keptUp.getAsBoolean()) {
@@ -208,6 +232,8 @@ public final class ClusterSync {
     public void outdated() {
       if (completed != null) {
         finish();
+      } else if (isPartial()) {
+        giveUp(FELL_SHORT);
       } else {
         connected();
       }
@@ -220,6 +246,8 @@ public final class ClusterSync {
       troubles.add("no link to the cluster; last tried " + reason);
       if (completed != null) {
         finish();
+      } else if (isPartial()) {
+        giveUp(FELL_SHORT);
       } else if (notEnrolled && ++notEnrolledReplies == 2) {
         giveUp(List.of("the cluster does not accept this device: " + reason));
       } else {
@@ -232,6 +260,13 @@ public final class ClusterSync {
     Invariant.hold(stage != Stage.ENDED, "a sync that has ended does nothing more");
     Invariant.hold(completed == null || next == Stage.CACHES, "only caches follow completion");
     stage = next;
+  }
+
+  private void startPartialPass(Set<Hash> spaces) {
+    enter(Stage.PARTIAL);
+    partialPass =
+        new PartialPass(rounds, findings, spaces, sufficed -> finish(sufficed ? List.of() : FELL_SHORT));
+    partialPass.start();
   }
 
   private void startPass() {

@@ -16,12 +16,15 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Push;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A device that stays online. It runs its syncs one at a time over one connection, keeps a {@link
- * Standby}, and stores what the replicas push over either. A push that it cannot use as it is
- * starts a sync, and so does a new connection or a quiet while. Only a sync ever says "up to date".
+ * Standby}, and stores what the replicas push over either. While that keeps it current, an edit
+ * or a push without its item takes only a {@link PartialPass}. Anything else starts a whole sync,
+ * and so does a new connection or a while without one. Only a whole sync ever says "up to date".
  *
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
  */
@@ -62,6 +65,11 @@ public final class LiveSync {
   private final Tally pushed;
   private final Renewals renewals = new Renewals(RENEW_MILLIS);
   private final Deque<Request> requests = new ArrayDeque<>();
+
+  /** The spaces that the next partial sync is to read. */
+  private final Set<Hash> toRead = new LinkedHashSet<>();
+
+  private final Deque<Consumer<Boolean>> awaitingEnd = new ArrayDeque<>();
   private Connector connector;
   private @Nullable ClusterSync running;
   private @Nullable PriorityUpload priorityUpload;
@@ -71,7 +79,7 @@ public final class LiveSync {
   private boolean runningUnasked;
   private boolean behind;
 
-  /** Whether a sync completed on this connection, and every push since then could be used. */
+  /** Whether a sync completed on this connection, and nothing since then has called for another. */
   private boolean keptUp;
 
   /** Connects. The listener hears of everything that is acked or stored from now on. */
@@ -106,9 +114,41 @@ public final class LiveSync {
     }
   }
 
+  /**
+   * Saves the device's edits by a partial sync, which may also confirm what has been pushed. {@code
+   * done} is called when a sync next ends, or at once, and hears false if it takes a whole one.
+   */
+  public void syncPartly(boolean confirmPushes, Consumer<Boolean> done) {
+    if (!mayBePartial()) {
+      done.accept(false);
+      return;
+    }
+    if (confirmPushes) {
+      Saved saved = host.outbox().saved();
+      saved.spacesEverGranted().stream().filter(saved::hasUnconfirmed).forEach(toRead::add);
+    }
+    awaitingEnd.add(done);
+    if (running != null) {
+      running.edited();
+    }
+    startNext();
+  }
+
+  private boolean mayBePartial() {
+    return keptUp
+        && connector.isConnected()
+        && renewals.millisLeft(environment.loop().nowMillis(), moved()) > 0;
+  }
+
+  private long moved() {
+    return changesSynced + pushed.changesReceived;
+  }
+
   /** Saves the device's edits soon. A sync that is running sees to that, if it takes long. */
   public void edited() {
-    if (running == null && requests.isEmpty() && host.hasUnsealed()) {
+    if (running != null) {
+      running.edited();
+    } else if (requests.isEmpty() && host.hasUnsealed()) {
       startNext();
     }
   }
@@ -146,10 +186,12 @@ public final class LiveSync {
     }
     Request request = requests.poll();
     runningUnasked = request == null;
-    run(request != null ? request : new Request(SyncRequest.defaults(), result -> {}));
+    run(request != null ? request : new Request(SyncRequest.defaults(), result -> {}), request == null && mayBePartial() && toRead.stream().allMatch(host.following()::wantsDocuments));
   }
 
-  private void run(Request request) {
+  private void run(Request request, boolean partial) {
+    Set<Hash> only = partial ? new LinkedHashSet<>(toRead) : null;
+    toRead.clear();
     behind = false;
     cancelNext();
     stopOvertaking();
@@ -158,14 +200,14 @@ public final class LiveSync {
     long sent = connector.bytesSent();
     long received = connector.bytesReceived();
     SyncRequest options =
-        request.optionsNow().withListener(new BothObservers(listener, request.options.listener()));
+        request.optionsNow().withListener(new BothObservers(listener, partial ? new PartialArrivals() : request.options.listener()));
     running =
         ClusterSync.over(
-            new ClusterSync.Lasting(connector, arrivals, () -> keptUp),
+            new ClusterSync.Lasting(connector, arrivals, () -> keptUp, only),
             host,
             environment,
             options,
-            r -> ended(request, r));
+            r -> ended(request, r, partial));
     priorityUpload =
         new PriorityUpload(
             host, environment.loop(), running, connector, standby, options.listener());
@@ -184,19 +226,29 @@ public final class LiveSync {
         && standby.isReady()) {
       running.interrupt();
       connector = standby.swap(connector);
-      run(request);
+      run(request, false);
     }
   }
 
-  private void ended(Request request, SyncOutcome result) {
+  private void ended(Request request, SyncOutcome result, boolean partial) {
     running = null;
     stopOvertaking();
     changesSynced += result.moved().changesSent() + result.moved().changesReceived();
-    keptUp = result.currentAsOf() != null && !request.options.accessOnly() && !behind;
+    long now = environment.loop().nowMillis();
+    if (partial) {
+      behind |= !result.problems().isEmpty();
+    } else {
+      keptUp = result.currentAsOf() != null && !request.options.accessOnly();
+      renewals.renewed(now, moved());
+    }
+    keptUp &= !behind;
     pushed.makeDurable();
     request.done.accept(result);
+    while (!awaitingEnd.isEmpty()) {
+      awaitingEnd.remove().accept(keptUp);
+    }
     if (result.currentAsOf() != null) {
-      standby.tend(connector.gateway(), environment.loop().nowMillis() - startedAt);
+      standby.tend(connector.gateway(), now - startedAt);
     }
     if (!requests.isEmpty()) {
       environment.loop().execute(this::startNext);
@@ -204,7 +256,7 @@ public final class LiveSync {
     }
     connector.rest(!standby.exists());
     startAfter(
-        behind ? GATHER_MILLIS : renewals.nextMillis(changesSynced + pushed.changesReceived));
+        behind || !toRead.isEmpty() ? GATHER_MILLIS : renewals.millisLeft(now, moved()));
   }
 
   private void stopOvertaking() {
@@ -220,6 +272,13 @@ public final class LiveSync {
     }
     behind = true;
     keptUp = false;
+  }
+
+  private void readSoon(Hash space) {
+    if (!behind && toRead.isEmpty() && running == null) {
+      startAfter(GATHER_MILLIS);
+    }
+    toRead.add(space);
   }
 
   private void startAfter(long millis) {
@@ -268,10 +327,13 @@ public final class LiveSync {
         frame.getPush().getMoreList().forEach(LiveSync.this::pushed);
       } else if (isStandby()) {
         tellOvertaking(events -> events.received(frame));
-      } else if (running != null) {
-        running.events().received(frame);
-      } else if (frame.getPulse().getUnreachableCount() > 0) {
-        fellBehind();
+      } else {
+        if (frame.getPulse().getUnreachableCount() > 0 && (running == null || running.isPartial())) {
+          fellBehind(); // That node may have been pushing.
+        }
+        if (running != null) {
+          running.events().received(frame);
+        }
       }
     }
 
@@ -299,30 +361,55 @@ public final class LiveSync {
     }
   }
 
+  /** Whether an item brings work that only a whole sync does, as an access record does. */
+  private boolean takesWholeSync(Item item) {
+    return item instanceof Bundle bundle
+        ? host.removals().isInQuestion(item.space(), bundle.context().author())
+        : !item.isContent() && !item.isCache();
+  }
+
+  private final class PartialArrivals implements SyncObserver {
+    @Override
+    public void stored(Item item) {
+      if (takesWholeSync(item)) {
+        fellBehind();
+      }
+    }
+  }
+
   private void pushed(Push push) {
-    VerifiedStore verifiedStore = host.verifiedStore();
-    Item item;
     try {
       Hash space = Wire.hash(push.getSpace());
-      if (verifiedStore.store().space(space).holds(Wire.hash(push.getId()))) {
+      if (host.verifiedStore().store().space(space).holds(Wire.hash(push.getId()))
+          || !host.following().coverage().isFollowed(space)) {
         return;
       }
-      if (!host.following().coverage().isFollowed(space)) {
-        return;
+      if (!host.following().isMember(space)) {
+        fellBehind();
+      } else if (push.getItem().isEmpty() || !take(space, push.getItem().toByteArray())) {
+        readSoon(space);
       }
-      Verified verified = verifiedStore.verifier().verify(space, push.getItem().toByteArray());
-      item = verified.item();
-      FormatException.check(
-          item instanceof Bundle bundle
-              && host.following().isMember(space)
-              && !host.removals().isInQuestion(space, bundle.context().author()),
-          "only a sync takes this item");
-      verifiedStore.add(verified, host.outbox().attachments().adding(item, false, new Batch()));
     } catch (FormatException e) {
       fellBehind();
-      return;
     }
+  }
+
+  /** Returns whether it could store a pushed item as it is. */
+  private boolean take(Hash space, byte[] encoded) {
+    VerifiedStore verifiedStore = host.verifiedStore();
+    Verified verified = verifiedStore.verifier().verify(space, encoded);
+    Item item = verified.item();
+    if (takesWholeSync(item)) {
+      fellBehind();
+      return false;
+    }
+    if (!(item instanceof Bundle)
+        || !item.needs().stream().allMatch(verifiedStore.store().space(space)::knows)) {
+      return false;
+    }
+    verifiedStore.add(verified, host.outbox().attachments().adding(item, false, new Batch()));
     pushed.stored(item);
     environment.loop().execute(pushed::makeDurable); // Pushes that have arrived share an fsync.
+    return true;
   }
 }

@@ -150,11 +150,11 @@ final class Rounds implements Connector.Events {
   }
 
   /** Doubts a gateway that keeps pulsing while nothing moves and a request goes unanswered. */
-  void watchForStall(Round round, Upload upload) {
+  void watchForStall(Round round, @Nullable Upload upload) {
     long seen = activeAt();
     long quiet = loop.nowMillis() - Math.max(seen, round.startedAt);
-    long limit = pacing.stallMillis(upload.bytesInFlight());
-    boolean stalled = quiet >= limit && !upload.awaitsOnlyReceipts();
+    long limit = pacing.stallMillis(upload == null ? 0 : upload.bytesInFlight());
+    boolean stalled = quiet >= limit && (upload == null || !upload.awaitsOnlyReceipts());
     round.after(quiet < limit ? limit - quiet : limit, () -> watchForStall(round, upload));
     if (stalled) {
       pacing.stalled();

@@ -81,6 +81,10 @@ public final class Saved {
     return Count.of(outbox.entries(space).stream()).plus(countUnconfirmed(space));
   }
 
+  boolean hasUnconfirmed(Hash space) {
+    return countUnconfirmed(space).items > 0;
+  }
+
   /** The positions in a space's log of the items that are not saved. It reads none of them. */
   public BitSet unsavedPositions(Hash space) {
     SpaceStore stored = stored(space);

@@ -4,6 +4,8 @@ package org.blindrelay.sync;
 enum Stage {
   /** It has no link yet, or has lost one. */
   CONNECTING,
+  /** It runs a {@link PartialPass}, and nothing after it. */
+  PARTIAL,
   /** It uploads its outbox and prefetches, with no lease. */
   BULK,
   /** It runs one {@link Pass} after another, until one completes it. */

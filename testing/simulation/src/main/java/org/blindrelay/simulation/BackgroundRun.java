@@ -7,6 +7,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.BackOff;
 import org.blindrelay.sync.Background;
+import java.util.function.Consumer;
 import org.blindrelay.sync.SyncObserver;
 
 /** A device's background sync, until its process dies or its user closes it. */
@@ -118,6 +119,21 @@ final class BackgroundRun implements Background.Host {
           result -> {
             interrupt = () -> {};
             ending.ended(result.asOf(), result.currentAsOf(), result.problems());
+          });
+    }
+
+    @Override
+    public void syncPartly(boolean confirmPushes, Consumer<Boolean> done) {
+      interrupt = () -> done.accept(false);
+      if (!isOpen()) {
+        interrupt.run();
+        return;
+      }
+      uplink.syncPartly(
+          confirmPushes,
+          sufficed -> {
+            interrupt = () -> {};
+            done.accept(sufficed);
           });
     }
 

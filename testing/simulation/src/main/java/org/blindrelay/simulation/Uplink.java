@@ -60,6 +60,18 @@ final class Uplink {
         () -> uplink.start(options, outcome -> uplink.finished(SyncTypes.result(outcome), done)));
   }
 
+  void syncPartly(boolean confirmPushes, Consumer<Boolean> done) {
+    run.syncing = true;
+    Consumer<Boolean> ended =
+        sufficed -> {
+          world.note(sufficed ? "partial sync sufficed" : "partial sync fell short", run.tablet());
+          witness.answered(false);
+          run.syncing = false;
+          done.accept(sufficed);
+        };
+    loop.execute(() -> requireNonNull(live).syncPartly(confirmPushes, ended));
+  }
+
   void edited() {
     loop.execute(() -> requireNonNull(live).edited());
   }

@@ -15,6 +15,12 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.sync.Background.State;
 import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
+import java.util.ArrayList;
+import org.blindrelay.wire.Read;
+import org.blindrelay.sync.Background;
+import java.util.Random;
+import java.util.Base64;
 import org.junit.jupiter.api.Test;
 
 /** Anna syncs in the background, and never asks for a sync. All times are simulated. */
@@ -61,6 +67,61 @@ class BackgroundStoriesTest {
     quay.scheduler.sleep(2 * SECOND);
     assertThat(report(quay.anna).status()).isEqualTo(DocumentStatus.SAVED);
     assertThat(anna.status().state()).isEqualTo(State.UP_TO_DATE);
+  }
+
+  @Test
+  void anEditIsSavedWithNoReadAndLeavesTheTimeOfTheLastWholeSync() {
+    Background.Status before = anna.status();
+    List<Read> reads = annasReads();
+    quay.edit(quay.anna, space, 1);
+    quay.scheduler.sleep(2 * SECOND);
+
+    assertThat(report(quay.anna).status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(reads).isEmpty();
+    assertThat(anna.status()).isEqualTo(before);
+  }
+
+  @Test
+  void aPushIsConfirmedByOneReadOfItsSpaceWithNoLease() {
+    List<Read> reads = annasReads();
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(5 * SECOND);
+
+    assertThat(report(quay.anna).status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(reads).singleElement().matches(read -> read.getLeaseMs() == 0 && read.getAsksCount() == 1);
+  }
+
+  @Test
+  void aBundleTooLargeToPushIsFetchedByOneReadOfItsSpace() {
+    List<Read> reads = annasReads();
+    byte[] noise = new byte[30_000];
+    new Random(1).nextBytes(noise);
+    report(quay.ben).put("{\"scan\": \"" + Base64.getEncoder().encodeToString(noise) + "\"}");
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(300 * MILLI);
+
+    assertThat(items(quay.anna)).isEqualTo(items(quay.ben));
+    assertThat(reads).singleElement().matches(read -> read.getLeaseMs() == 0 && read.getAsksCount() == 1);
+  }
+
+  @Test
+  void steadyEditsDoNotPutOffTheWholeSync() {
+    List<Read> reads = annasReads();
+    for (int second = 0; second < 60; second++) {
+      quay.edit(quay.anna, space, 1);
+      quay.scheduler.sleep(SECOND);
+    }
+    assertThat(reads).hasSize(2).allMatch(read -> read.getLeaseMs() > 0);
+  }
+
+  /** From now on. The standby's have no nonce, and are left out. */
+  private List<Read> annasReads() {
+    List<Read> reads = new ArrayList<>();
+    quay.loses =
+        (from, frame) ->
+            sends(quay.anna, from) && !frame.getRead().getNonce().isEmpty() && !reads.add(frame.getRead());
+    return reads;
   }
 
   /** The other two never get the upload, nor hear of it from the first. */

@@ -159,6 +159,12 @@ public final class Scheduler implements BackgroundSync {
         });
   }
 
+  private void failedOn(Online link, BlindrelayException cause) {
+    if (link.equals(connection)) {
+      background.failed(List.of(Online.describe(cause)));
+    }
+  }
+
   private void hangUpUnlessOnline() {
     Online current = connection;
     if (current != null && (closed || !online)) {
@@ -251,6 +257,20 @@ public final class Scheduler implements BackgroundSync {
         ending.ended(result.asOf(), result.currentAsOf(), result.problems());
       } catch (RuntimeException | Error e) { // A listener's. Syncing must go on.
         ending.ended(null, null, List.of(Online.describe(e)));
+      }
+    }
+
+    @Override
+    public void syncPartly(boolean confirmPushes, Consumer<Boolean> done) {
+      waiter.execute(() -> done.accept(awaitPartial(confirmPushes)));
+    }
+
+    private boolean awaitPartial(boolean confirmPushes) {
+      try {
+        return !followsOtherSpaces() && link.syncPartly(confirmPushes);
+      } catch (BlindrelayException e) {
+        loop.execute(() -> failedOn(link, e));
+        return false;
       }
     }
 

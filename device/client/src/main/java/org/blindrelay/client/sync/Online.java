@@ -14,6 +14,7 @@ import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.sync.LiveSync;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.transport.Daemons;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link LiveSync} on a thread of its own. Thread-safe. */
@@ -21,7 +22,7 @@ public final class Online implements Subscription {
   private final DeviceLoop loop;
   private final DeviceLock lock;
   private final LiveSync live;
-  private final Queue<CompletableFuture<SyncResult>> waiting = new ConcurrentLinkedQueue<>();
+  private final Queue<CompletableFuture<?>> waiting = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Throwable stoppedBy;
 
   Online(LoopHost host, Dialer dialer, SyncObserver listener) {
@@ -58,14 +59,18 @@ public final class Online implements Subscription {
   /** Runs a whole sync over the connection, and waits for it. Empty if that was closed first. */
   public Optional<SyncResult> sync(SyncOptions options) {
     TimeLimit limit = new TimeLimit(options.timeout());
-    CompletableFuture<SyncResult> result = new CompletableFuture<>();
-    waiting.add(result);
-    failWaiting();
-    loop.execute(
-        () ->
+    return await(
+        done ->
             live.sync(
                 SyncTypes.request(limit.cut(options), lock),
-                outcome -> result.complete(SyncTypes.result(outcome))));
+                outcome -> done.accept(SyncTypes.result(outcome))));
+  }
+
+  private <T> Optional<T> await(Consumer<Consumer<T>> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    waiting.add(result);
+    failWaiting();
+    loop.execute(() -> task.accept(result::complete));
     try {
       return Optional.of(result.get());
     } catch (CancellationException e) {
@@ -78,6 +83,11 @@ public final class Online implements Subscription {
     } finally {
       waiting.removeIf(CompletableFuture::isDone);
     }
+  }
+
+  /** Runs {@link LiveSync#syncPartly}, waits for it, and returns whether it sufficed. */
+  public boolean syncPartly(boolean confirmPushes) {
+    return this.<Boolean>await(done -> live.syncPartly(confirmPushes, done)).orElse(false);
   }
 
   /** See {@link LiveSync#edited}. */

@@ -54,7 +54,11 @@ final class Storm {
         live,
         tablet -> {
           tablet.openOnLink();
-          tablet.subscribe();
+          if (settings.liveInBackground()) {
+            tablet.syncInBackground();
+          } else {
+            tablet.subscribe();
+          }
           tablet.sync(Purpose.ONLINE, Clock.now());
         });
   }
@@ -116,8 +120,15 @@ final class Storm {
       tablet.mark(); // The edit depends on what has been pushed since the last sync.
       editor.edit().wasDue(due);
       liveEdits.incrementAndGet();
-      tablet.sync(Purpose.LIVE, due);
+      if (!settings.liveInBackground()) {
+        tablet.sync(Purpose.LIVE, due);
+      }
       at += draws.exponential(settings.liveIntervalSeconds());
+    }
+    if (settings.liveInBackground()) { // One claim of "up to date" has all its edits checked.
+      long end = zero + Workload.nanos(settings.windowSeconds());
+      Clock.sleepUntil(end);
+      tablet.sync(Purpose.LIVE, end);
     }
   }
 }

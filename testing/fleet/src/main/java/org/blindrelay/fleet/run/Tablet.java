@@ -40,6 +40,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.client.BackgroundOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +103,12 @@ final class Tablet implements AutoCloseable {
   void subscribe() {
     subscribed = true;
     device().subscribe(new Notes());
+  }
+
+  /** The same, and the client itself sends each edit. */
+  void syncInBackground() {
+    subscribed = true;
+    device().syncInBackground(BackgroundOptions.defaults().withListener(new Notes()));
   }
 
   /** Opens the device for work that is not timed, on the plain network, past any proxy. */

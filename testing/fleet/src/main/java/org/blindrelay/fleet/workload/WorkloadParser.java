@@ -45,7 +45,7 @@ final class WorkloadParser {
        "backlog_changes": [2000, 2000], "peer_syncs": 2, "lost_per_ship": 0,
        "arrival": {"window_s": 3600, "curve": [1, 2, 3, 2, 1], "crew_spread_s": 300},
        "resync_s": 600, "new_devices": 100, "live": {"devices": 400, "interval_s": 5},
-       "link": null, "drops": null, "faults": [], "deadline_s": 120}
+       "live_sync": "whole", "link": null, "drops": null, "faults": [], "deadline_s": 120}
       """;
 
   private WorkloadParser() {}
@@ -150,6 +150,8 @@ final class WorkloadParser {
     file.get("new_devices")
         .require(newDevices == 0 || voyage.devices() > 0, "0 when no ship returns");
     Setting live = file.get("live").object("devices", "interval_s");
+    Setting liveSync = file.get("live_sync");
+    liveSync.require(liveSync.is("whole") || liveSync.is("background"), "\"whole\" or \"background\"");
     return new Storm(
         window,
         curve,
@@ -157,7 +159,7 @@ final class WorkloadParser {
         file.get("resync_s").number(),
         newDevices,
         live.get("devices").count(0, population.devices() - voyage.devices()),
-        live.get("interval_s").positive());
+        live.get("interval_s").positive(), liveSync.is("background"));
   }
 
   private static @Nullable Link link(Setting link) {
