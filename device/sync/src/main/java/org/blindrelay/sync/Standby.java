@@ -17,10 +17,9 @@ import org.blindrelay.wire.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An online device's second link, to another gateway. It brings the same pushes, so a frozen
- * gateway delays none, and it can change places with the first. Nothing rests on it: its answers
+ * An online device's second link, to another gateway. It brings the pushes while a node on the first's path is silent, so a frozen gateway hardly delays them, and it can change places with the first. Nothing rests on it: its answers
  * are not read, and if it cannot be had the device does without for a while. A metered link does
- * without too, since every push would cost twice. During a long sync it is lent to {@link
+ * without too, to save its handshakes and pulses. During a long sync it is lent to {@link
  * PriorityUpload}.
  */
 final class Standby {
@@ -40,6 +39,7 @@ final class Standby {
   private long quickestSyncMillis = Long.MAX_VALUE;
   private long bytesAtSwap;
   private int mainGateway;
+  private int watchedFor;
   private int losses;
   private int swaps;
 
@@ -75,7 +75,7 @@ final class Standby {
       }
     } else if (connector.gateway() == mainGateway) {
       connector.drop("it is the first link's gateway too");
-    } else if (due || !watched.equals(followed())) {
+    } else if (due || watchedFor != mainGateway || !watched.equals(followed())) {
       watch(connector);
     }
   }
@@ -152,12 +152,14 @@ final class Standby {
   /** Asks from the saved cursors, so the answers are short. */
   private void watch(Connector link) {
     watched = followed();
+    watchedFor = mainGateway;
     List<Ask> asks = new ArrayList<>();
     watched.forEach(space -> asks.add(ask(space)));
     for (int from = 0; from < asks.size(); from += ASKS_PER_READ) {
       int to = Math.min(asks.size(), from + ASKS_PER_READ);
       Read.Builder read =
           Read.newBuilder().setWatch(true).setQuorumOnly(true).addAllAsks(asks.subList(from, to));
+      read.setStandbyFor(mainGateway);
       Calls.Group unread = link.calls.group(link::send);
       unread.ask(Frame.newBuilder().setRead(read), reply -> {});
       unread.forget();

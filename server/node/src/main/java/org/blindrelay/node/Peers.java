@@ -99,6 +99,18 @@ final class Peers {
     }
   }
 
+  boolean hasSpokenSince(int node, long millis) {
+    Peer peer = peers.get(node);
+    return peer != null && peer.heardAt >= millis;
+  }
+
+  /** Asks for a sign of life, unless it still waits for the last. The number may be any. */
+  void ping(int node) {
+    if (node >= 0 && node < maps.current().nodes().size() && !maps.current().isGone(node)) {
+      peers.computeIfAbsent(node, Peer::new).ping();
+    }
+  }
+
   /** Whether this node has tried some peers, and can reach none of them. */
   boolean areAllLost() {
     return !peers.isEmpty() && peers.values().stream().allMatch(peer -> peer.suspect);
@@ -138,6 +150,7 @@ final class Peers {
     private int silentChecks;
     private int patienceChecks;
     private long heardAt = Long.MIN_VALUE;
+    private long pingedAt = Long.MIN_VALUE;
     private long bytesAtWatch;
 
     /** The version of a map in which the peer did not find this node's key, or zero. */
@@ -179,6 +192,13 @@ final class Peers {
         watch();
       }
       return !suspect;
+    }
+
+    void ping() {
+      if (link == null || heardAt >= pingedAt) {
+        pingedAt = loop.nowMillis();
+        send(PING);
+      }
     }
 
     void watch() {

@@ -17,6 +17,8 @@ import org.blindrelay.store.Store;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
+import java.util.Set;
+import java.util.HashSet;
 import org.blindrelay.wire.Read;
 
 /** One shard's part of the answer to a device's Read. */
@@ -64,7 +66,7 @@ final class Reads {
     if (read.getWatch()) {
       Map<Hash, Boolean> watched = new LinkedHashMap<>();
       entries.forEach(one -> watched.put(Wire.hash(one.ask.getSpace()), !one.ask.getUnwatched()));
-      shard.watchers.watch(request, device, watched, reply);
+      shard.watchers.watch(request, device, watched, firstPath(), reply);
     }
     if (lease > 0 && !entries.isEmpty()) {
       shard.leases.take(device, read.getNonce(), shown, lease);
@@ -75,6 +77,16 @@ final class Reads {
           List<JointAnswer.Entry> now = vouch();
           shard.disk.whenDurable(() -> vouched.accept(now)); // Incarnations may have risen since.
         });
+  }
+
+  /** For a standby link, the nodes that may carry the first link's pushes. Otherwise none. */
+  private Set<Integer> firstPath() {
+    Set<Integer> nodes = new HashSet<>();
+    if (read.hasStandbyFor()) {
+      nodes.add(read.getStandbyFor());
+      entries.forEach(one -> nodes.addAll(one.replica.quorums().members()));
+    }
+    return nodes;
   }
 
   private void refuse(Ask ask, Frame.Builder refusal) {

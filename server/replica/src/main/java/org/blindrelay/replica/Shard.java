@@ -50,7 +50,7 @@ final class Shard {
       MarkedEngine engine,
       NodeEvents events,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
-      BooleanSupplier pullsAreHeld,
+      BooleanSupplier pullsAreHeld, PeerProbe peers,
       Standing standing,
       Verifier verifier,
       KnownRevocations revocations,
@@ -81,7 +81,7 @@ final class Shard {
     this.disk = new GroupCommit(engine, syncer, loop);
     this.leases = new Leases(loop, host.events);
     this.contexts = new ReceiptContexts(host.revocations);
-    this.watchers = new Watchers(loop, disk);
+    this.watchers = new Watchers(loop, disk, new StandbyPushes(loop, host.peers));
     this.reservations = new Reservations(loop);
     this.slowLane = new SlowLane(loop);
     this.pulls = new PullQueue(loop, () -> slowLane.isEmpty() && !host.pullsAreHeld.getAsBoolean());

@@ -77,7 +77,7 @@ public final class Shards {
   public void open(
       MarkedEngine engine,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
-      BooleanSupplier pullsAreHeld) {
+      BooleanSupplier pullsAreHeld, PeerProbe peers) {
     long process = environment.random().nextLong();
     Shard.Host host =
         new Shard.Host(
@@ -86,7 +86,7 @@ public final class Shards {
             engine,
             environment.events(),
             sendToPeer,
-            pullsAreHeld,
+            pullsAreHeld, peers,
             standing,
             verifier,
             revocations,

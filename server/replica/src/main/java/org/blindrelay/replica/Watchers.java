@@ -25,11 +25,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The online devices to which a shard pushes new items. A push promises nothing and may be lost. A
- * device has one replica push to each of its two links, so losing one of them delays nobody.
+ * device watches at one replica over each of its two links; see {@link StandbyPushes}.
  */
 final class Watchers {
   /** Devices renew within six minutes. This only clears away those whose gateway died. */
   private static final int EXPIRY_MILLIS = 15 * 60_000;
+
+  /** A standby is told one id this often, in case the first link has failed with no node silent. */
+  private static final int SPOT_CHECK_MILLIS = 10_000;
+
+  /** By then a sound first link has brought the item. */
+  private static final int SPOT_CHECK_DELAY_MILLIS = 300;
 
   private static final int MAX_PUSHED_BYTES = 16 * 1024;
   private static final int MAX_BATCH = 32;
@@ -58,6 +64,8 @@ final class Watchers {
     DeviceReplies reply;
     Loop.@Nullable Timer expiry;
     boolean takesBatches;
+    Set<Integer> firstPath = Set.of();
+    long spotCheckAt = Long.MIN_VALUE;
 
     Watcher(PublicKey device, DeviceReplies reply) {
       this.reply = reply;
@@ -67,6 +75,7 @@ final class Watchers {
 
   private final Loop loop;
   private final GroupCommit disk;
+  private final StandbyPushes standbyPushes;
 
   /** What the running task has added to watched spaces. */
   private final Map<Hash, List<Item>> added = new LinkedHashMap<>();
@@ -74,13 +83,14 @@ final class Watchers {
   private final Map<Connection, Watcher> byConnection = new HashMap<>();
   private final Map<Hash, Set<Watcher>> bySpace = new HashMap<>();
 
-  Watchers(Loop loop, GroupCommit disk) {
+  Watchers(Loop loop, GroupCommit disk, StandbyPushes standbyPushes) {
+    this.standbyPushes = standbyPushes;
     this.disk = disk;
     this.loop = loop;
   }
 
-  /** {@code spaces} says of each whether this replica is to push it. */
-  void watch(Frame request, PublicKey device, Map<Hash, Boolean> spaces, DeviceReplies reply) {
+  /** {@code spaces} says of each whether this replica is to push it. {@code firstPath} is empty but for a standby link. */
+  void watch(Frame request, PublicKey device, Map<Hash, Boolean> spaces, Set<Integer> firstPath, DeviceReplies reply) {
     Connection connection = Connection.of(request);
     Watcher earlier = byConnection.get(connection);
     if (earlier != null && !earlier.device.equals(device)) {
@@ -89,6 +99,7 @@ final class Watchers {
     Watcher watcher =
         byConnection.computeIfAbsent(connection, unused -> new Watcher(device, reply));
     watcher.reply = reply;
+    watcher.firstPath = firstPath;
     watcher.takesBatches = request.getRead().getQuorumOnly();
     if (watcher.expiry != null) {
       watcher.expiry.cancel();
@@ -151,11 +162,33 @@ final class Watchers {
     for (Watcher watcher : List.copyOf(bySpace.getOrDefault(space, Set.of()))) {
       if (new Responder(verifiedStore, watcher.device).mayRead(space)) {
         boolean isUsual = watcher.takesBatches && !authors.contains(watcher.device);
-        for (ReplyBody push : isUsual ? usual : encodeFor(watcher, items)) {
-          watcher.reply.push(push);
+        List<ReplyBody> pushes = isUsual ? usual : encodeFor(watcher, items);
+        if (watcher.firstPath.isEmpty()) {
+          send(watcher, pushes);
+        } else if (!pushes.isEmpty()) {
+          standbyPushes.hold(watcher.firstPath, () -> send(watcher, pushes));
+          spotCheck(watcher, items.get(items.size() - 1));
         }
       }
     }
+  }
+
+  private static void send(Watcher watcher, List<ReplyBody> pushes) {
+    for (ReplyBody push : pushes) {
+      watcher.reply.push(push);
+    }
+  }
+
+  private void spotCheck(Watcher standby, Item item) {
+    if (loop.nowMillis() >= standby.spotCheckAt) {
+      standby.spotCheckAt = loop.nowMillis() + SPOT_CHECK_MILLIS;
+      ReplyBody named = bodyOf(pushOf(item).clearItem());
+      loop.after(SPOT_CHECK_DELAY_MILLIS, () -> standby.reply.push(named));
+    }
+  }
+
+  private static ReplyBody bodyOf(Push.Builder push) {
+    return new ReplyBody.Encoded(Frame.BodyCase.PUSH, push.build().toByteString());
   }
 
   private static List<ReplyBody> encodeFor(Watcher watcher, List<Item> items) {
@@ -171,7 +204,7 @@ final class Watchers {
       for (Item more : batch.subList(1, batch.size())) {
         push.addMore(pushOf(more));
       }
-      frames.add(new ReplyBody.Encoded(Frame.BodyCase.PUSH, push.build().toByteString()));
+      frames.add(bodyOf(push));
     }
     return frames;
   }

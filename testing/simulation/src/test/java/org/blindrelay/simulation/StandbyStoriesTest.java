@@ -78,6 +78,24 @@ class StandbyStoriesTest {
   }
 
   @Test
+  void withNoFaultEachEditIsPushedOnce() {
+    int[] pushes = {0};
+    quay.loses =
+        (from, frame) -> !frame.getPush().getItem().isEmpty() && sends(quay.ben, from.other()) && ++pushes[0] < 0;
+    for (int edit = 0; edit < 10; edit++) {
+      delayOfAnEdit();
+      quay.scheduler.sleep(SECOND);
+    }
+    assertThat(pushes[0]).isEqualTo(10);
+  }
+
+  @Test
+  void aFirstLinkThatLosesItsPushesIsFoundOutThoughNoNodeIsSilent() {
+    quay.loses = (from, frame) -> !frame.getPush().getItem().isEmpty() && sends(quay.ben, from.other());
+    assertThat(delayOfAnEdit()).isLessThan(SECOND);
+  }
+
+  @Test
   void aMeteredSubscriberIsPushedEachEditOnce() {
     core(quay.ben).following().coverage().setMetered(true);
     quay.upToDate(quay.ben);
