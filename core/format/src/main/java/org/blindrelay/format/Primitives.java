@@ -8,6 +8,7 @@ import java.security.Provider;
 import java.security.Signature;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.security.Security;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ public final class Primitives {
 
   private static volatile @Nullable Provider provider;
 
+  private static volatile boolean signs;
+
   private Primitives() {}
 
   /**
@@ -39,6 +42,24 @@ public final class Primitives {
     if (provider == null) {
       provider = faster;
     }
+    signs = true;
+  }
+
+  /**
+   * Has Conscrypt check signatures, if the application has installed a version with Ed25519. It
+   * does not sign, so that no thread keeps the key of a device that has been closed.
+   */
+  public static synchronized void checkWithInstalledConscrypt() {
+    Provider installed = provider == null ? Security.getProvider("Conscrypt") : null;
+    if (installed != null
+        && installed.getService("Signature", ED25519) != null
+        && installed.getService("KeyFactory", ED25519) != null) {
+      provider = installed;
+    }
+  }
+
+  static boolean signs() {
+    return signs;
   }
 
   static MessageDigest sha256() {

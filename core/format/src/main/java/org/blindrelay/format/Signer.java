@@ -36,7 +36,7 @@ public final class Signer {
   }
 
   public byte[] sign(Hash hash) {
-    if (Primitives.hasProvider()) {
+    if (Primitives.signs()) {
       try {
         Signature signing = provided.get();
         signing.update(hash.bytes);

@@ -22,6 +22,7 @@ import org.blindrelay.sync.PeerSync;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.transport.Daemons;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.format.Primitives;
 import org.jspecify.annotations.Nullable;
 
 /** Runs syncs to their end with real threads and clocks. Thread-safe. */
@@ -35,6 +36,7 @@ public final class Syncer {
   public Syncer(LoopHost host, Dialer dialer) {
     this.host = host;
     this.dialer = dialer;
+    Primitives.checkWithInstalledConscrypt();
   }
 
   /** Syncs with the cluster, retrying until it is up to date or has to give up. */
