@@ -23,7 +23,7 @@ final class Ancestry {
   /** The budget, in trie nodes of about 110 bytes: this many, and some more for each line. */
   static final int BASE_BUDGET = 1 << 18;
 
-  private static final int BLOCK_NODES = 32;
+  private static final int BLOCK_NODES = 4;
   private static final int BUDGET_PER_LINE = 8;
   private static final int TRIE_NODE_BYTES = 110;
   private static final int WALK_BYTES_PER_LINE = 48;
