@@ -6,10 +6,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Loop;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -297,7 +297,8 @@ public final class Background {
     searchMillis = 0;
     accessChanged = false;
     renewals.renewed(loop.nowMillis(), moved());
-    status = new Status(status.state, asOf != null ? asOf : status.asOf, currentAsOf, null, problems);
+    status =
+        new Status(status.state, asOf != null ? asOf : status.asOf, currentAsOf, null, problems);
     afterSync();
   }
 

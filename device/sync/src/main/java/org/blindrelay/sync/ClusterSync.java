@@ -57,7 +57,8 @@ public final class ClusterSync {
    * @param only if set, the sync is a {@link PartialPass} that reads these spaces. It has sufficed
    *     if it ends with no problem.
    */
-  record Lasting(Connector connector, Arrivals arrivals, BooleanSupplier keptUp, @Nullable Set<Hash> only) {}
+  record Lasting(
+      Connector connector, Arrivals arrivals, BooleanSupplier keptUp, @Nullable Set<Hash> only) {}
 
   private final SyncHost host;
   private final Environment environment;
@@ -265,7 +266,8 @@ public final class ClusterSync {
   private void startPartialPass(Set<Hash> spaces) {
     enter(Stage.PARTIAL);
     partialPass =
-        new PartialPass(rounds, findings, spaces, sufficed -> finish(sufficed ? List.of() : FELL_SHORT));
+        new PartialPass(
+            rounds, findings, spaces, sufficed -> finish(sufficed ? List.of() : FELL_SHORT));
     partialPass.start();
   }
 

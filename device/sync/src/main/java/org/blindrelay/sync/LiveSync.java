@@ -3,7 +3,9 @@ package org.blindrelay.sync;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
@@ -16,15 +18,13 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Push;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A device that stays online. It runs its syncs one at a time over one connection, keeps a {@link
- * Standby}, and stores what the replicas push over either. While that keeps it current, an edit
- * or a push without its item takes only a {@link PartialPass}. Anything else starts a whole sync,
- * and so does a new connection or a while without one. Only a whole sync ever says "up to date".
+ * Standby}, and stores what the replicas push over either. While that keeps it current, an edit or
+ * a push without its item takes only a {@link PartialPass}. Anything else starts a whole sync, and
+ * so does a new connection or a while without one. Only a whole sync ever says "up to date".
  *
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
  */
@@ -186,7 +186,11 @@ public final class LiveSync {
     }
     Request request = requests.poll();
     runningUnasked = request == null;
-    run(request != null ? request : new Request(SyncRequest.defaults(), result -> {}), request == null && mayBePartial() && toRead.stream().allMatch(host.following()::wantsDocuments));
+    run(
+        request != null ? request : new Request(SyncRequest.defaults(), result -> {}),
+        request == null
+            && mayBePartial()
+            && toRead.stream().allMatch(host.following()::wantsDocuments));
   }
 
   private void run(Request request, boolean partial) {
@@ -200,7 +204,11 @@ public final class LiveSync {
     long sent = connector.bytesSent();
     long received = connector.bytesReceived();
     SyncRequest options =
-        request.optionsNow().withListener(new BothObservers(listener, partial ? new PartialArrivals() : request.options.listener()));
+        request
+            .optionsNow()
+            .withListener(
+                new BothObservers(
+                    listener, partial ? new PartialArrivals() : request.options.listener()));
     running =
         ClusterSync.over(
             new ClusterSync.Lasting(connector, arrivals, () -> keptUp, only),
@@ -255,8 +263,7 @@ public final class LiveSync {
       return;
     }
     connector.rest(!standby.exists());
-    startAfter(
-        behind || !toRead.isEmpty() ? GATHER_MILLIS : renewals.millisLeft(now, moved()));
+    startAfter(behind || !toRead.isEmpty() ? GATHER_MILLIS : renewals.millisLeft(now, moved()));
   }
 
   private void stopOvertaking() {
@@ -328,7 +335,8 @@ public final class LiveSync {
       } else if (isStandby()) {
         tellOvertaking(events -> events.received(frame));
       } else {
-        if (frame.getPulse().getUnreachableCount() > 0 && (running == null || running.isPartial())) {
+        if (frame.getPulse().getUnreachableCount() > 0
+            && (running == null || running.isPartial())) {
           fellBehind(); // That node may have been pushing.
         }
         if (running != null) {

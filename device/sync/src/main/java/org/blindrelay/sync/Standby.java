@@ -17,10 +17,11 @@ import org.blindrelay.wire.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An online device's second link, to another gateway. It brings the pushes while a node on the first's path is silent, so a frozen gateway hardly delays them, and it can change places with the first. Nothing rests on it: its answers
- * are not read, and if it cannot be had the device does without for a while. A metered link does
- * without too, to save its handshakes and pulses. During a long sync it is lent to {@link
- * PriorityUpload}.
+ * An online device's second link, to another gateway. It brings the pushes while a node on the
+ * first's path is silent, so a frozen gateway hardly delays them, and it can change places with the
+ * first. Nothing rests on it: its answers are not read, and if it cannot be had the device does
+ * without for a while. A metered link does without too, to save its handshakes and pulses. During a
+ * long sync it is lent to {@link PriorityUpload}.
  */
 final class Standby {
   private static final int RENEW_MILLIS = 30_000;

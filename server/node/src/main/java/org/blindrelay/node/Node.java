@@ -43,7 +43,11 @@ public final class Node {
     this.environment = environment;
     this.shards = new Shards(config, environment, maps, revocations);
     this.neighbours = new Neighbours(config, environment, maps, shards);
-    shards.open(engine, neighbours::sendSoon, neighbours.pulls::isHolding, new PingProbe(config.self(), environment.gateway(), neighbours.peers));
+    shards.open(
+        engine,
+        neighbours::sendSoon,
+        neighbours.pulls::isHolding,
+        new PingProbe(config.self(), environment.gateway(), neighbours.peers));
   }
 
   /** Starts catching up. Links may be accepted before or after. */

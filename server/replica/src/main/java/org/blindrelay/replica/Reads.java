@@ -3,9 +3,11 @@ package org.blindrelay.replica;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -17,8 +19,6 @@ import org.blindrelay.store.Store;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
-import java.util.Set;
-import java.util.HashSet;
 import org.blindrelay.wire.Read;
 
 /** One shard's part of the answer to a device's Read. */

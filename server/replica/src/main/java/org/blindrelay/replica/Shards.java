@@ -77,7 +77,8 @@ public final class Shards {
   public void open(
       MarkedEngine engine,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
-      BooleanSupplier pullsAreHeld, PeerProbe peers) {
+      BooleanSupplier pullsAreHeld,
+      PeerProbe peers) {
     long process = environment.random().nextLong();
     Shard.Host host =
         new Shard.Host(
@@ -86,7 +87,8 @@ public final class Shards {
             engine,
             environment.events(),
             sendToPeer,
-            pullsAreHeld, peers,
+            pullsAreHeld,
+            peers,
             standing,
             verifier,
             revocations,

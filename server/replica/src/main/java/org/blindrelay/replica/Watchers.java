@@ -89,8 +89,16 @@ final class Watchers {
     this.loop = loop;
   }
 
-  /** {@code spaces} says of each whether this replica is to push it. {@code firstPath} is empty but for a standby link. */
-  void watch(Frame request, PublicKey device, Map<Hash, Boolean> spaces, Set<Integer> firstPath, DeviceReplies reply) {
+  /**
+   * {@code spaces} says of each whether this replica is to push it. {@code firstPath} is empty but
+   * for a standby link.
+   */
+  void watch(
+      Frame request,
+      PublicKey device,
+      Map<Hash, Boolean> spaces,
+      Set<Integer> firstPath,
+      DeviceReplies reply) {
     Connection connection = Connection.of(request);
     Watcher earlier = byConnection.get(connection);
     if (earlier != null && !earlier.device.equals(device)) {

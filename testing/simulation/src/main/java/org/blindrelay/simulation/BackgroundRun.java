@@ -3,11 +3,11 @@ package org.blindrelay.simulation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.BackOff;
 import org.blindrelay.sync.Background;
-import java.util.function.Consumer;
 import org.blindrelay.sync.SyncObserver;
 
 /** A device's background sync, until its process dies or its user closes it. */

@@ -8,19 +8,19 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
-import org.blindrelay.sync.Background.State;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import java.util.ArrayList;
-import org.blindrelay.wire.Read;
 import org.blindrelay.sync.Background;
-import java.util.Random;
-import java.util.Base64;
+import org.blindrelay.sync.Background.State;
+import org.blindrelay.wire.Read;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Anna syncs in the background, and never asks for a sync. All times are simulated. */
@@ -89,7 +89,9 @@ class BackgroundStoriesTest {
     quay.scheduler.sleep(5 * SECOND);
 
     assertThat(report(quay.anna).status()).isEqualTo(DocumentStatus.SAVED);
-    assertThat(reads).singleElement().matches(read -> read.getLeaseMs() == 0 && read.getAsksCount() == 1);
+    assertThat(reads)
+        .singleElement()
+        .matches(read -> read.getLeaseMs() == 0 && read.getAsksCount() == 1);
   }
 
   @Test
@@ -102,7 +104,9 @@ class BackgroundStoriesTest {
     quay.scheduler.sleep(300 * MILLI);
 
     assertThat(items(quay.anna)).isEqualTo(items(quay.ben));
-    assertThat(reads).singleElement().matches(read -> read.getLeaseMs() == 0 && read.getAsksCount() == 1);
+    assertThat(reads)
+        .singleElement()
+        .matches(read -> read.getLeaseMs() == 0 && read.getAsksCount() == 1);
   }
 
   @Test
@@ -120,7 +124,9 @@ class BackgroundStoriesTest {
     List<Read> reads = new ArrayList<>();
     quay.loses =
         (from, frame) ->
-            sends(quay.anna, from) && !frame.getRead().getNonce().isEmpty() && !reads.add(frame.getRead());
+            sends(quay.anna, from)
+                && !frame.getRead().getNonce().isEmpty()
+                && !reads.add(frame.getRead());
     return reads;
   }
 

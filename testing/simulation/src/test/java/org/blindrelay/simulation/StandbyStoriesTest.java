@@ -81,7 +81,10 @@ class StandbyStoriesTest {
   void withNoFaultEachEditIsPushedOnce() {
     int[] pushes = {0};
     quay.loses =
-        (from, frame) -> !frame.getPush().getItem().isEmpty() && sends(quay.ben, from.other()) && ++pushes[0] < 0;
+        (from, frame) ->
+            !frame.getPush().getItem().isEmpty()
+                && sends(quay.ben, from.other())
+                && ++pushes[0] < 0;
     for (int edit = 0; edit < 10; edit++) {
       delayOfAnEdit();
       quay.scheduler.sleep(SECOND);
@@ -91,7 +94,8 @@ class StandbyStoriesTest {
 
   @Test
   void aFirstLinkThatLosesItsPushesIsFoundOutThoughNoNodeIsSilent() {
-    quay.loses = (from, frame) -> !frame.getPush().getItem().isEmpty() && sends(quay.ben, from.other());
+    quay.loses =
+        (from, frame) -> !frame.getPush().getItem().isEmpty() && sends(quay.ben, from.other());
     assertThat(delayOfAnEdit()).isLessThan(SECOND);
   }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -14,7 +15,6 @@ import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.sync.LiveSync;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.transport.Daemons;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link LiveSync} on a thread of its own. Thread-safe. */

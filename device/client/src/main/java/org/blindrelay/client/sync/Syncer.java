@@ -12,6 +12,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Primitives;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.LoopListener;
@@ -22,7 +23,6 @@ import org.blindrelay.sync.PeerSync;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.transport.Daemons;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.format.Primitives;
 import org.jspecify.annotations.Nullable;
 
 /** Runs syncs to their end with real threads and clocks. Thread-safe. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import javax.net.SocketFactory;
+import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Space;
@@ -40,7 +41,6 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.client.BackgroundOptions;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -65,7 +65,8 @@ public record Workload(
       double resyncSeconds,
       int newDevices,
       int liveDevices,
-      double liveIntervalSeconds, boolean liveInBackground) {}
+      double liveIntervalSeconds,
+      boolean liveInBackground) {}
 
   /** A throttled link. */
   public record Link(double upMbit, double downMbit, double roundTripMillis, boolean perShip) {}

@@ -151,7 +151,8 @@ final class WorkloadParser {
         .require(newDevices == 0 || voyage.devices() > 0, "0 when no ship returns");
     Setting live = file.get("live").object("devices", "interval_s");
     Setting liveSync = file.get("live_sync");
-    liveSync.require(liveSync.is("whole") || liveSync.is("background"), "\"whole\" or \"background\"");
+    liveSync.require(
+        liveSync.is("whole") || liveSync.is("background"), "\"whole\" or \"background\"");
     return new Storm(
         window,
         curve,
@@ -159,7 +160,8 @@ final class WorkloadParser {
         file.get("resync_s").number(),
         newDevices,
         live.get("devices").count(0, population.devices() - voyage.devices()),
-        live.get("interval_s").positive(), liveSync.is("background"));
+        live.get("interval_s").positive(),
+        liveSync.is("background"));
   }
 
   private static @Nullable Link link(Setting link) {
