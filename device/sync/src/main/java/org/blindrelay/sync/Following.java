@@ -10,6 +10,7 @@ import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
+import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ public final class Following {
   private final Predicate<Hash> knownMember;
   private Set<Hash> spaces = Set.of();
   private long listedAtVersion = -1;
+  private final Set<Hash> memberOf = new HashSet<>();
+  private long memberAtVersion = -1;
 
   /** {@code knownMember} may say no when it cannot tell without loading the access records. */
   public Following(VerifiedStore verifiedStore, PublicKey self, Predicate<Hash> knownMember) {
@@ -101,7 +104,15 @@ public final class Following {
   }
 
   boolean isMember(Hash space) {
-    return knownMember.test(space) || verifiedStore.access(space).isMember(self);
+    if (memberAtVersion != verifiedStore.accessVersion()) {
+      memberAtVersion = verifiedStore.accessVersion();
+      memberOf.clear();
+    }
+    if (!memberOf.contains(space)
+        && (knownMember.test(space) || verifiedStore.access(space).isMember(self))) {
+      memberOf.add(space);
+    }
+    return memberOf.contains(space);
   }
 
   /** Whether to take a space's documents from a shipmate, and not only its access records. */

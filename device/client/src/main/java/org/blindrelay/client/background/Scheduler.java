@@ -93,12 +93,12 @@ public final class Scheduler implements BackgroundSync {
     boolean nothingToDo = current != null && current.isOpen();
     try {
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
-      nothingToDo &= !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
+      nothingToDo &= unackedChanges == 0 && !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
     } catch (BlindrelayException e) {
       nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
     }
     long unacked = unackedChanges;
-    Phase phase = phase(status, nothingToDo && unacked == 0);
+    Phase phase = phase(status, nothingToDo);
     return new SyncState(
         phase,
         status.asOf(),
