@@ -99,9 +99,9 @@ final class Peers {
     }
   }
 
-  boolean hasSpokenSince(int node, long millis) {
+  long heardAt(int node) {
     Peer peer = peers.get(node);
-    return peer != null && peer.heardAt >= millis;
+    return peer == null ? Long.MIN_VALUE : peer.heardAt;
   }
 
   /** Asks for a sign of life, unless it still waits for the last. The number may be any. */

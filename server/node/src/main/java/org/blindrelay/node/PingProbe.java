@@ -6,9 +6,11 @@ import java.util.function.Consumer;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.PeerProbe;
 
-/** Listens for some peers, and pings those that have not spoken anyway, as busy ones have. */
+/** Listens for some peers. Busy ones speak anyway, so it pings only once one has gone quiet. */
 final class PingProbe implements PeerProbe {
-  private static final int LISTEN_MILLIS = 20;
+  /** Pinging sooner would take more frames than the pushes that it spares. */
+  private static final int QUIET_MILLIS = 140;
+
   private static final int ANSWER_MILLIS = 40;
 
   private final int self;
@@ -26,7 +28,9 @@ final class PingProbe implements PeerProbe {
     loop.execute(
         () -> {
           long since = loop.nowMillis();
-          loop.after(LISTEN_MILLIS, () -> ping(unheard(nodes, since), since, silent));
+          long quietSince =
+              unheard(nodes, since).stream().mapToLong(peers::heardAt).min().orElse(since);
+          loop.after(Math.max(quietSince + QUIET_MILLIS, since) - since, () -> ping(unheard(nodes, since), since, silent));
         });
   }
 
@@ -41,7 +45,7 @@ final class PingProbe implements PeerProbe {
 
   private Set<Integer> unheard(Set<Integer> nodes, long since) {
     Set<Integer> unheard = new TreeSet<>(nodes);
-    unheard.removeIf(node -> node == self || peers.hasSpokenSince(node, since));
+    unheard.removeIf(node -> node == self || peers.heardAt(node) >= since);
     return unheard;
   }
 }
