@@ -136,11 +136,13 @@ public final class Differ {
   }
 
   private void updateList(Location list, String pointer, JsonArray wanted) {
+    JsonArray shown = list.toJson().getAsJsonArray();
+    if (lineages == null && Json.equal(shown, wanted)) {
+      return;
+    }
     RowPairing pairing =
         RowPairing.of(
-            list.toJson().getAsJsonArray(),
-            wanted,
-            (old, row) -> areKnownToDiffer(list, old.index, wanted.get(row.index)));
+            shown, wanted, (old, row) -> areKnownToDiffer(list, old.index, wanted.get(row.index)));
     int[] oldIndexes = pairing.oldIndexes();
     List<Location> had = new ArrayList<>();
     BitSet kept = new BitSet();

@@ -1,5 +1,7 @@
 package org.blindrelay.merge;
 
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,6 +19,7 @@ final class DisputeFinder {
   private final Transcript transcript;
   private final History history;
   private final EditGraph graph;
+  private final List<Run> seeds;
 
   /** Ascending: a splice in the upper half, and in the lower, from 1, a run that it edited. */
   private final long[] runsBySplice;
@@ -24,6 +27,7 @@ final class DisputeFinder {
   DisputeFinder(Transcript transcript, History history) {
     this.transcript = transcript;
     this.history = history;
+    seeds = transcript.runs.stream().filter(Run::isSeed).collect(toList());
     LongStream.Builder pairs = LongStream.builder();
     for (int r = 0; r < transcript.runs.size(); r++) {
       int run = r;
@@ -53,7 +57,7 @@ final class DisputeFinder {
     List<Frontier> branches = merge.branches();
     BitSet edited = new BitSet();
     graph.forEachMissing(merge, branches.get(0), splice -> markCharacters(splice, edited));
-    Passages passages = new Passages(transcript, merge, branches);
+    Passages passages = new Passages(transcript, merge, branches, unshared(merge, branches));
     List<Dispute> found = new ArrayList<>();
     for (int at = edited.nextSetBit(0); at >= 0; ) {
       Range passage = passages.around(at);
@@ -66,6 +70,20 @@ final class DisputeFinder {
       at = edited.nextSetBit(passage.to());
     }
     return found;
+  }
+
+  /** The characters that may show otherwise in some branch than in the merge. */
+  private BitSet unshared(Frontier merge, List<Frontier> branches) {
+    BitSet splices = new BitSet();
+    branches.forEach(branch -> graph.forEachMissing(merge, branch, splices::set));
+    BitSet characters = new BitSet();
+    splices.stream().forEach(splice -> markCharacters(splice, characters));
+    for (Run seed : seeds) {
+      if (!branches.stream().allMatch(branch -> branch.test(seed.inserter()))) {
+        characters.set(seed.from, seed.to);
+      }
+    }
+    return characters;
   }
 
   private void markCharacters(int splice, BitSet characters) {
@@ -81,6 +99,9 @@ final class DisputeFinder {
     IntStream.Builder splices = IntStream.builder();
     runs.forEach(run -> run.forEachSplice(splices));
     Frontier last = Frontier.of(splices.build().filter(merge), history);
+    if (last.size() < 2) {
+      return List.of();
+    }
     Set<Frontier> sides = new LinkedHashSet<>();
     branches.forEach(branch -> sides.add(last.only(branch)));
     sides.remove(Frontier.empty(history));

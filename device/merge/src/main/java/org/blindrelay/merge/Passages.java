@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,11 @@ final class Passages {
   private final Frontier merge;
   private final List<Frontier> branches;
 
-  Passages(Transcript transcript, Frontier merge, List<Frontier> branches) {
+  /** Outside these characters, every branch reads as the merge does. */
+  private final BitSet unshared;
+
+  Passages(Transcript transcript, Frontier merge, List<Frontier> branches, BitSet unshared) {
+    this.unshared = unshared;
     this.transcript = transcript;
     this.merge = merge;
     this.branches = branches;
@@ -52,8 +57,12 @@ final class Passages {
     return transcript.endsSentence(index, merge) && branchesAgree(index, true);
   }
 
+  /** Given whether a character ends a sentence in the merge. */
   private boolean branchesAgree(int index, boolean isEnd) {
-    return branches.stream().allMatch(branch -> transcript.endsSentence(index, branch) == isEnd);
+    int next = unshared.nextSetBit(index);
+    return next < 0
+        || next > transcript.lastThatDecidesEnd(index, merge)
+        || branches.stream().allMatch(branch -> transcript.endsSentence(index, branch) == isEnd);
   }
 
   /**

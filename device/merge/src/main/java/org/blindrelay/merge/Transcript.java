@@ -154,7 +154,17 @@ final class Transcript {
 
   /** Whether a character shows in a version, and ends a sentence there. */
   boolean endsSentence(int index, Frontier version) {
+    return endsSentence(index, version, new int[] {index});
+  }
+
+  /** The index of the last character that {@link #endsSentence} reads. */
+  int lastThatDecidesEnd(int index, Frontier version) {
     int[] at = {index};
+    boolean unused = endsSentence(index, version, at);
+    return at[0];
+  }
+
+  private boolean endsSentence(int index, Frontier version, int[] at) {
     IntSupplier following =
         () -> {
           at[0] = nextShown(at[0] + 1, version);

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * in the next key's, and stops when the page is full. So it reads few entries beyond the page's.
  */
 final class Sorter {
-  /** So few are cheaper to read and sort than to find in an index. */
   private static final int FEW_DOCUMENTS = 64;
 
   private static final int CHECK_BYTES = 4;
@@ -28,6 +27,13 @@ final class Sorter {
   private final Catalog catalog;
   private final List<Query.Order> order;
   private final int[] indexes;
+
+  /**
+   * So few are cheaper to read and sort than to find in an index, where the walk passes more others
+   * the rarer they are.
+   */
+  private final int few;
+
   private int wanted;
   private long foundBytes;
   private final List<Entry> found = new ArrayList<>();
@@ -37,6 +43,7 @@ final class Sorter {
 
   Sorter(Catalog catalog, Query query) {
     this.catalog = catalog;
+    few = Math.max(FEW_DOCUMENTS, (int) Math.sqrt(catalog.progress.documentCount) / 2);
     order = new ArrayList<>(query.order());
     order.add(new Query.Order(Index.NAME, false));
     if (catalog.isOfAllSpaces()) {
@@ -63,7 +70,11 @@ final class Sorter {
     return Math.max(0, Math.min(found.size(), wanted - 1));
   }
 
-  private void add(Entry entry) {
+  private void add(int document) {
+    if (found.size() >= wanted) {
+      return;
+    }
+    Entry entry = catalog.entry(document).forSorting();
     found.add(entry);
     foundBytes += entry.footprint();
     if (foundBytes > Footprint.LIMIT / 4 && found.size() > 1) {
@@ -77,13 +88,16 @@ final class Sorter {
    * @param bounded whether they also tie in those with the previous page's last row
    */
   private void collect(BitSet documents, int level, boolean bounded) {
-    if (documents.cardinality() <= FEW_DOCUMENTS) {
+    int count = documents.cardinality();
+    if (count == 1 && !bounded) {
+      add(documents.length() - 1);
+      return;
+    } else if (count <= few) {
       documents.stream()
-          .mapToObj(document -> catalog.entry(document).forSorting())
-          .map(entry -> new Keyed(entry, keysOf(entry)))
+          .mapToObj(document -> new Keyed(document, keysOf(catalog.entry(document))))
           .filter(keyed -> !bounded || compare(keyed.keys, after) > 0)
           .sorted((a, b) -> compare(a.keys, b.keys))
-          .forEachOrdered(keyed -> add(keyed.entry));
+          .forEachOrdered(keyed -> add(keyed.document));
       return;
     }
     boolean descending = order.get(level).descending();
@@ -98,7 +112,7 @@ final class Sorter {
     }
   }
 
-  private record Keyed(Entry entry, List<Bytes> keys) {}
+  private record Keyed(int document, List<Bytes> keys) {}
 
   private List<Bytes> keysOf(Entry entry) {
     List<Bytes> keys = new ArrayList<>();
