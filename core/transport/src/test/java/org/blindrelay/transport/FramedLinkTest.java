@@ -58,7 +58,7 @@ class FramedLinkTest {
       ByteArrayOutputStream out = new ByteArrayOutputStream();
       for (Records records; (records = next()) != null; ) {
         byte[] bytes = new byte[records.size()];
-        records.writeTo(ByteBuffer.wrap(bytes));
+        records.writeTo(bytes);
         out.write(bytes);
       }
       countSent(out.size());

@@ -2,6 +2,7 @@ package org.blindrelay.gateway;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.reconcile.InFlight;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.ReplySize;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
@@ -116,7 +118,7 @@ final class ByteBudget {
     }
     boolean isBulk = request.hasGet() || request.hasDescend();
     measure();
-    if (!uploading && link.queuedBytes() + replies.of(session, spared) >= share()) {
+    if (!uploading && isOverShare(link.queuedBytes() + replies.of(session, spared))) {
       return Lack.LINKS;
     } else if (contended && !looking) {
       return Lack.NODES;
@@ -165,14 +167,17 @@ final class ByteBudget {
 
   /** Shortens the streams that a request asks of a node. The device fetches what they leave out. */
   Frame fit(int node, Frame request) {
-    List<Ask> asks =
-        request.hasList() ? List.of(request.getList()) : request.getRead().getAsksList();
-    long asked = asks.stream().mapToLong(ReplySize::ofStream).sum();
+    long asked = ReplySize.ofStreams(request);
+    if (asked == 0) {
+      return request;
+    }
     long nodeRoom = node == self ? MAX_SHARE_BYTES : (REPLY_WINDOW_BYTES - replies.at(node)) / 2;
     long room = Math.max(0, Math.min(share(), nodeRoom));
     if (asked <= room) {
       return request;
     }
+    List<Ask> asks =
+        request.hasList() ? List.of(request.getList()) : request.getRead().getAsksList();
     List<Ask> fitted = new ArrayList<>();
     for (Ask ask : asks) {
       fitted.add(
@@ -191,7 +196,7 @@ final class ByteBudget {
     replies.sent(node, request, ReplySize.of(request));
   }
 
-  void replied(int node, Frame reply) {
+  void replied(int node, Reply reply) {
     uploads.replied(node, reply);
     replies.replied(node, reply);
   }
@@ -220,6 +225,10 @@ final class ByteBudget {
   boolean isFull() {
     measure();
     return linkBytes + replies.total() >= budget;
+  }
+
+  boolean isOverShare(long bytes) {
+    return bytes >= MIN_SHARE_BYTES && bytes >= share();
   }
 
   /** How much may be queued for one device before it is to get no more. */
@@ -264,8 +273,15 @@ final class ByteBudget {
     long now = loop.nowMillis();
     if (now >= measureAt) {
       measureAt = now + LOOK_EVERY_MILLIS + active.size() / LINKS_PER_MILLI;
-      active.removeIf(tenant -> tenant.linkBytes() == 0 && !tenant.isUploading());
-      linkBytes = active.stream().mapToLong(Tenant::linkBytes).sum();
+      linkBytes = 0;
+      for (Iterator<Tenant> all = active.iterator(); all.hasNext(); ) {
+        Tenant tenant = all.next();
+        long bytes = tenant.linkBytes();
+        linkBytes += bytes;
+        if (bytes == 0 && !tenant.isUploading()) {
+          all.remove();
+        }
+      }
       uploads.forgetSilent();
       replies.forgetSilent();
     }

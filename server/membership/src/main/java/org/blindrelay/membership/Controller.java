@@ -15,12 +15,14 @@ import org.blindrelay.replica.PartitionReport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes the next charter: it steps moves along, drains a node that stays silent, takes it back
- * if it returns, keeps the voters on sound nodes, and retires those that were told to depart.
+ * Proposes the next charter: it steps moves along, fences and later drains a node that stays
+ * silent, takes it back if it returns, keeps the voters on sound nodes, and retires those that were
+ * told to depart.
  *
  * <p>Safety rests on two kinds of report: a move finishes once its newcomer has voted in the joint
- * epoch, and a node is retired once it hands nothing over and nothing is {@link Endangered}. A
- * stale or wrong census can otherwise cost time, but no data. It never declares a node lost.
+ * epoch, and a node is retired once it hands nothing over and nothing is {@link Endangered}. The
+ * {@link FencePolicy} adds a third. A stale or wrong census can otherwise cost time, but no data.
+ * It never declares a node lost.
  */
 public final class Controller {
   /** How many partitions one node copies at a time. */
@@ -35,23 +37,50 @@ public final class Controller {
   /** The same while the newcomer only waits out the leases, with time to report its vote. */
   private static final long SETTLE_MILLIS = 8000;
 
+  /** Planning can take a second, and a partition that fits nowhere would cause it for ever. */
+  private static final long REWEIGH_MILLIS = 30_000;
+
   private static final int MIN_ABSENT_LIMIT = 2;
   private static final int NODES_PER_ABSENT = 10;
 
+  /** Longer than a process takes to restart, so that a crash or an upgrade needs no sitting. */
+  public static final long FENCE_AFTER_MILLIS = 20_000;
+
+  private final long fenceAfterMillis;
   private @Nullable Plan plan;
+  private long reweighAt = Long.MIN_VALUE;
+
+  public Controller() {
+    this(FENCE_AFTER_MILLIS);
+  }
+
+  public Controller(long fenceAfterMillis) {
+    this.fenceAfterMillis = fenceAfterMillis;
+  }
 
   /** Returns null if there is nothing to do now. */
   public @Nullable ClusterConfig next(
       ClusterConfig clusterConfig, FailureDetector failureDetector, long nowMillis) {
+    boolean mayFence = failureDetector.allKnowCurrentFormat(clusterConfig.map());
+    IntPredicate staysSilent =
+        node ->
+            mayFence
+                && !clusterConfig.map().isGone(node)
+                && failureDetector.silentMillis(node, nowMillis) >= fenceAfterMillis;
+    MapEdit fences = FencePolicy.next(clusterConfig.map(), failureDetector, staysSilent);
+    if (fences != null) {
+      return with(clusterConfig, fences, clusterConfig.absent());
+    }
     ClusterConfig next = attendance(clusterConfig, failureDetector, nowMillis);
-    next = next == null ? voters(clusterConfig, failureDetector) : next;
+    next = next == null ? voters(clusterConfig, failureDetector, staysSilent) : next;
     next = next == null ? retirement(clusterConfig, failureDetector, nowMillis) : next;
+    next = next == null ? reweigh(clusterConfig, failureDetector, nowMillis) : next;
     return next == null ? moves(clusterConfig, failureDetector, nowMillis) : next;
   }
 
   /** Whether partitions are moving, or are yet to. */
   public boolean hasWork(ClusterConfig clusterConfig) {
-    return plan(clusterConfig.map()).movesLeft(clusterConfig.map()) > 0;
+    return plan(clusterConfig).movesLeft(clusterConfig.map()) > 0;
   }
 
   /**
@@ -64,11 +93,30 @@ public final class Controller {
   }
 
   /** The same plan serves until a node comes or goes, so that its runs are not broken up. */
-  private Plan plan(ClusterMap map) {
-    if (plan == null || !plan.suits(map)) {
-      plan = Plan.of(map);
+  private Plan plan(ClusterConfig clusterConfig) {
+    if (plan == null || !plan.suits(clusterConfig)) {
+      plan = Plan.of(clusterConfig);
+      reweighAt = Long.MIN_VALUE;
     }
     return plan;
+  }
+
+  /** Takes up the measured sizes, if the plan that follows from them is better by a margin. */
+  private @Nullable ClusterConfig reweigh(
+      ClusterConfig clusterConfig, FailureDetector failureDetector, long nowMillis) {
+    Weights measured = clusterConfig.weights().updated(clusterConfig.map(), failureDetector);
+    double excess = plan(clusterConfig).excess(measured);
+    if (excess < 1
+        || nowMillis < reweighAt
+        || !failureDetector.allKnowCurrentFormat(clusterConfig.map())) {
+      return null;
+    }
+    ClusterConfig next = clusterConfig.nextWith(measured);
+    if (Plan.of(next).excess(measured) <= excess - 1) {
+      return next;
+    }
+    reweighAt = nowMillis + REWEIGH_MILLIS;
+    return null;
   }
 
   private static @Nullable ClusterConfig attendance(
@@ -104,7 +152,7 @@ public final class Controller {
     if (active.isEmpty() || dead.stream().filter(n -> loads[n] > 0).count() > absentLimit(map)) {
       return List.of();
     }
-    Plan without = new Plan(map, Set.copyOf(active));
+    Plan without = new Plan(clusterConfig, Set.copyOf(active));
     return active.stream()
         .filter(
             node ->
@@ -115,7 +163,7 @@ public final class Controller {
   }
 
   private static @Nullable ClusterConfig voters(
-      ClusterConfig clusterConfig, FailureDetector failureDetector) {
+      ClusterConfig clusterConfig, FailureDetector failureDetector, IntPredicate staysSilent) {
     // With a newcomer in its seat, the nodes whose death stalls a move could not call that off.
     int[] loads = clusterConfig.loads();
     IntPredicate lingers =
@@ -123,7 +171,11 @@ public final class Controller {
             loads[node] > 0 && failureDetector.answers(node) && !failureDetector.isHindered(node);
     List<Integer> voters =
         VoterChoice.among(
-            clusterConfig.map(), clusterConfig.voters(), failureDetector::answers, lingers);
+            clusterConfig.map(),
+            clusterConfig.voters(),
+            failureDetector::answers,
+            lingers,
+            staysSilent);
     if (voters.equals(clusterConfig.voters())) {
       return null;
     }
@@ -135,7 +187,8 @@ public final class Controller {
         clusterConfig.replaceAfterSeconds(),
         clusterConfig.absent(),
         clusterConfig.departures(),
-        clusterConfig.confirmed());
+        clusterConfig.confirmed(),
+        clusterConfig.weights());
   }
 
   /** A node first hands over its copies if it can, and goes only if the replicas need none. */
@@ -190,9 +243,9 @@ public final class Controller {
     // Repairs before mere balance.
     resting.sort(
         Comparator.comparing(number -> allAnswer(map.partitions().get(number), failureDetector)));
-    Plan wanted = plan(map);
+    Plan wanted = plan(clusterConfig);
     Set<Integer> hindered = failureDetector.hindered();
-    Plan detour = hindered.isEmpty() ? wanted : new Plan(map, hindered);
+    Plan detour = hindered.isEmpty() ? wanted : new Plan(clusterConfig, hindered);
     for (int number : resting) {
       Partition partition = map.partitions().get(number);
       for (Move move : steps(wanted, detour, map, number, failureDetector)) {
@@ -285,7 +338,8 @@ public final class Controller {
         clusterConfig.replaceAfterSeconds(),
         absent,
         clusterConfig.departures(),
-        clusterConfig.confirmed());
+        clusterConfig.confirmed(),
+        clusterConfig.weights());
   }
 
   /** Counts the moves that each node has a part in. */

@@ -15,6 +15,7 @@ import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.wire.control.Condition.Hindrance;
 import org.blindrelay.wire.control.Order;
+import org.blindrelay.wire.control.Usage;
 import org.junit.jupiter.api.Test;
 
 /** The controller, orders and explanations, on nodes that do at once what the map says. */
@@ -350,13 +351,83 @@ class ControllerTest {
   }
 
   @Test
+  void aDiskThatFillsIsRelievedOnceAndSmallChangesThenMoveNothing() {
+    measure(10);
+    pass(LONG_MILLIS);
+    assertThat(clusterConfig.version()).isOne();
+
+    measure(400);
+    pass(LONG_MILLIS);
+    assertThat(clusterConfig.loads()[0]).isLessThan(50);
+    assertThat(ClusterConfig.of(clusterConfig.whole())).isEqualTo(clusterConfig);
+    assertThat(new Controller().hasWork(clusterConfig)).isFalse();
+
+    ClusterConfig relieved = clusterConfig;
+    measure(410);
+    pass(LONG_MILLIS);
+    assertThat(clusterConfig).isSameAs(relieved);
+  }
+
+  private void measure(long firstPartitionBytes) {
+    Usage.Builder usage = Usage.newBuilder().setCapacityBytes(2000);
+    IntStream.range(0, 120)
+        .forEach(p -> usage.putPartitionBytes(p, p == 0 ? firstPartitionBytes : 10));
+    IntStream.range(0, 6).forEach(node -> failureDetector.setUsage(node, usage.build()));
+  }
+
+  @Test
   void anOutageMovesNothing() {
     clusterConfig = Maps.ring(12, 120);
     silent.addAll(List.of(5, 8, 11));
     pass(2 * LONG_MILLIS);
-    assertThat(clusterConfig.version()).isOne();
+    assertThat(clusterConfig.map().partitions()).allMatch(partition -> partition.epoch() == 1);
+    assertThat(clusterConfig.map().nodes()).allMatch(node -> node.changed() == 1);
     assertThat(Trouble.find(clusterConfig, failureDetector))
         .allMatch(t -> t.remedy().contains("not happen by itself"));
+  }
+
+  @Test
+  void aSilentNodeIsFencedUntilItHasCaughtUp() {
+    silent.add(4);
+    pass(Controller.FENCE_AFTER_MILLIS - 1);
+    assertThat(clusterConfig.version()).isOne();
+    pass(1);
+    assertThat(clusterConfig.map().fences().fenced()).hasSize(60);
+    assertThat(ClusterConfig.of(clusterConfig.whole())).isEqualTo(clusterConfig);
+
+    silent.clear();
+    copying.add(4);
+    settle();
+    assertThat(clusterConfig.map().fences().fenced()).hasSize(60);
+    copying.clear();
+    settle();
+    assertThat(clusterConfig.map().fences().isEmpty()).isTrue();
+  }
+
+  @Test
+  void nothingIsFencedWhileANodeRunsAnEarlierRelease() {
+    failureDetector.setCurrentFormat(5, false);
+    silent.add(0);
+    pass(2 * Controller.FENCE_AFTER_MILLIS);
+    assertThat(clusterConfig.version()).isOne();
+  }
+
+  @Test
+  void silentVotersGiveUpTheirSeatsOnceNoOtherCouldRestart() {
+    silent.add(0);
+    pass(Controller.FENCE_AFTER_MILLIS);
+    assertThat(clusterConfig.voters()).containsExactly(0, 1, 2, 3, 4);
+    silent.add(4);
+    survey(4);
+    pass(Controller.FENCE_AFTER_MILLIS);
+    assertThat(clusterConfig.voters()).containsExactly(1, 2, 3);
+
+    clusterConfig = Maps.ring(3, 12);
+    settle();
+    assertThat(clusterConfig.voters()).containsExactly(1, 2);
+    silent.clear();
+    settle();
+    assertThat(clusterConfig.voters()).containsExactly(0, 1, 2);
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.reconcile.Reply;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Ping;
 import org.blindrelay.wire.Refusal;
@@ -56,6 +57,7 @@ final class Peers {
   private final Maps maps;
   private final Loop loop;
   private final BiConsumer<Integer, Frame> received;
+  private final BiConsumer<Integer, Reply> replied;
   private final IntConsumer lost;
   private final Map<Integer, Peer> peers = new TreeMap<>();
 
@@ -67,12 +69,14 @@ final class Peers {
       NodeEnvironment environment,
       Maps maps,
       BiConsumer<Integer, Frame> received,
+      BiConsumer<Integer, Reply> replied,
       IntConsumer lost) {
     this.config = config;
     this.environment = environment;
     this.maps = maps;
     this.loop = environment.gateway();
     this.received = received;
+    this.replied = replied;
     this.lost = lost;
   }
 
@@ -92,6 +96,18 @@ final class Peers {
     Peer peer = peers.get(node);
     if (peer != null && loop.nowMillis() >= peer.heardAt + FRESH_MILLIS) {
       peer.watch();
+    }
+  }
+
+  boolean hasSpokenSince(int node, long millis) {
+    Peer peer = peers.get(node);
+    return peer != null && peer.heardAt >= millis;
+  }
+
+  /** Asks for a sign of life, unless it still waits for the last. The number may be any. */
+  void ping(int node) {
+    if (node >= 0 && node < maps.current().nodes().size() && !maps.current().isGone(node)) {
+      peers.computeIfAbsent(node, Peer::new).ping();
     }
   }
 
@@ -134,6 +150,7 @@ final class Peers {
     private int silentChecks;
     private int patienceChecks;
     private long heardAt = Long.MIN_VALUE;
+    private long pingedAt = Long.MIN_VALUE;
     private long bytesAtWatch;
 
     /** The version of a map in which the peer did not find this node's key, or zero. */
@@ -175,6 +192,13 @@ final class Peers {
         watch();
       }
       return !suspect;
+    }
+
+    void ping() {
+      if (link == null || heardAt >= pingedAt) {
+        pingedAt = loop.nowMillis();
+        send(PING);
+      }
     }
 
     void watch() {
@@ -221,13 +245,26 @@ final class Peers {
       heardAt = loop.nowMillis();
       if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
         turnedAwayBy = frame.getMapVersion();
-      } else if (suspect && from.equals(link)) {
-        suspect = false;
-        suspectSince.remove(node);
-        environment.events().log("node " + node + " is reachable");
+      } else {
+        noteAnswer(from);
       }
       if (!frame.hasPulse() || frame.hasKnownRevocations()) {
         received.accept(node, frame);
+      }
+    }
+
+    @Override
+    public void received(Link from, Reply reply) {
+      heardAt = loop.nowMillis();
+      noteAnswer(from);
+      replied.accept(node, reply);
+    }
+
+    private void noteAnswer(Link from) {
+      if (suspect && from.equals(link)) {
+        suspect = false;
+        suspectSince.remove(node);
+        environment.events().log("node " + node + " is reachable");
       }
     }
 

@@ -72,6 +72,7 @@ class PeersTest {
             environment,
             maps,
             (node, frame) -> {},
+            (node, reply) -> {},
             lost::add);
   }
 

@@ -17,6 +17,7 @@ import org.blindrelay.membership.FailureDetector;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.wire.control.Order;
+import org.blindrelay.wire.control.Usage;
 
 /**
  * Stands for the consensus group, and runs its production controller. It keeps the group's one
@@ -26,7 +27,7 @@ import org.blindrelay.wire.control.Order;
 final class Authority {
   private final World world;
   private final Scheduler dice;
-  private final Controller controller = new Controller();
+  private final Controller controller;
   private final FailureDetector failureDetector = new FailureDetector();
   private final Map<Integer, Long> cutOffUntil = new HashMap<>();
   private final long usualTick;
@@ -39,6 +40,7 @@ final class Authority {
     this.world = world;
     this.dice = world.scheduler;
     this.usualTick = dice.span(30 * MILLI, SECOND);
+    this.controller = new Controller(dice.span(500, Controller.FENCE_AFTER_MILLIS));
     this.reach = dice.pick(List.of(0.05, 0.5, 1.0));
     ClusterConfig founding = ClusterConfig.founding(world.map);
     this.clusterConfig =
@@ -61,6 +63,19 @@ final class Authority {
   void hurry(long until) {
     hurryUntil = until;
     tickOnce();
+  }
+
+  /** From now on the nodes report these sizes, whatever their disks hold. */
+  void hearUnevenSizes() {
+    world.note("nodes report uneven sizes", "");
+    Usage.Builder usage = Usage.newBuilder();
+    for (int partition = 0; partition < world.map.partitions().size(); partition++) {
+      usage.putPartitionBytes(partition, dice.span(1, 1000));
+    }
+    world.servers.forEach(
+        server ->
+            failureDetector.setUsage(
+                server.node(), usage.setCapacityBytes(dice.span(500, 5000)).build()));
   }
 
   boolean isSettled() {
@@ -86,7 +101,10 @@ final class Authority {
                   clusterConfig.voters(),
                   clusterConfig.votersSince(),
                   clusterConfig.replaceAfterSeconds(),
-                  clusterConfig.absent()));
+                  clusterConfig.absent(),
+                  List.of(),
+                  clusterConfig.confirmed(),
+                  clusterConfig.weights()));
         });
   }
 

@@ -12,6 +12,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Primitives;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.LoopListener;
@@ -35,6 +36,7 @@ public final class Syncer {
   public Syncer(LoopHost host, Dialer dialer) {
     this.host = host;
     this.dialer = dialer;
+    Primitives.checkWithInstalledConscrypt();
   }
 
   /** Syncs with the cluster, retrying until it is up to date or has to give up. */

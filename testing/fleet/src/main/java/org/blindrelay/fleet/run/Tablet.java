@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import javax.net.SocketFactory;
+import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Space;
@@ -102,6 +103,12 @@ final class Tablet implements AutoCloseable {
   void subscribe() {
     subscribed = true;
     device().subscribe(new Notes());
+  }
+
+  /** The same, and the client itself sends each edit. */
+  void syncInBackground() {
+    subscribed = true;
+    device().syncInBackground(BackgroundOptions.defaults().withListener(new Notes()));
   }
 
   /** Opens the device for work that is not timed, on the plain network, past any proxy. */
