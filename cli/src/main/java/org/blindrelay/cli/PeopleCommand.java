@@ -47,7 +47,7 @@ final class PeopleCommand {
       })
   void plan(
       @Parameters(paramLabel = "FILE", description = FILE_HELP) Path file,
-      @Mixin SyncFirst sync,
+      @Mixin SyncFirst.Patiently sync,
       @Mixin Report report)
       throws IOException {
     Roster roster = read(file, new RosterRequests(file));
@@ -79,7 +79,7 @@ final class PeopleCommand {
           String code,
       @Option(names = "--invites", paramLabel = "DIR", description = RosterRequests.INVITES_HELP)
           @Nullable Path invites,
-      @Mixin SyncFirst sync)
+      @Mixin SyncFirst.Patiently sync)
       throws IOException {
     RosterRequests requests = new RosterRequests(file);
     Roster roster = read(file, requests);

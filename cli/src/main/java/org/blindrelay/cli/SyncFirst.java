@@ -14,10 +14,16 @@ class SyncFirst {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      defaultValue = "10",
       converter = Converters.Seconds.class,
-      description = "How long to try to sync first. Default: 10.")
-  Duration timeout;
+      description = "How long to try to sync first. Default: 10, or 120 for a roster.")
+  Duration timeout = Duration.ofSeconds(10);
+
+  /** For work that concerns every space, and is not urgent. */
+  static final class Patiently extends SyncFirst {
+    Patiently() {
+      timeout = Duration.ofMinutes(2);
+    }
+  }
 
   /** Returns whether the device has now saved and downloaded everything. */
   final boolean trySync(Device device) {

@@ -25,7 +25,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Android's release build of an app that uses the whole API, with no rules but the jars' own. */
 class R8Test {
   private static final List<String> APP =
-      List.of("-keep public class org.blindrelay.android.*, org.blindrelay.client.* { public *; }");
+      List.of(
+          "-keep public class org.blindrelay.android.*, org.blindrelay.client.* { public *; }",
+          // Optimizing would take most of the time, and needs no rules.
+          "-dontoptimize");
 
   @Test
   void theLibraryShrinksToDexForAndroid8WithoutAWarning(@TempDir Path out) throws Exception {
@@ -36,6 +39,9 @@ class R8Test {
     R8Command.Builder build =
         R8Command.builder(
             new DiagnosticsHandler() {
+              @Override
+              public void info(Diagnostic unusedRule) {}
+
               @Override
               public void warning(Diagnostic warning) {
                 complaints.add(warning.getDiagnosticMessage());
