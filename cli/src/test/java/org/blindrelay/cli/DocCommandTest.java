@@ -141,6 +141,27 @@ class DocCommandTest {
   }
 
   @Test
+  void unsentAttachmentsAreCountedAndOutliveABudgetOfNothing() {
+    String out =
+        shell.ok(
+            HOME
+                + """
+                echo '{}' | blindrelay doc put s album
+                head -c 700000 /dev/urandom > bow.jpg
+                echo small > small.jpg
+                blindrelay doc attach s album bow bow.jpg --preview small.jpg
+                blindrelay attachments budget 0
+                blindrelay doc attachments s album --long
+                blindrelay attachments budget 1.5GB
+                blindrelay attachments policy s album --set on_demand
+                blindrelay status
+                """);
+    assertThat(out)
+        .containsPattern("on_device +here +700,000 +bow")
+        .contains("of a budget of 1,500.0 MB", "on_demand", " to send (");
+  }
+
+  @Test
   void aPastVersionCanBeReadAndAnExportVerifiedWithNoDevice() {
     String out =
         shell.ok(

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param upToDateAsOf when its latest complete sync ended, or null if none has
  * @param currentAsOf the latest {@link SyncResult#currentAsOf}, or null if no sync has had one
  * @param unackedChanges edits held here, this device's or a shipmate's, that are not yet saved
+ * @param unackedAttachments the same for attachments
  * @param changesSent changes acked since it was started
  * @param changesReceived changes stored since it was started
  * @param nextAttempt when it tries again, while it is {@link Phase#WAITING}
@@ -21,6 +22,7 @@ public record SyncState(
     @Nullable Instant upToDateAsOf,
     @Nullable Instant currentAsOf,
     long unackedChanges,
+    long unackedAttachments,
     long changesSent,
     long changesReceived,
     @Nullable Instant nextAttempt,
@@ -54,7 +56,8 @@ public record SyncState(
           case CLOSED -> "Not syncing.";
         };
     if (unackedChanges == 0) {
-      return doing;
+      String files = unackedAttachments == 1 ? "1 attachment is" : unackedAttachments + " attachments are";
+      return unackedAttachments == 0 ? doing : doing + " The text is saved, but " + files + " not.";
     }
     String count = unackedChanges == 1 ? "1 change is" : unackedChanges + " changes are";
     return doing + " " + count + " not saved yet.";

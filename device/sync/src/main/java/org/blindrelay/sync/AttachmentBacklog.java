@@ -1,5 +1,7 @@
 package org.blindrelay.sync;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +20,7 @@ final class AttachmentBacklog {
 
   private final Outbox outbox;
   private final Deque<Entry> waiting = new ArrayDeque<>();
+  private final Set<Hash> added = new HashSet<>();
   private @Nullable Topic sortedFor;
 
   AttachmentBacklog(Outbox outbox) {
@@ -30,7 +33,9 @@ final class AttachmentBacklog {
   }
 
   void add(Entry entry) {
-    waiting.add(entry);
+    if (added.add(entry.id())) {
+      waiting.add(entry);
+    }
   }
 
   boolean isEmpty() {
@@ -44,6 +49,10 @@ final class AttachmentBacklog {
   /** Takes the next ones of one space. Of those that were acked before, only the ids go up. */
   List<Entry> nextBatch() {
     if (!outbox.urgent().equals(sortedFor)) {
+      if (sortedFor != null) {
+        // The urgent ones may be newer than this round.
+        outbox.entries().stream().filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT && entry.isToBeSent()).forEach(this::add);
+      }
       sortedFor = outbox.urgent();
       List<Entry> sorted = outbox.inOrderOfUpload(waiting);
       waiting.clear();

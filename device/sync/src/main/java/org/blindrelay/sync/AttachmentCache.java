@@ -142,10 +142,13 @@ public final class AttachmentCache {
         && !policies(space).containsValue(Policy.ON_DEMAND);
   }
 
-  /** The attachments that are yet to be decided on, once those whose parts have come are held. */
+  /** The attachments that are yet to be decided on. A few may have come behind their text. */
   List<Row> wanted(Consumer<AttachmentHeader> arrived) {
     List<Row> rows = index.rows(State.WANTED);
-    rows.removeIf(row -> settle(row, false, arrived));
+    Map<Hash, Long> bytes = new HashMap<>();
+    rows.forEach(row -> bytes.merge(row.space(), (long) row.bytes(), Long::sum));
+    bytes.values().removeIf(sum -> sum > AttachmentBacklog.BATCH_BYTES);
+    rows.removeIf(row -> bytes.containsKey(row.space()) && settle(row, false, arrived));
     return rows;
   }
 
@@ -172,8 +175,12 @@ public final class AttachmentCache {
     trim();
   }
 
-  /** Decides on wanted attachments, and returns those to fetch, in order. */
-  List<Row> choose(List<Row> wanted, SyncHost host) {
+  /**
+   * Decides on wanted attachments, and returns those to fetch, in order.
+   *
+   * @param chosenBefore the ids for which this sync need not read the documents again; it is added to
+   */
+  List<Row> choose(List<Row> wanted, SyncHost host, Set<Hash> chosenBefore) {
     long budget = budget();
     Map<Place, Predicate<Hash>> shown = new HashMap<>();
     List<Row> chosen = new ArrayList<>();
@@ -183,12 +190,13 @@ public final class AttachmentCache {
       if ((policy == Policy.ON_DEMAND && !row.isPreview())
           || (policy != Policy.PINNED && row.bytes() > budget)) {
         index.move(row, State.LEFT, false);
-      } else if (!shown
+      } else if (!chosenBefore.contains(row.id()) && !shown
           .computeIfAbsent(place, at -> host.shownAttachments(at.space, at.document))
           .test(row.content())) {
         index.move(row, State.UNUSED, false);
       } else {
         chosen.add(row);
+        chosenBefore.add(row.id());
       }
     }
     if (!chosen.isEmpty() && AttachmentIndex.bytesOf(chosen) > budget - index.heldBytes()) {

@@ -84,10 +84,11 @@ final class AttachmentDownload {
   private final AttachmentCache cache;
   private final DownloadRoom room;
   private final Events events;
-  private final Deque<Job> waiting = new ArrayDeque<>();
+  private final Deque<Row> waiting = new ArrayDeque<>();
   private final Deque<Want> unasked = new ArrayDeque<>();
   private final Set<Want> open = new LinkedHashSet<>();
   private final Set<Source> lost = new HashSet<>();
+  private Function<Hash, List<Source>> sources = space -> List.of();
   private long openBytes;
   private long bytesSinceTrim;
   private boolean finished;
@@ -101,12 +102,16 @@ final class AttachmentDownload {
 
   /** {@link Events#done} follows, perhaps at once. */
   void start(List<Row> rows, Function<Hash, List<Source>> sourcesBySpace) {
-    for (Row row : rows) {
-      if (host.outbox().attachments().header(row) instanceof AttachmentHeader header) {
-        waiting.add(new Job(row, header, sourcesBySpace.apply(row.space())));
-      }
-    }
+    sources = sourcesBySpace;
+    waiting.addAll(rows);
     pump();
+  }
+
+  /** A damaged header is left to the repairs. */
+  private void begin(Row row) {
+    if (host.outbox().attachments().header(row) instanceof AttachmentHeader header) {
+      askNextSource(new Job(row, header, sources.apply(row.space())));
+    }
   }
 
   /** Requests to a source may have been lost, so it is asked no more. */
@@ -123,7 +128,7 @@ final class AttachmentDownload {
   private void pump() {
     while (openBytes + GET_BYTES <= WINDOW_BYTES && !(waiting.isEmpty() && unasked.isEmpty())) {
       while (unasked.size() < MAX_PARTS_PER_GET && !waiting.isEmpty()) {
-        askNextSource(waiting.remove());
+        begin(waiting.remove());
       }
       List<Want> batch = new ArrayList<>();
       for (int bytes = 0; bytes < GET_BYTES && batch.size() < MAX_PARTS_PER_GET; ) {

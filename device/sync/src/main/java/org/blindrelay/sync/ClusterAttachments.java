@@ -22,6 +22,7 @@ final class ClusterAttachments implements AttachmentDownload.Events {
   final Map<Hash, String> unobtained = new LinkedHashMap<>();
 
   private final Round round;
+  private final Findings findings;
   private final SyncHost host;
   private final Map<Hash, PositionSet> listed = new HashMap<>();
   private final Map<Hash, Set<Integer>> listers = new HashMap<>();
@@ -30,7 +31,8 @@ final class ClusterAttachments implements AttachmentDownload.Events {
   private Runnable done = () -> {};
   private boolean isComplete = true;
 
-  ClusterAttachments(Round round) {
+  ClusterAttachments(Round round, Findings findings) {
+    this.findings = findings;
     this.round = round;
     this.host = round.host;
     round.onUnreachable(
@@ -49,9 +51,16 @@ final class ClusterAttachments implements AttachmentDownload.Events {
 
   /** The listed attachments that are yet to be decided on. A metered link leaves them so. */
   List<Row> wanted() {
+    if (round.isMetered) {
+      return List.of();
+    }
     List<Row> rows = host.outbox().cache().wanted(this::arrived);
-    rows.removeIf(row -> round.isMetered || !isListed(row));
+    rows.removeIf(row -> !isListed(row));
     return rows;
+  }
+
+  List<Row> choose(List<Row> wanted) {
+    return host.outbox().cache().choose(wanted, host, findings.chosenAttachments);
   }
 
   private boolean isListed(Row row) {

@@ -329,7 +329,7 @@ public final class ClusterSync {
     ClusterIntake intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     Prefetch prefetch =
         new Prefetch(
-            round, intake, written, findings.textFirst, () -> round.soon(() -> bulkMoved(round)));
+            round, intake, written, findings, () -> round.soon(() -> bulkMoved(round)));
     Upload upload = send(round, pending, () -> round.soon(prefetch::stop));
     prefetch.start(keptUp.getAsBoolean() ? Set.of() : spaces, upload);
   }

@@ -29,6 +29,7 @@ final class Findings {
   /** The spaces that turned the device away in the last round. */
   final Set<Hash> closedSpaces = new LinkedHashSet<>();
 
+  final Set<Hash> chosenAttachments = new HashSet<>();
   final Shelf shelf = new Shelf();
 
   /** How long each space's log was when this sync first asked about it. */

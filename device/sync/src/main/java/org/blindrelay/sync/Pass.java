@@ -88,7 +88,7 @@ final class Pass implements Download.Events {
     if (findings.textFirst) {
       upload.leaveBacklog();
     }
-    attachments = new ClusterAttachments(round);
+    attachments = new ClusterAttachments(round, findings);
     revocations = new RevocationRound(round, topic == null);
     boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
     leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
@@ -138,7 +138,7 @@ final class Pass implements Download.Events {
   private void fetchAttachments() {
     download.spaces().forEach(each -> each.tellListed(attachments));
     List<AttachmentIndex.Row> chosen =
-        intake.isOutdated() ? List.of() : host.outbox().cache().choose(attachments.wanted(), host);
+        intake.isOutdated() ? List.of() : attachments.choose(attachments.wanted());
     long bytes = AttachmentIndex.bytesOf(chosen);
     fetching(bytes);
     leftBacklog = findings.textFirst && bytes > AttachmentBacklog.BATCH_BYTES;

@@ -326,7 +326,7 @@ public final class PeerSync implements Link.Listener {
           }
         };
     new AttachmentDownload(host, outcome)
-        .start(cache.choose(wanted, host), space -> List.of(requests));
+        .start(cache.choose(wanted, host, new HashSet<>()), space -> List.of(requests));
   }
 
   private void carry(AttachmentHeader header) {

@@ -53,10 +53,10 @@ final class Prefetch {
       Round round,
       ClusterIntake intake,
       Collection<Hash> written,
-      boolean textFirst,
+      Findings findings,
       Runnable done) {
-    this.textFirst = textFirst;
-    this.attachments = new ClusterAttachments(round);
+    this.textFirst = findings.textFirst;
+    this.attachments = new ClusterAttachments(round, findings);
     this.round = round;
     this.intake = intake;
     this.written = written;
@@ -107,8 +107,7 @@ final class Prefetch {
   private void fetchAttachments() {
     List<AttachmentIndex.Row> wanted = attachments.wanted();
     leftBacklog = textFirst && AttachmentIndex.bytesOf(wanted) > AttachmentBacklog.BATCH_BYTES;
-    AttachmentCache cache = round.host.outbox().cache();
-    attachments.fetch(leftBacklog ? List.of() : cache.choose(wanted, round.host), this::advance);
+    attachments.fetch(leftBacklog ? List.of() : attachments.choose(wanted), this::advance);
   }
 
   private void readAgain() {

@@ -55,6 +55,7 @@ public final class Scheduler implements BackgroundSync {
   private volatile boolean closed;
   private volatile @Nullable Online connection;
   private volatile long unackedChanges;
+  private volatile long unackedAttachments;
   private volatile List<String> leftOut = List.of();
   private volatile int syncedCoverage = -1;
 
@@ -93,6 +94,7 @@ public final class Scheduler implements BackgroundSync {
     boolean nothingToDo = current != null && current.isOpen();
     try {
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
+      unackedAttachments = core.with(parts -> parts.standing().attachments().toSend());
       nothingToDo &= !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
     } catch (BlindrelayException e) {
       nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
@@ -104,6 +106,7 @@ public final class Scheduler implements BackgroundSync {
         status.asOf(),
         status.currentAsOf(),
         unacked,
+        unackedAttachments,
         background.changesSent(),
         background.changesReceived(),
         phase == Phase.WAITING ? status.nextAttempt() : null,

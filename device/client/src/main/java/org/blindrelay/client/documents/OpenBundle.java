@@ -44,6 +44,7 @@ final class OpenBundle {
   private final List<Change> changes = new ArrayList<>();
   private final Encoder page = new Encoder();
   private final List<UnsealedAttachment> attachments = new ArrayList<>();
+  private final List<Integer> attachmentBytes = new ArrayList<>();
   private final FormatVersion version;
   private int pageCount;
   private @Nullable BundleBuilder builder;
@@ -188,8 +189,13 @@ final class OpenBundle {
     return roots;
   }
 
-  List<UnsealedAttachment> attachments() {
-    return attachments;
+  void forEachAttachment(VerifiedStore verifiedStore, Outbox.AttachmentVisitor visitor) {
+    for (int i = 0; i < attachments.size(); i++) {
+      if (i == attachmentBytes.size()) {
+        attachmentBytes.add(attachments.get(i).bytes(verifiedStore));
+      }
+      visitor.visit(attachmentBytes.get(i), attachments.get(i).isPreview(), false);
+    }
   }
 
   private boolean hasHeaders() {

@@ -80,9 +80,7 @@ final class UnsignedChanges {
 
   void forEachAttachment(Outbox.AttachmentVisitor visitor) {
     for (Hash space : spaces()) {
-      open(space)
-          .attachments()
-          .forEach(each -> visitor.visit(each.bytes(verifiedStore), each.isPreview(), false));
+      open(space).forEachAttachment(verifiedStore, visitor);
     }
   }
 
