@@ -1,7 +1,6 @@
 package org.blindrelay.replica;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Engine;
@@ -10,14 +9,10 @@ import org.blindrelay.store.Engine;
  * Waits for the disk on a loop of its own, so that no shard does. All who ask during one fsync
  * share the next. Thread-safe.
  *
- * <p>An fsync costs as much CPU as writing 500 KB, and a quick disk would take one for nearly every
- * write. So after a burst they are spaced out, and each covers more. See journal/paced-fsyncs.md.
+ * <p>An fsync costs as much CPU as writing 500 KB. Whoever runs the loop can space them out, by
+ * starting its tasks later.
  */
 final class DiskSyncer {
-  static final int PERIOD_MILLIS = 10;
-
-  /** So many may follow each other at once. A node that is not busy never waits. */
-  static final int BURST = 20;
 
   private static final long IDLE = Long.MIN_VALUE;
 
@@ -31,13 +26,7 @@ final class DiskSyncer {
   private final Loop loop;
   private final List<Waiter> asked = new ArrayList<>();
 
-  /** When the fsyncs so far would have ended, if each had taken a period. */
-  private long paidUntilMillis = Long.MIN_VALUE;
-
   private volatile long busySinceMillis = IDLE;
-  private final long[] recentMillis = new long[3];
-  private int oldest;
-  private volatile long usualMillis;
 
   DiskSyncer(Engine engine, Loop loop) {
     this.engine = engine;
@@ -51,7 +40,7 @@ final class DiskSyncer {
       asked.add(waiter);
     }
     if (first) {
-      loop.execute(this::syncSoon);
+      loop.execute(this::syncNow);
     }
   }
 
@@ -59,22 +48,6 @@ final class DiskSyncer {
   long busyMillis() {
     long since = busySinceMillis;
     return since == IDLE ? 0 : loop.nowMillis() - since;
-  }
-
-  /** The shortest of the last few fsyncs, since a starved process stretches some of them. */
-  long usualMillis() {
-    return usualMillis;
-  }
-
-  private void syncSoon() {
-    long now = loop.nowMillis();
-    paidUntilMillis = Math.max(paidUntilMillis, now) + PERIOD_MILLIS;
-    long waitMillis = paidUntilMillis - now - BURST * PERIOD_MILLIS;
-    if (waitMillis > 0) {
-      loop.after(waitMillis, this::syncNow);
-    } else {
-      syncNow();
-    }
   }
 
   private void syncNow() {
@@ -85,9 +58,6 @@ final class DiskSyncer {
     }
     busySinceMillis = loop.nowMillis();
     engine.sync();
-    recentMillis[oldest] = busyMillis();
-    oldest = (oldest + 1) % recentMillis.length;
-    usualMillis = Arrays.stream(recentMillis).min().orElseThrow();
     busySinceMillis = IDLE;
     done.forEach(Runnable::run);
   }
