@@ -2,12 +2,12 @@ package org.blindrelay.replica;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
@@ -15,6 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.ReplyBody;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
@@ -24,11 +25,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The online devices to which a shard pushes new items. A push promises nothing and may be lost. A
- * device has one replica push to each of its two links, so losing one of them delays nobody.
+ * device watches at one replica over each of its two links; see {@link StandbyPushes}.
  */
 final class Watchers {
   /** Devices renew within six minutes. This only clears away those whose gateway died. */
   private static final int EXPIRY_MILLIS = 15 * 60_000;
+
+  /** A standby is told one id this often, in case the first link has failed with no node silent. */
+  private static final int SPOT_CHECK_MILLIS = 10_000;
+
+  /** By then a sound first link has brought the item. */
+  private static final int SPOT_CHECK_DELAY_MILLIS = 300;
 
   private static final int MAX_PUSHED_BYTES = 16 * 1024;
   private static final int MAX_BATCH = 32;
@@ -38,22 +45,37 @@ final class Watchers {
     static Connection of(Frame request) {
       return new Connection(request.getNode(), request.getSession());
     }
+
+    // A record's own go through method handles, which the quick compiler does not inline.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Connection that && gateway == that.gateway && session == that.session;
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(session * 1021 + gateway);
+    }
   }
 
   private static final class Watcher {
     final PublicKey device;
     final Set<Hash> spaces = new LinkedHashSet<>();
-    Consumer<Frame.Builder> reply = frame -> {};
+    DeviceReplies reply;
     Loop.@Nullable Timer expiry;
     boolean takesBatches;
+    Set<Integer> firstPath = Set.of();
+    long spotCheckAt = Long.MIN_VALUE;
 
-    Watcher(PublicKey device) {
+    Watcher(PublicKey device, DeviceReplies reply) {
+      this.reply = reply;
       this.device = device;
     }
   }
 
   private final Loop loop;
   private final GroupCommit disk;
+  private final StandbyPushes standbyPushes;
 
   /** What the running task has added to watched spaces. */
   private final Map<Hash, List<Item>> added = new LinkedHashMap<>();
@@ -61,21 +83,31 @@ final class Watchers {
   private final Map<Connection, Watcher> byConnection = new HashMap<>();
   private final Map<Hash, Set<Watcher>> bySpace = new HashMap<>();
 
-  Watchers(Loop loop, GroupCommit disk) {
+  Watchers(Loop loop, GroupCommit disk, StandbyPushes standbyPushes) {
+    this.standbyPushes = standbyPushes;
     this.disk = disk;
     this.loop = loop;
   }
 
-  /** {@code spaces} says of each whether this replica is to push it. */
+  /**
+   * {@code spaces} says of each whether this replica is to push it. {@code firstPath} is empty but
+   * for a standby link.
+   */
   void watch(
-      Frame request, PublicKey device, Map<Hash, Boolean> spaces, Consumer<Frame.Builder> reply) {
+      Frame request,
+      PublicKey device,
+      Map<Hash, Boolean> spaces,
+      Set<Integer> firstPath,
+      DeviceReplies reply) {
     Connection connection = Connection.of(request);
     Watcher earlier = byConnection.get(connection);
     if (earlier != null && !earlier.device.equals(device)) {
       remove(connection); // Its gateway has restarted, and numbers its sessions afresh.
     }
-    Watcher watcher = byConnection.computeIfAbsent(connection, unused -> new Watcher(device));
+    Watcher watcher =
+        byConnection.computeIfAbsent(connection, unused -> new Watcher(device, reply));
     watcher.reply = reply;
+    watcher.firstPath = firstPath;
     watcher.takesBatches = request.getRead().getQuorumOnly();
     if (watcher.expiry != null) {
       watcher.expiry.cancel();
@@ -132,34 +164,70 @@ final class Watchers {
   }
 
   private void push(VerifiedStore verifiedStore, Hash space, List<Item> items) {
-    List<Push> pushes = items.stream().map(Watchers::pushOf).toList();
+    Set<PublicKey> authors = new HashSet<>();
+    items.forEach(item -> authors.add(authorOf(item)));
+    List<ReplyBody> usual = encode(items, MAX_BATCH);
     for (Watcher watcher : List.copyOf(bySpace.getOrDefault(space, Set.of()))) {
       if (new Responder(verifiedStore, watcher.device).mayRead(space)) {
-        List<Push> others = new ArrayList<>();
-        for (int i = 0; i < items.size(); i++) {
-          if (!isBy(watcher.device, items.get(i))) {
-            others.add(pushes.get(i));
-          }
-        }
-        for (List<Push> batch : Chunks.of(others, watcher.takesBatches ? MAX_BATCH : 1)) {
-          Push.Builder push = batch.get(0).toBuilder().addAllMore(batch.subList(1, batch.size()));
-          watcher.reply.accept(Frame.newBuilder().setPush(push));
+        boolean isUsual = watcher.takesBatches && !authors.contains(watcher.device);
+        List<ReplyBody> pushes = isUsual ? usual : encodeFor(watcher, items);
+        if (watcher.firstPath.isEmpty()) {
+          send(watcher, pushes);
+        } else if (!pushes.isEmpty()) {
+          standbyPushes.hold(watcher.firstPath, () -> send(watcher, pushes));
+          spotCheck(watcher, items.get(items.size() - 1));
         }
       }
     }
   }
 
-  private static boolean isBy(PublicKey device, Item item) {
-    return item instanceof Bundle bundle
-        ? bundle.context().author().equals(device)
-        : item instanceof AttachmentHeader header && header.author().equals(device);
+  private static void send(Watcher watcher, List<ReplyBody> pushes) {
+    for (ReplyBody push : pushes) {
+      watcher.reply.push(push);
+    }
   }
 
-  private static Push pushOf(Item item) {
+  private void spotCheck(Watcher standby, Item item) {
+    if (loop.nowMillis() >= standby.spotCheckAt) {
+      standby.spotCheckAt = loop.nowMillis() + SPOT_CHECK_MILLIS;
+      ReplyBody named = bodyOf(pushOf(item).clearItem());
+      loop.after(SPOT_CHECK_DELAY_MILLIS, () -> standby.reply.push(named));
+    }
+  }
+
+  private static ReplyBody bodyOf(Push.Builder push) {
+    return new ReplyBody.Encoded(Frame.BodyCase.PUSH, push.build().toByteString());
+  }
+
+  private static List<ReplyBody> encodeFor(Watcher watcher, List<Item> items) {
+    List<Item> others = new ArrayList<>(items);
+    others.removeIf(item -> watcher.device.equals(authorOf(item)));
+    return encode(others, watcher.takesBatches ? MAX_BATCH : 1);
+  }
+
+  private static List<ReplyBody> encode(List<Item> items, int perFrame) {
+    List<ReplyBody> frames = new ArrayList<>();
+    for (List<Item> batch : Chunks.of(items, perFrame)) {
+      Push.Builder push = pushOf(batch.get(0));
+      for (Item more : batch.subList(1, batch.size())) {
+        push.addMore(pushOf(more));
+      }
+      frames.add(bodyOf(push));
+    }
+    return frames;
+  }
+
+  private static @Nullable PublicKey authorOf(Item item) {
+    return item instanceof Bundle bundle
+        ? bundle.context().author()
+        : item instanceof AttachmentHeader header ? header.author() : null;
+  }
+
+  private static Push.Builder pushOf(Item item) {
     Push.Builder push = Push.newBuilder().setSpace(Wire.bytes(item.space()));
     if (item.encoded().length <= MAX_PUSHED_BYTES && item.parts().isEmpty()) {
       push.setItem(Wire.bytes(item.encoded()));
     }
-    return push.setId(Wire.bytes(item.id())).build();
+    return push.setId(Wire.bytes(item.id()));
   }
 }
