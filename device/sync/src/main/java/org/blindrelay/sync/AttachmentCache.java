@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.LinkedHashSet;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class AttachmentCache {
   private static final int POLICY = 'p';
   private static final byte[] BUDGET = {AttachmentIndex.PREFIX, 'b'};
+
+  /** The budget that last left something out. The default grows with a move to a larger disk. */
+  private static final byte[] TIGHT_BUDGET = {AttachmentIndex.PREFIX, 't'};
 
   /** Giving room back reads the whole store's index, so an eviction frees this share more. */
   private static final int SLACK_FRACTION = 16;
@@ -80,12 +84,11 @@ public final class AttachmentCache {
 
   /** Null stands for the default. */
   public void setBudget(@Nullable Long bytes) {
-    engine()
-        .write(
-            bytes == null
-                ? new Batch().delete(PRIVATE, BUDGET)
-                : new Batch()
-                    .put(PRIVATE, BUDGET, new Encoder().fixed(bytes, Long.BYTES).toBytes()));
+    if (bytes == null) {
+      engine().write(new Batch().delete(PRIVATE, BUDGET));
+    } else {
+      put(BUDGET, bytes);
+    }
     reconsider(index.rows(State.LEFT));
     trim();
   }
@@ -147,11 +150,14 @@ public final class AttachmentCache {
 
   /** The attachments that are yet to be decided on. A few may have come behind their text. */
   List<Row> wanted(Consumer<AttachmentHeader> arrived) {
+    byte[] tight = engine().get(PRIVATE, TIGHT_BUDGET);
+    if (tight != null && new Decoder(tight).fixed(Long.BYTES) < budget() - slackBytes()) {
+      reconsider(index.rows(State.LEFT));
+      engine().write(new Batch().delete(PRIVATE, TIGHT_BUDGET));
+    }
     List<Row> rows = index.rows(State.WANTED);
-    Map<Hash, Long> bytes = new HashMap<>();
-    rows.forEach(row -> bytes.merge(row.space(), (long) row.bytes(), Long::sum));
-    bytes.values().removeIf(sum -> sum > AttachmentBacklog.BATCH_BYTES);
-    rows.removeIf(row -> bytes.containsKey(row.space()) && settle(row, false, arrived));
+    Set<Hash> withFew = AttachmentIndex.spacesWithUpTo(AttachmentBacklog.BATCH_BYTES, rows);
+    rows.removeIf(row -> withFew.contains(row.space()) && settle(row, false, arrived));
     return rows;
   }
 
@@ -188,12 +194,13 @@ public final class AttachmentCache {
     Map<Place, Predicate<Hash>> shown = new HashMap<>();
     withLittleWanted(wanted, budget).forEach(place -> shown.put(place, content -> true));
     List<Row> chosen = new ArrayList<>();
+    Set<Row> left = new LinkedHashSet<>();
     for (Row row : wanted) {
       Policy policy = policyOf(row);
       Place place = new Place(row.space(), row.document());
       if ((policy == Policy.ON_DEMAND && !row.isPreview())
           || (policy != Policy.PINNED && row.bytes() > budget)) {
-        index.move(row, State.LEFT, false);
+        left.add(row);
       } else if (!chosenBefore.contains(row.id()) && !shown
           .computeIfAbsent(place, at -> host.shownAttachments(at.space, at.document))
           .test(row.content())) {
@@ -204,8 +211,12 @@ public final class AttachmentCache {
       }
     }
     if (!chosen.isEmpty() && AttachmentIndex.bytesOf(chosen) > budget - index.heldBytes()) {
-      Set<Row> beyond = new HashSet<>(beyond(budget, chosen));
-      chosen.removeIf(row -> beyond.contains(row) && index.move(row, State.LEFT, false));
+      left.addAll(beyond(budget, chosen));
+    }
+    if (!left.isEmpty()) {
+      put(TIGHT_BUDGET, budget);
+      left.forEach(row -> index.move(row, State.LEFT, false));
+      chosen.removeAll(left);
     }
     chosen.sort(DEAREST_FIRST);
     return chosen;
@@ -232,8 +243,9 @@ public final class AttachmentCache {
     long budget = budget();
     if (index.heldBytes() > budget) {
       List<Row> surplus = beyond(budget - budget / SLACK_FRACTION, List.of());
-      evict(surplus, State.LEFT);
       if (!surplus.isEmpty()) {
+        put(TIGHT_BUDGET, budget);
+        evict(surplus, State.LEFT);
         engine().shrink();
       }
     }
@@ -294,6 +306,10 @@ public final class AttachmentCache {
   public void reload() {
     index.reload();
     policies = null;
+  }
+
+  private void put(byte[] key, long bytes) {
+    engine().write(new Batch().put(PRIVATE, key, new Encoder().fixed(bytes, Long.BYTES).toBytes()));
   }
 
   private Engine engine() {

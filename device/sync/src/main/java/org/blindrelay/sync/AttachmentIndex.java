@@ -181,6 +181,14 @@ public final class AttachmentIndex {
     return wantedFiles;
   }
 
+  /** The spaces whose share of some rows comes to no more than so many bytes. */
+  static Set<Hash> spacesWithUpTo(long bytes, List<Row> rows) {
+    Map<Hash, Long> sums = new HashMap<>();
+    rows.forEach(row -> sums.merge(row.space, (long) row.bytes, Long::sum));
+    sums.values().removeIf(sum -> sum > bytes);
+    return sums.keySet();
+  }
+
   static long bytesOf(Collection<Row> rows) {
     return rows.stream().mapToLong(Row::bytes).sum();
   }

@@ -1,5 +1,9 @@
 package org.blindrelay.simulation;
 
+import java.util.ArrayList;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.wire.Put;
+import com.google.protobuf.ByteString;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.HashSet;
@@ -58,18 +62,21 @@ final class CrewChanges {
         });
   }
 
-  /** For some seconds the administrator's records reach the cluster, but no attachment does. */
+  /** For some seconds the administrator's records reach the cluster, but no bundle or attachment does. */
   void breakOffUploads(Tablet admin) {
     long until = world.endOfFault(SECOND, 10 * SECOND);
     world.network.tap(
         (from, frame) -> {
+          List<ByteString> others = new ArrayList<>(frame.getPut().getItemsList());
+          boolean hasBundles = others.removeIf(item -> Bundle.isBundle(item.toByteArray()));
           if (world.scheduler.now() >= until
-              || frame.getPut().getPartsCount() == 0
+              || (frame.getPut().getPartsCount() == 0 && !hasBundles)
               || !from.program().equals(admin.run().program)) {
             return List.of(frame);
           }
           world.note("a remover's upload breaks off", admin);
-          return List.of();
+          Put.Builder rest = frame.getPut().toBuilder().clearItems().addAllItems(others);
+          return rest.getPartsCount() > 0 ? List.of() : List.of(frame.toBuilder().setPut(rest).build());
         });
   }
 }

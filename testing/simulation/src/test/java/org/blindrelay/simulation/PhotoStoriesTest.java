@@ -175,6 +175,19 @@ class PhotoStoriesTest {
   }
 
   @Test
+  void aLargerDiskGetsWhatTheSmallerLeftOut() {
+    core(quay.ben).setDefaultAttachmentBudget(MEGABYTE);
+    photograph("hull", 1, 2 * MEGABYTE);
+    List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+    assertThat(here(quay.ben, "hull")).isEmpty();
+
+    core(quay.ben).setDefaultAttachmentBudget(10 * MEGABYTE);
+    quay.upToDate(quay.ben);
+
+    assertThat(here(quay.ben, "hull")).hasSize(1);
+  }
+
+  @Test
   void replacedAndDeletedPhotosStayOnTheClusterUntilTheyShowAgain() {
     photograph("hull", 1, 3 * MEGABYTE);
     photograph("hull", 1, MEGABYTE);

@@ -8,13 +8,14 @@ import org.blindrelay.chaos.load.Reports.Copy;
 
 /**
  * Ends of a guest's grant that chance alone seldom brings about. The guest has an edit acked. Then
- * the administrator demotes it without having synced. Or it takes the guest's next edit, a photo,
- * by peer sync and removes it, but does not get the photo to the cluster. Another member then syncs
+ * the administrator demotes it without having synced. Or it takes the guest's next edits and a photo by peer sync and removes it, but does not get them all to the cluster. Another member then syncs
  * and reads.
  */
 final class Dismissals {
   private static final Duration SYNC_LIMIT = Duration.ofSeconds(1);
-  private static final int PHOTO_BYTES = 600_000;
+
+  /** More than the upload's first frame takes beside the removal. */
+  private static final int WORK_BYTES = 750_000;
 
   private final Office office;
   private final Reports reports;
@@ -45,7 +46,8 @@ final class Dismissals {
           office.makeReader(space, guest.name);
           office.admin.sync(SYNC_LIMIT);
         } else {
-          reports.attach(copy(guest, space, report), PHOTO_BYTES, random);
+          reports.editMuch(copy(guest, space, report), WORK_BYTES, random);
+          reports.attach(copy(guest, space, report), random);
           office.admin.syncWith(guest);
           office.remove(space, guest.name);
           uploadInPart(random);
@@ -78,7 +80,7 @@ final class Dismissals {
       office.admin.syncAccess(SYNC_LIMIT);
       return;
     }
-    adminsLink.breakAfter(random.nextInt(PHOTO_BYTES));
+    adminsLink.breakAfter(WORK_BYTES - random.nextInt(WORK_BYTES / 3));
     try {
       office.admin.sync(SYNC_LIMIT);
     } finally {

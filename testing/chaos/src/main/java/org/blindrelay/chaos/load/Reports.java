@@ -38,6 +38,7 @@ final class Reports {
   /** More than travels with the text. */
   private static final int BACKLOG_BYTES = 4_500_000;
 
+  private static final int LARGE_EDIT_BYTES = 150_000;
   private static final int PREVIEW_FRACTION = 100;
   private static final int DIGEST_BYTES = 12;
 
@@ -85,6 +86,16 @@ final class Reports {
           int at = choice % (length + 1);
           tx.splice("/notes", at, Math.min(choice % 4, length - at), choice % 100 + " ");
         });
+  }
+
+  /** Makes edits of about so many bytes, which leave the document as small as it was. */
+  void editMuch(Copy copy, int bytes, Random random) {
+    byte[] noise = new byte[LARGE_EDIT_BYTES / 2];
+    for (int made = 0; made < bytes; made += LARGE_EDIT_BYTES) {
+      random.nextBytes(noise);
+      edit(copy, tx -> tx.set("/scan", HexFormat.of().formatHex(noise)));
+      edit(copy, tx -> tx.remove("/scan"));
+    }
   }
 
   void attach(Copy copy, Random random) {
