@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** One round's download of the attachments that its replicas have listed. */
 final class ClusterAttachments implements AttachmentDownload.Events {
   private static final int QUORUM = 2;
-  private static final int STREAM_BYTES = 2816 << 10;
 
   /** A message for each attachment that the replicas cannot read, by its id. */
   final Map<Hash, String> unobtained = new LinkedHashMap<>();
@@ -60,12 +59,7 @@ final class ClusterAttachments implements AttachmentDownload.Events {
     return rows;
   }
 
-  /** As many new ones as a stream would bring unasked cost less than reading their documents. */
   List<Row> choose(List<Row> wanted) {
-    Set<Hash> withFew = AttachmentIndex.spacesWithUpTo(STREAM_BYTES, wanted);
-    wanted.stream()
-        .filter(row -> withFew.contains(row.space()) && findings.newAttachments.contains(row.id()))
-        .forEach(row -> findings.chosenAttachments.add(row.id()));
     return host.outbox().cache().choose(wanted, host, findings.chosenAttachments);
   }
 

@@ -1,6 +1,5 @@
 package org.blindrelay.sync;
 
-import org.blindrelay.format.AttachmentHeader;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashSet;
@@ -30,7 +29,6 @@ final class ClusterIntake extends DeviceIntake {
   final Acks acks;
   private final Tally tally;
   private final Shelf shelf;
-  private final Set<Hash> newAttachments;
   private final Set<Hash> failedBefore;
   private final Set<Hash> waitingForNeeds = new HashSet<>();
   private final int logsMended;
@@ -47,7 +45,6 @@ final class ClusterIntake extends DeviceIntake {
     this.acks = findings.acks;
     this.tally = findings.tally;
     this.shelf = findings.shelf;
-    this.newAttachments = findings.newAttachments;
     this.failedBefore = findings.unobtained;
     this.logsMended = verifiedStore().store().logsMended();
     this.linkHasDropped = linkHasDropped;
@@ -100,9 +97,6 @@ final class ClusterIntake extends DeviceIntake {
     verifiedStore().admit(verified, batch);
     if (vouched) {
       host.outbox().saved().vouch(List.of(Outbox.Entry.of(item, Outbox.State.UNCONFIRMED)));
-    }
-    if (item instanceof AttachmentHeader) {
-      newAttachments.add(item.id());
     }
     shelf.remove(item);
     tally.stored(item);

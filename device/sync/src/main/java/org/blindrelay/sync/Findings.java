@@ -29,9 +29,6 @@ final class Findings {
   /** The spaces that turned the device away in the last round. */
   final Set<Hash> closedSpaces = new LinkedHashSet<>();
 
-  /** The attachments whose headers this sync has stored. */
-  final Set<Hash> newAttachments = new HashSet<>();
-
   final Set<Hash> chosenAttachments = new HashSet<>();
   final Shelf shelf = new Shelf();
 

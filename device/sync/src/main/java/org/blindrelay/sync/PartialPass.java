@@ -39,7 +39,7 @@ final class PartialPass implements Download.Events {
     this.reading = !spaces.isEmpty();
     intake = new ClusterIntake(round, findings, false);
     download = new Download(round, intake, spaces, null, true, this);
-    attachments = new ClusterAttachments(round);
+    attachments = new ClusterAttachments(round, findings);
     revocations =
         new RevocationSync(host.revocations(), round.calls, last -> revocationsDiffered = true);
   }
@@ -109,7 +109,7 @@ final class PartialPass implements Download.Events {
   public void done() {
     download.spaces().forEach(each -> each.tellListed(attachments));
     attachments.fetch(
-        intake.isOutdated() ? List.of() : host.outbox().cache().choose(attachments.wanted(), host),
+        intake.isOutdated() ? List.of() : attachments.choose(attachments.wanted()),
         () -> round.soon(this::confirm));
   }
 
