@@ -74,6 +74,23 @@ class AppStatusTest {
   }
 
   @Test
+  void withTwoServersDownItSoonSaysWhyItGetsNowhere(@TempDir Path dir) {
+    Device tablet = port.writer("stuck");
+    try (Browser browser = new Browser(dir);
+        App app = new App(tablet, dir.resolve("app"), App.Options.defaults())) {
+      browser.driver.get(app.folder().openingPage().toUri().toString());
+      browser.awaitText(".sync", "Up to date");
+      List.of(0, 1).forEach(port.cluster::stop);
+      tablet.space("stuck").document("survey").put("{}");
+
+      browser.press("Not getting through · 1 to send");
+      browser.awaitText(".sync-details", "unreachable");
+    } finally {
+      port.cluster.up();
+    }
+  }
+
+  @Test
   void aLinkTooSlowForLeasesSavesEverythingAndSaysAsOfWhen(@TempDir Path dir) {
     Device office = port.writer("bloated");
     Device ashore = port.writer("bloated");

@@ -108,6 +108,22 @@ class UnsentWorkTest extends OpenSurvey {
   }
 
   @Test
+  void editsThatARemovalRefusedAreStoredOnceTheDeviceIsBack() {
+    ship.stop();
+    browser.rate("Shell plating", "defect");
+    ship.shipmate.space(Ship.SPACE).remove("tablet-1");
+    ship.meet();
+    ship.serve();
+    browser.awaitText(".unsent-warning", "Try again");
+
+    ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
+    ship.meet();
+
+    eventually(() -> assertThat(browser.driver.findElements(By.cssSelector(".unsent-warning"))).isEmpty());
+    assertThat(ship.ours(SURVEY).json()).contains("defect");
+  }
+
+  @Test
   void everyKindOfStepOutlivesThePage() {
     ship.theirs(SURVEY).attach("old.raw", new byte[1]);
     ship.meet();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param changesReceived changes stored since it was started
  * @param nextAttempt when it tries again, while it is {@link Phase#WAITING}
  * @param problems why the latest sync failed, until one completes
+ * @param delays why the running sync has got nowhere for some seconds, though it goes on trying
  * @param leftOut what the latest complete sync did not cover; see {@link SyncResult#leftOut}
  */
 public record SyncState(
@@ -27,6 +28,7 @@ public record SyncState(
     long changesReceived,
     @Nullable Instant nextAttempt,
     List<String> problems,
+    List<String> delays,
     List<String> leftOut) {
 
   /** What it is doing. */

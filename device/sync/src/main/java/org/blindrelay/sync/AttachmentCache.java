@@ -211,7 +211,7 @@ public final class AttachmentCache {
       }
     }
     if (!chosen.isEmpty() && AttachmentIndex.bytesOf(chosen) > budget - index.heldBytes()) {
-      left.addAll(beyond(budget, chosen));
+      beyond(budget, chosen).stream().filter(row -> row.state() != State.HELD).forEach(left::add);
     }
     if (!left.isEmpty()) {
       put(TIGHT_BUDGET, budget);

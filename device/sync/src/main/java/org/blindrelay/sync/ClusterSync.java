@@ -31,6 +31,7 @@ public final class ClusterSync {
   public static final String SLOW_ROUNDS =
       "reading every space takes too long to prove that nothing newer has been saved; if this device"
           + " is in thousands of spaces, have it follow fewer";
+  private static final int UNTOLD_TROUBLE_MILLIS = 3000;
   private static final int MIN_BULK_BYTES = 32 * 1024;
 
   /** On one link. A single refusal often passes, and is not worth a handshake. */
@@ -82,8 +83,11 @@ public final class ClusterSync {
   private @Nullable PartialPass partialPass;
   private @Nullable Moment completed;
   private @Nullable Instant currentAsOf;
+  private long troubledAt;
+  private long progressWhenTroubled = -1;
   private int notEnrolledReplies;
   private int roundsMissingReplica;
+  private final long startedAt;
   private Stage stage = Stage.CONNECTING;
   private boolean onlyCaches;
 
@@ -123,6 +127,7 @@ public final class ClusterSync {
     Loop loop = environment.loop;
     this.host = host;
     this.environment = environment;
+    this.startedAt = loop.nowMillis();
     this.options = options;
     this.done = done;
     this.findings =
@@ -245,6 +250,7 @@ public final class ClusterSync {
       roundsMissingReplica = 0;
       troubles.removeIf(trouble -> trouble.startsWith("no link"));
       troubles.add("no link to the cluster; last tried " + reason);
+      troubled();
       if (completed != null) {
         finish();
       } else if (isPartial()) {
@@ -317,6 +323,7 @@ public final class ClusterSync {
     public void unfinished(Round round) {
       troubles.clear();
       troubles.addAll(round.troubles);
+      troubled();
       findings.asksAll |= !round.troubles.isEmpty();
       if (round.troubles.isEmpty()
           && wasTextFirst
@@ -424,6 +431,17 @@ public final class ClusterSync {
 
   private void timedOut() {
     giveUp(lateness());
+  }
+
+  /** Why its rounds have lately got nowhere, once that has lasted long enough to tell the user. */
+  List<String> delays() {
+    boolean lasts = troubledAt - startedAt >= UNTOLD_TROUBLE_MILLIS;
+    return lasts && tally.progress == progressWhenTroubled ? List.copyOf(troubles) : List.of();
+  }
+
+  private void troubled() {
+    troubledAt = environment.loop.nowMillis();
+    progressWhenTroubled = tally.progress;
   }
 
   /** Why it has not completed so far. */

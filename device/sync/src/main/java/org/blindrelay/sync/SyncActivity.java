@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,13 @@ public final class SyncActivity {
   /** Whether one is connected, and has stored something or had it acked. Needs the lock. */
   public boolean isMoving() {
     return running.stream().anyMatch(ClusterSync::isMoving);
+  }
+
+  /** What keeps them from getting on. Needs the lock. */
+  public List<String> delays() {
+    List<String> all = new ArrayList<>();
+    running.forEach(sync -> all.addAll(sync.delays()));
+    return all;
   }
 
   /** Tells the observer, as each sync ends, whether it moved anything. It must not block. */

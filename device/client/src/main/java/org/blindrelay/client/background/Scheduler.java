@@ -92,7 +92,9 @@ public final class Scheduler implements BackgroundSync {
     Background.Status status = background.status();
     Online current = connection;
     boolean nothingToDo = current != null && current.isOpen();
+    List<String> delays = List.of();
     try {
+      delays = core.transact(core.syncActivity()::delays);
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
       unackedAttachments = core.with(parts -> parts.standing().attachments().toSend());
       nothingToDo &= !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
@@ -111,6 +113,7 @@ public final class Scheduler implements BackgroundSync {
         background.changesReceived(),
         phase == Phase.WAITING ? status.nextAttempt() : null,
         phase == Phase.OFFLINE ? List.of() : status.problems(),
+        delays,
         leftOut);
   }
 

@@ -32,10 +32,10 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
     if (Files.exists(file)) {
       throw taken();
     }
-    // Another device may be writing the same name into a shared folder.
-    this.draft = file.resolveSibling(UUID.randomUUID() + ".partial");
+    this.draft = Drafts.beside(file);
     try {
       disk = new FileOutputStream(draft.toFile());
+      Drafts.lock(disk.getChannel());
       out = new DataOutputStream(new DigestOutputStream(new BufferedOutputStream(disk), digest));
     } catch (IOException e) {
       throw unwritable(e);
@@ -95,7 +95,7 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
   public void close() {
     try {
       disk.close();
-      Files.deleteIfExists(draft);
+      Drafts.delete(draft);
     } catch (IOException e) {
       throw unwritable(e);
     }

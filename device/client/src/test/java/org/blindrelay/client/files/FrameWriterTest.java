@@ -1,5 +1,8 @@
 package org.blindrelay.client.files;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +12,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FrameWriterTest {
+  @Test
+  void theNextWriteDeletesADraftThatAStoppedOneLeft(@TempDir Path stick) throws IOException {
+    Path abandoned = Files.write(stick.resolve(UUID.randomUUID() + ".partial"), new byte[9]);
+    Path download = Files.write(stick.resolve("film.partial"), new byte[9]);
+
+    new FrameWriter(stick.resolve("work")).close();
+
+    assertThat(abandoned).doesNotExist();
+    assertThat(download).exists();
+  }
+
   @Test
   void ofTwoWritersOfOneNameTheLaterIsRefusedAndSpoilsNothing(@TempDir Path share) {
     Path file = share.resolve("work");

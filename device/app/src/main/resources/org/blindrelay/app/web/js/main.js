@@ -136,6 +136,10 @@ function showStatus(latest) {
   const bare = ({ name }) => name.split('~')[0];
   const isGone = (known) => !latest.spaces.some((each) => bare(each) === bare(known));
   status?.spaces.filter(isGone).forEach(({ name }) => unsent.element.after(spaceGone(name)));
+  const roleIn = (known, { space: name }) => known?.spaces.find((each) => each.name === name)?.role;
+  editors
+    .filter((each) => each.outbox.isRefused && roleIn(status, each) !== roleIn(latest, each))
+    .forEach((each) => each.outbox.flush());
   status = latest;
   formsReadIn = null;
   inTouch = true;

@@ -22,8 +22,8 @@ export function photosSection(editor) {
       () => (hurry.textContent = 'These photos go first'),
       (error) => (problem.textContent = sentence(error.message)),
     );
-  const hurry = button('plain', 'Send these photos first', sendFirst);
-  const storage = enabledButton('a.storage', () => openPhotoStorage(editor), 'Photo storage');
+  const hurry = enabledButton('a.photo-tool', sendFirst, 'Send these photos first');
+  const storage = enabledButton('a.photo-tool', () => openPhotoStorage(editor), 'Photo storage');
   const tools = h('div.actions.photo-tools', {}, hurry, storage);
   hurry.hidden = true;
   let tiles = [];

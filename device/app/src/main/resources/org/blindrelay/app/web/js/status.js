@@ -46,7 +46,8 @@ export function syncStatus() {
     if (status) announce(status);
     pill.dataset.tone = tone;
     redraw(pill, title, () => [h('i'), h('span', {}, title)]);
-    const notes = status ? [...status.sync.problems, ...noticesOf(status)] : [];
+    const { problems, delays } = status?.sync ?? {};
+    const notes = status ? [...new Set([...delays, ...problems, ...noticesOf(status)])] : [];
     const last = status?.sync.up_to_date_as_of;
     const current = status?.sync.current_as_of;
     const paused = status?.sync.phase === 'offline';
@@ -124,6 +125,8 @@ function summarize(status, unsent, mayLack) {
   const { phase } = status.sync;
   if (phase === 'offline') return { tone: 'idle', title: titled('Working offline'), detail };
   if (phase === 'waiting') return { tone: 'idle', title: titled('Not synced'), detail };
+  if (status.sync.delays.length > 0)
+    return { tone: 'idle', title: titled('Not getting through'), detail };
   if (phase === 'slow_link' && !unsaved && !unsent) {
     const time = new Date(status.sync.current_as_of).toLocaleTimeString();
     return { tone: 'idle', title: titled(`Current as of ${time}`), detail };
