@@ -71,6 +71,7 @@ final class AtSeaStory implements Stories.Story {
       case 15 -> choose(device, random);
       default -> edit(device, random);
     }
+    ledger.show(device.document.value(), device.conflicts());
     if (random.nextInt(10) == 0) {
       device.takeSnapshot();
     }

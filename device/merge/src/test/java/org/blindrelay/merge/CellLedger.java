@@ -139,7 +139,8 @@ final class CellLedger {
   private static boolean wasRemovedFromEachCopy(String cell, List<Act> last) {
     return last.size() > 1
         && last.stream().allMatch(act -> act.thinnedCopies(cell))
-        && last.stream().anyMatch(act -> act.wrote.get(cell).size() < act.was.get(cell).size());
+        && last.stream().mapToInt(act -> act.was.get(cell).size() - act.wrote.get(cell).size()).sum()
+            >= last.stream().mapToInt(act -> act.was.get(cell).size()).min().orElseThrow();
   }
 
   private static boolean wereBothKept(String cell, List<Act> known) {

@@ -23,8 +23,8 @@ import org.blindrelay.merge.CellLedger.Kind;
  * snapshots. The {@link CellLedger} judges it after every sync and undo.
  */
 final class FigureStory implements Stories.Story {
-  /** As a place that an act overwrites: whatever it takes out of sight. */
-  private static final String WHATEVER_IT_HIDES = "";
+  /** After a place: an act overwrites only what it takes out of sight there. */
+  private static final String WHATEVER_IT_HIDES = "/*";
 
   private static final int MAX_CHOICES = 40;
 
@@ -139,7 +139,7 @@ final class FigureStory implements Stories.Story {
    * Typing in a text may settle a conflict over all of it, and erasing a sentence or restoring an
    * author's wording one in that.
    */
-  private static String overwritten(Device device, FigureEdits.Edit edit) {
+  private String overwritten(Device device, FigureEdits.Edit edit) {
     if (!(edit instanceof FigureEdits.Splice splice)) {
       return ((FigureEdits.Write) edit).cell();
     }
@@ -157,7 +157,7 @@ final class FigureStory implements Stories.Story {
                     erasesSentence
                         || conflict.kind() != Conflict.Kind.TEXT
                         || TwoTypists.texts(conflict).indexOf(result) > 0);
-    return settles ? WHATEVER_IT_HIDES : null;
+    return settles ? cellAt(splice.pointer(), device) + WHATEVER_IT_HIDES : null;
   }
 
   private void goBack(Device device, Random random) {
@@ -210,9 +210,10 @@ final class FigureStory implements Stories.Story {
         act.doubledRows.add(cell);
       }
       boolean isOverwritten =
-          WHATEVER_IT_HIDES.equals(place)
-              ? !after.versions(cell).containsAll(before.versions(cell))
-              : (place != null && (cell + "/").startsWith(place + "/"));
+          place != null
+              && (cell + "/").startsWith(place.replace(WHATEVER_IT_HIDES, "") + "/")
+              && !(place.endsWith(WHATEVER_IT_HIDES)
+                  && after.versions(cell).containsAll(before.versions(cell)));
       List<String> now = after.shown.get(cell);
       if (isOverwritten
           || choice.isDisputed(cell)

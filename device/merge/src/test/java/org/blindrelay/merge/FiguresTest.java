@@ -14,7 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  * -Dfigures.first=SEED} choose them. A story that fails is shrunk and told.
  */
 class FiguresTest {
-  private static final int[] ONCE_FAILED = {72035628, 72047571, 73059624, 74073889};
+  private static final int[] ONCE_FAILED = {
+    71016715, 71020946, 71055066, 71087109, 72008564, 72029445, 72035628, 72047571, 72052883,
+    72072138, 72085679, 73059624, 73066434, 74073889
+  };
 
   @ParameterizedTest
   @ValueSource(strings = {"id", "k"})

@@ -45,6 +45,8 @@ class TextConflictTest extends TwoTypists {
         assertThat(texts(conflict).get(0)).isEqualTo(a.string("/t"));
         assertThat(texts(conflict).stream().skip(1).filter(text -> !text.contains("\n")))
             .containsOnly(first, second);
+        assertThat(texts(conflict).stream().skip(1))
+            .isSubsetOf(first, second, first + "\n" + second, second + "\n" + first);
         a.resolve(conflict, choice);
         merged();
         assertThat(b.string("/t")).isEqualTo(texts(conflict).get(choice));

@@ -179,7 +179,9 @@ class UndoCasesTest extends TwoDevices {
           a.undo(a.edit(edit -> edit.remove("/l/0")));
           b.undo(b.edit(edit -> edit.splice("/l/0/note", 6, 3, "")));
           b.edit(edit -> edit.splice("/l/0/note", 6, 3, "9"));
-          assertThat(merged()).isEqualTo(TANK);
+          merged();
+          assertThat(a.view())
+              .isEqualTo(TANK + " [/l/- removed, /l/- {'id':1,'note':'Plate 9 mm'}]");
           a.choose(" 9 ");
           assertThat(a.view()).isEqualTo(TANK.replace("125", "9") + " []");
         });
@@ -201,8 +203,9 @@ class UndoCasesTest extends TwoDevices {
   }
 
   // hull-4
-  @Test
-  void anUnrelatedUndoLeavesATextThatWasUndoneBesideTyping() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnrelatedUndoLeavesATextThatWasUndoneBesideTyping(boolean isTypingErased) {
     inEachOrder(
         "{'t':'Fit to sail'}",
         () -> {
@@ -211,8 +214,14 @@ class UndoCasesTest extends TwoDevices {
           a.undo(unsafe);
           a.undo(retype(a, "Fit to sail now"));
           retype(b, "Very Unsafe");
-          assertOffers("Fit to sail", "Very Unsafe");
-          retype(b, b.string("/t").replace("Very ", ""));
+          merged();
+          assertThat(a.conflicts())
+              .flatExtracting(TwoTypists::texts)
+              .containsOnly(a.string("/t"), "Fit to sail", "Very Unsafe");
+          if (isTypingErased) {
+            retype(b, b.string("/t").replace("Very ", ""));
+            assertThat(b.view()).isEqualTo("{'t':'Fit to sail'} []");
+          }
           assertThatAnUnrelatedUndoChangesNothing();
         });
   }

@@ -82,6 +82,9 @@ final class WordLedger {
   /** The broken words of each merged text that someone chose or confirmed as it read. */
   private final Set<String> keptFragments = new HashSet<>(Set.of(""));
 
+  /** Those of each text that some device has shown. A choice excuses no others. */
+  private final Set<String> shownFragments = new HashSet<>();
+
   static List<String> words(Object printable) {
     return WORD.matcher(printable.toString()).results().map(MatchResult::group).toList();
   }
@@ -134,22 +137,39 @@ final class WordLedger {
     return all.stream().filter(each -> Collections.frequency(all, each) > 1);
   }
 
+  /** Call it after every step, or a later choice would excuse a text that had no conflict. */
+  void show(JsonObject value, List<Conflict> conflicts) {
+    requireWholeWords(calmTexts(value, conflicts));
+    fragmentsIn(value).forEach(shownFragments::add);
+  }
+
   void keepTexts(JsonElement chosen) {
-    List<String> texts = new ArrayList<>();
-    addCalmTexts(chosen, "", List.of(), texts);
-    texts.forEach(text -> keptFragments.add(fragmentsOf(text)));
+    fragmentsIn(chosen).filter(shownFragments::contains).forEach(keptFragments::add);
+  }
+
+  private static Stream<String> fragmentsIn(JsonElement value) {
+    return calmTexts(value, List.of()).stream().map(WordLedger::fragmentsOf);
   }
 
   private static String fragmentsOf(String text) {
     return WORD.matcher(text).replaceAll("").strip();
   }
 
+  private static List<String> calmTexts(JsonElement value, List<Conflict> conflicts) {
+    List<String> texts = new ArrayList<>();
+    addCalmTexts(value, "", conflicts.stream().map(Conflict::pointer).toList(), texts);
+    return texts;
+  }
+
+  private void requireWholeWords(List<String> calmTexts) {
+    calmTexts.forEach(text -> require(keptFragments.contains(fragmentsOf(text)), "garbled", text));
+  }
+
   /** Throws unless the document is right, given every act. */
   void check(JsonObject value, List<Conflict> conflicts) {
     List<String> offered = words(List.of(value, Device.offers(conflicts)));
-    List<String> calmTexts = new ArrayList<>();
-    addCalmTexts(value, "", conflicts.stream().map(Conflict::pointer).toList(), calmTexts);
-    calmTexts.forEach(text -> require(keptFragments.contains(fragmentsOf(text)), "garbled", text));
+    List<String> calmTexts = calmTexts(value, conflicts);
+    requireWholeWords(calmTexts);
     List<String> calm = words(calmTexts);
     List<Act> standing = acts.stream().filter(act -> act.stands).toList();
     births.forEach(

@@ -332,7 +332,7 @@ class WorkBesideUndoTest {
     String wanted = "Plate is 9 mm. Hull is not sound.";
 
     assertThat(Device.offers(cy.conflicts()))
-        .filteredOn(offer -> !offer.contains("\\n")) // Both, on separate lines.
+        .map(offer -> offer.replace("\\n", "")) // One has both, on separate lines.
         .containsOnly(
             "/n \"" + cy.string("/n") + "\"",
             "/n \"" + wanted + "\"",
@@ -378,7 +378,7 @@ class WorkBesideUndoTest {
     bo.edit(edit -> edit.splice("/n", 0, 0, "Very "));
     Device.syncAll(devices);
 
-    assertThat(ada.json() + ada.conflicts()).contains("not sound", "Very");
+    assertThat(ada.view()).endsWith("'n':'Very not sound'} []");
   }
 
   @Test

@@ -169,7 +169,7 @@ class LargeImportTest {
   @ValueSource(booleans = {false, true})
   void aRemovedSectionOfAnySizeIsBroughtBackOnce(boolean isChosenTwice) {
     JsonObject value = new JsonObject();
-    value.add("hull", report(30, "x".repeat(10_000)));
+    value.add("hull", report(300, "x".repeat(1000)));
     load(laptop, value);
     tablet.pullFrom(laptop);
     laptop.report().edit(edit -> edit.remove("/hull"));
@@ -189,7 +189,7 @@ class LargeImportTest {
     }
     // Two choices bring back each row twice, as a conflict.
     assertThat(laptop.report().conflicts().isEmpty()).isEqualTo(!isChosenTwice);
-    for (int row = 0; isChosenTwice && row < 30; row++) {
+    for (int row = 0; isChosenTwice && row < 300; row++) {
       laptop.report().resolve(laptop.report().conflicts().get(0).id(), 1);
     }
     assertThat(laptop.report().json()).isEqualTo(edited);

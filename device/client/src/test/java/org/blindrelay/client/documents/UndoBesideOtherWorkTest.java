@@ -102,7 +102,7 @@ class UndoBesideOtherWorkTest {
     meet();
     assertThat(bo.report().json())
         .isEqualTo("{\"notes\":\"Depth 1.5 at frame 18 aft\",\"port\":\"Oslo\"}");
-    assertThat(offered(bo)).isEqualTo(offered);
+    assertThat(offered(bo)).isNotEmpty().isEqualTo(offered);
   }
 
   @Test
@@ -175,7 +175,8 @@ class UndoBesideOtherWorkTest {
     office.carry(ada.core, office.admin);
     office.admitAll(office.admin);
     meet();
-    assertThat(offered(bo)).contains("'Bow sound'");
+    bo.report().resolve(bo.report().conflicts().get(0).id(), offered(bo).indexOf("'Bow sound'"));
+    assertBothShow("{'mm':9,'notes':'Bow sound'}");
   }
 
   @Test

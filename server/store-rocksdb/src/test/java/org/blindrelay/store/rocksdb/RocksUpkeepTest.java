@@ -33,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -114,8 +116,9 @@ class RocksUpkeepTest {
     assertThat(restored(1)).isEqualTo(range(0, 10));
   }
 
-  @Test
-  void copyingAStoreOfTheLastReleaseShutsThatOutOfNeither() throws RocksDBException {
+  @ParameterizedTest
+  @EnumSource(names = {"GUARD", "GUARD_V0_4"})
+  void copyingAStoreOfAnEarlierReleaseShutsThatOutOfNeither(Family firstUnknown) throws RocksDBException {
     Path data = dir.resolve("data");
     try (RocksEngine engine = open()) {
       put(engine, 0, 10);
@@ -128,7 +131,7 @@ class RocksUpkeepTest {
                 data.toString(),
                 settings.families(Family.in(data)),
                 handles)) {
-      db.dropColumnFamily(handles.get(handles.size() - 1));
+      db.dropColumnFamilies(handles.subList(Family.in(data).indexOf(firstUnknown), handles.size()));
       handles.forEach(ColumnFamilyHandle::close);
     }
 
@@ -138,7 +141,7 @@ class RocksUpkeepTest {
 
     assertThat(Family.in(data))
         .isEqualTo(Family.in(dir.resolve("copy")))
-        .doesNotContain(Family.GUARD_V0_4);
+        .doesNotContain(firstUnknown, Family.GUARD_V0_4);
     try (RocksEngine engine = RocksEngine.open(dir.resolve("copy"))) {
       assertThat(bodies(engine)).isEqualTo(range(0, 10));
     }

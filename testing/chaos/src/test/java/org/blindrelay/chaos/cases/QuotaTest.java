@@ -50,6 +50,7 @@ class QuotaTest {
       assertThat(refused.upToDate()).isFalse();
       assertThat(refused.problems()).anyMatch(problem -> problem.contains("over its quota"));
       assertThat(vessel.document(tablet, "large").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+      assertThat(tablet.status().unackedItems()).isEqualTo(1);
       assertThat(vessel.count(tablet)).as("it can still download").isEqualTo(1);
     } finally {
       restartWithDefaults(vessel);
