@@ -3,9 +3,11 @@ package org.blindrelay.replica;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -31,13 +33,13 @@ final class Reads {
   private final PublicKey device;
   private final Frame request;
   private final Read read;
-  private final Consumer<Frame.Builder> reply;
+  private final DeviceReplies reply;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Hash, Long> shown = new LinkedHashMap<>();
   private int idsLeft;
   private int streamBytesLeft = MAX_STREAM_BYTES;
 
-  Reads(Shard shard, PublicKey device, Frame request, int maxIds, Consumer<Frame.Builder> reply) {
+  Reads(Shard shard, PublicKey device, Frame request, int maxIds, DeviceReplies reply) {
     this.idsLeft = maxIds;
     this.shard = shard;
     this.device = device;
@@ -47,14 +49,14 @@ final class Reads {
   }
 
   /** Takes the leases now. {@code vouched} is called once, when all that is listed is durable. */
-  void answer(Consumer<List<JointAnswer.Entry>> vouched) {
+  void answer(List<Ask> asks, Consumer<List<JointAnswer.Entry>> vouched) {
     int lease = read.getLeaseMs();
     check(
         lease >= 0 && lease <= ReceiptDigests.LEASE_CAP_MILLIS, "the lease is longer than the cap");
     check(read.getNonce().size() <= MAX_NONCE_BYTES, "the nonce is too long");
     long leaseWait =
         lease > ReceiptDigests.TOKEN_LEASE_MILLIS ? shard.leases.waitMillis(device) : 0;
-    for (Ask ask : read.getAsksList()) {
+    for (Ask ask : asks) {
       if (leaseWait > 0) {
         refuse(ask, Wire.busy("this device's reads have held up too many writes", leaseWait));
       } else {
@@ -64,7 +66,7 @@ final class Reads {
     if (read.getWatch()) {
       Map<Hash, Boolean> watched = new LinkedHashMap<>();
       entries.forEach(one -> watched.put(Wire.hash(one.ask.getSpace()), !one.ask.getUnwatched()));
-      shard.watchers.watch(request, device, watched, reply);
+      shard.watchers.watch(request, device, watched, firstPath(), reply);
     }
     if (lease > 0 && !entries.isEmpty()) {
       shard.leases.take(device, read.getNonce(), shown, lease);
@@ -75,6 +77,16 @@ final class Reads {
           List<JointAnswer.Entry> now = vouch();
           shard.disk.whenDurable(() -> vouched.accept(now)); // Incarnations may have risen since.
         });
+  }
+
+  /** For a standby link, the nodes that may carry the first link's pushes. Otherwise none. */
+  private Set<Integer> firstPath() {
+    Set<Integer> nodes = new HashSet<>();
+    if (read.hasStandbyFor()) {
+      nodes.add(read.getStandbyFor());
+      entries.forEach(one -> nodes.addAll(one.replica.quorums().members()));
+    }
+    return nodes;
   }
 
   private void refuse(Ask ask, Frame.Builder refusal) {
@@ -105,6 +117,9 @@ final class Reads {
   private void nameDamage(SpaceStore space, Listing.Builder listing) {
     int limit = Math.max(0, Math.min(idsLeft, MAX_DAMAGED_IDS));
     List<Store.Damage> damage = space.damage(limit + 1);
+    if (damage.isEmpty()) {
+      return;
+    }
     List<Hash> named = damage.stream().limit(limit).map(Store.Damage::id).toList();
     listing.setDamaged(Wire.bytes(named)).setMoreDamaged(damage.size() > limit);
     idsLeft -= named.size();

@@ -26,6 +26,7 @@ import org.blindrelay.replica.scrub.Scrubber;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogTails;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.NodeStatus;
 import org.blindrelay.wire.Refusal;
@@ -33,7 +34,10 @@ import org.blindrelay.wire.Refusal;
 /** One loop, and the replicas that run on it. They share its fsyncs, leases and background work. */
 final class Shard {
   private static final int BUSY_RETRY_MILLIS = 500;
-  private static final int LOG_TAIL_BYTES = 8 * 1024 * 1024;
+
+  /** With eight shards, at most an eighth of the heap, and of what the JVM allows outside it. */
+  private static final long LOG_TAIL_BYTES =
+      Math.min(24L << 20, Runtime.getRuntime().maxMemory() / 64);
 
   /**
    * What all of a node's shards share.
@@ -47,6 +51,7 @@ final class Shard {
       NodeEvents events,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
       BooleanSupplier pullsAreHeld,
+      PeerProbe peers,
       Standing standing,
       Verifier verifier,
       KnownRevocations revocations,
@@ -77,7 +82,7 @@ final class Shard {
     this.disk = new GroupCommit(engine, syncer, loop);
     this.leases = new Leases(loop, host.events);
     this.contexts = new ReceiptContexts(host.revocations);
-    this.watchers = new Watchers(loop, disk);
+    this.watchers = new Watchers(loop, disk, new StandbyPushes(loop, host.peers));
     this.reservations = new Reservations(loop);
     this.slowLane = new SlowLane(loop);
     this.pulls = new PullQueue(loop, () -> slowLane.isEmpty() && !host.pullsAreHeld.getAsBoolean());
@@ -105,8 +110,8 @@ final class Shard {
   }
 
   /** The same for its share of a Read. */
-  void offer(Frame read, Consumer<Frame.Builder> reply, JointAnswer answer) {
-    if (!lanes.offer(read, () -> read(read, reply, answer))) {
+  void offer(Frame read, List<Ask> asks, DeviceReplies reply, JointAnswer answer) {
+    if (!lanes.offer(read, () -> read(read, asks, reply, answer))) {
       refuseBusy(reply);
       answer.add(List.of());
     }
@@ -116,12 +121,12 @@ final class Shard {
     reply.accept(Wire.busy("the server is overloaded", BUSY_RETRY_MILLIS));
   }
 
-  private void read(Frame frame, Consumer<Frame.Builder> reply, JointAnswer answer) {
+  private void read(Frame frame, List<Ask> asks, DeviceReplies reply, JointAnswer answer) {
     deviceRequests++;
     refusing(
         () ->
             new Reads(this, standingDevice(frame), frame, answer.idsPerShard, reply)
-                .answer(answer::add),
+                .answer(asks, answer::add),
         refusal -> {
           reply.accept(refusal);
           answer.add(List.of());

@@ -3,6 +3,7 @@ package org.blindrelay.simulation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.BackOff;
@@ -118,6 +119,21 @@ final class BackgroundRun implements Background.Host {
           result -> {
             interrupt = () -> {};
             ending.ended(result.asOf(), result.currentAsOf(), result.problems());
+          });
+    }
+
+    @Override
+    public void syncPartly(boolean confirmPushes, Consumer<Boolean> done) {
+      interrupt = () -> done.accept(false);
+      if (!isOpen()) {
+        interrupt.run();
+        return;
+      }
+      uplink.syncPartly(
+          confirmPushes,
+          sufficed -> {
+            interrupt = () -> {};
+            done.accept(sufficed);
           });
     }
 
