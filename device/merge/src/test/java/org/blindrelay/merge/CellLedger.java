@@ -139,7 +139,9 @@ final class CellLedger {
   private static boolean wasRemovedFromEachCopy(String cell, List<Act> last) {
     return last.size() > 1
         && last.stream().allMatch(act -> act.thinnedCopies(cell))
-        && last.stream().mapToInt(act -> act.was.get(cell).size() - act.wrote.get(cell).size()).sum()
+        && last.stream()
+                .mapToInt(act -> act.was.get(cell).size() - act.wrote.get(cell).size())
+                .sum()
             >= last.stream().mapToInt(act -> act.was.get(cell).size()).min().orElseThrow();
   }
 

@@ -32,9 +32,8 @@ import org.blindrelay.store.StoreException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -118,7 +117,8 @@ class RocksUpkeepTest {
 
   @ParameterizedTest
   @EnumSource(names = {"GUARD", "GUARD_V0_4"})
-  void copyingAStoreOfAnEarlierReleaseShutsThatOutOfNeither(Family firstUnknown) throws RocksDBException {
+  void copyingAStoreOfAnEarlierReleaseShutsThatOutOfNeither(Family firstUnknown)
+      throws RocksDBException {
     Path data = dir.resolve("data");
     try (RocksEngine engine = open()) {
       put(engine, 0, 10);
