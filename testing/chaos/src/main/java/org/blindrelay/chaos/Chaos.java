@@ -79,19 +79,18 @@ public final class Chaos {
       faults.backUpAll();
       try (Placements unusedPlacements = moves ? new Placements(clusterDir(), record) : null;
           Operator operator = new Operator(clusterDir())) {
-        Reshaping reshaping =
-            moves
-                ? new Reshaping(cluster, operator, faults, record, new Random(~seed), progress)
-                : null;
-        Schedule schedule = new Schedule(faults, reshaping, random, progress);
-        load.during(
-            random.nextLong(),
+        Runnable strike =
             () -> {
-              if (outage) {
+              if (outage) { // First, since the moves would replace its dead node before any fence.
                 new Outage(faults, operator, progress).run(new Random(seed));
               }
-              schedule.run(faultCount);
-            });
+              Reshaping reshaping =
+                  moves
+                      ? new Reshaping(cluster, operator, faults, record, new Random(~seed), progress)
+                      : null;
+              new Schedule(faults, reshaping, random, progress).run(faultCount);
+            };
+        load.during(random.nextLong(), strike);
       }
       if (finish(load, audit) && moves) {
         try (Absence absence = load.absence(random)) {
