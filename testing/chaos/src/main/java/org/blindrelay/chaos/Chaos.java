@@ -86,7 +86,8 @@ public final class Chaos {
               }
               Reshaping reshaping =
                   moves
-                      ? new Reshaping(cluster, operator, faults, record, new Random(~seed), progress)
+                      ? new Reshaping(
+                          cluster, operator, faults, record, new Random(~seed), progress)
                       : null;
               new Schedule(faults, reshaping, random, progress).run(faultCount);
             };
