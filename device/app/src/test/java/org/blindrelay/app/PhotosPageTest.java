@@ -1,17 +1,17 @@
 package org.blindrelay.app;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import java.io.ByteArrayOutputStream;
-import org.blindrelay.client.AttachmentPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
 import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import javax.imageio.ImageIO;
+import org.blindrelay.client.AttachmentPolicy;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 
@@ -43,13 +43,16 @@ class PhotosPageTest extends OpenSurvey {
     browser.find("dialog option[value=pinned]").click();
     browser.screenshot("photo-storage");
 
-    eventually(() -> assertThat(ship.ours(SURVEY).attachmentPolicy()).isEqualTo(AttachmentPolicy.PINNED));
+    eventually(
+        () -> assertThat(ship.ours(SURVEY).attachmentPolicy()).isEqualTo(AttachmentPolicy.PINNED));
     ship.meet();
     awaitPictureOf("640");
   }
 
   private void awaitPictureOf(String width) {
-    eventually(() -> assertThat(browser.find(".photo img").getDomProperty("naturalWidth")).isEqualTo(width));
+    eventually(
+        () ->
+            assertThat(browser.find(".photo img").getDomProperty("naturalWidth")).isEqualTo(width));
   }
 
   private static byte[] picture(int width) throws IOException {

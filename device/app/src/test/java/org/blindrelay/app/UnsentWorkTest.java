@@ -119,7 +119,8 @@ class UnsentWorkTest extends OpenSurvey {
     ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
     ship.meet();
 
-    eventually(() -> assertThat(browser.driver.findElements(By.cssSelector(".unsent-warning"))).isEmpty());
+    eventually(
+        () -> assertThat(browser.driver.findElements(By.cssSelector(".unsent-warning"))).isEmpty());
     assertThat(ship.ours(SURVEY).json()).contains("defect");
   }
 

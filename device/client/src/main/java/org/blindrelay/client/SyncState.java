@@ -58,7 +58,8 @@ public record SyncState(
           case CLOSED -> "Not syncing.";
         };
     if (unackedChanges == 0) {
-      String files = unackedAttachments == 1 ? "1 attachment is" : unackedAttachments + " attachments are";
+      String files =
+          unackedAttachments == 1 ? "1 attachment is" : unackedAttachments + " attachments are";
       return unackedAttachments == 0 ? doing : doing + " The text is saved, but " + files + " not.";
     }
     String count = unackedChanges == 1 ? "1 change is" : unackedChanges + " changes are";

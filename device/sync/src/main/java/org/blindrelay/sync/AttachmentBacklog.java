@@ -1,11 +1,11 @@
 package org.blindrelay.sync;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.sync.Outbox.Entry;
@@ -51,7 +51,9 @@ final class AttachmentBacklog {
     if (!outbox.urgent().equals(sortedFor)) {
       if (sortedFor != null) {
         // The urgent ones may be newer than this round.
-        outbox.entries().stream().filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT && entry.isToBeSent()).forEach(this::add);
+        outbox.entries().stream()
+            .filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT && entry.isToBeSent())
+            .forEach(this::add);
       }
       sortedFor = outbox.urgent();
       List<Entry> sorted = outbox.inOrderOfUpload(waiting);

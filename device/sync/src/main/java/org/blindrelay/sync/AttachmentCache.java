@@ -1,12 +1,11 @@
 package org.blindrelay.sync;
 
-import java.util.LinkedHashSet;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -187,7 +186,8 @@ public final class AttachmentCache {
   /**
    * Decides on wanted attachments, and returns those to fetch, in order.
    *
-   * @param chosenBefore the ids for which this sync need not read the documents again; it is added to
+   * @param chosenBefore the ids for which this sync need not read the documents again; it is added
+   *     to
    */
   List<Row> choose(List<Row> wanted, SyncHost host, Set<Hash> chosenBefore) {
     long budget = budget();
@@ -201,9 +201,10 @@ public final class AttachmentCache {
       if ((policy == Policy.ON_DEMAND && !row.isPreview())
           || (policy != Policy.PINNED && row.bytes() > budget)) {
         left.add(row);
-      } else if (!chosenBefore.contains(row.id()) && !shown
-          .computeIfAbsent(place, at -> host.shownAttachments(at.space, at.document))
-          .test(row.content())) {
+      } else if (!chosenBefore.contains(row.id())
+          && !shown
+              .computeIfAbsent(place, at -> host.shownAttachments(at.space, at.document))
+              .test(row.content())) {
         index.move(row, State.UNUSED, false);
       } else {
         chosen.add(row);

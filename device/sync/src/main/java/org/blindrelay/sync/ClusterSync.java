@@ -372,8 +372,7 @@ public final class ClusterSync {
     written.retainAll(pending.stream().map(Entry::space).collect(toSet()));
     ClusterIntake intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     Prefetch prefetch =
-        new Prefetch(
-            round, intake, written, findings, () -> round.soon(() -> bulkMoved(round)));
+        new Prefetch(round, intake, written, findings, () -> round.soon(() -> bulkMoved(round)));
     Upload upload = send(round, pending, () -> round.soon(prefetch::stop));
     prefetch.start(keptUp.getAsBoolean() ? Set.of() : spaces, upload);
   }

@@ -1,11 +1,9 @@
 package org.blindrelay.simulation;
 
-import java.util.ArrayList;
-import org.blindrelay.format.Bundle;
-import org.blindrelay.wire.Put;
-import com.google.protobuf.ByteString;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +11,10 @@ import java.util.Set;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.internal.Membership;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.wire.Put;
 
 /** The administrator's removals, demotions and admissions, and which edits each must keep. */
 final class CrewChanges {
@@ -62,7 +62,10 @@ final class CrewChanges {
         });
   }
 
-  /** For some seconds the administrator's records reach the cluster, but no bundle or attachment does. */
+  /**
+   * For some seconds the administrator's records reach the cluster, but no bundle or attachment
+   * does.
+   */
   void breakOffUploads(Tablet admin) {
     long until = world.endOfFault(SECOND, 10 * SECOND);
     world.network.tap(
@@ -76,7 +79,9 @@ final class CrewChanges {
           }
           world.note("a remover's upload breaks off", admin);
           Put.Builder rest = frame.getPut().toBuilder().clearItems().addAllItems(others);
-          return rest.getPartsCount() > 0 ? List.of() : List.of(frame.toBuilder().setPut(rest).build());
+          return rest.getPartsCount() > 0
+              ? List.of()
+              : List.of(frame.toBuilder().setPut(rest).build());
         });
   }
 }

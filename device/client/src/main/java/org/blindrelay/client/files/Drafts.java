@@ -1,19 +1,22 @@
 package org.blindrelay.client.files;
 
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.Set;
-import java.nio.file.Files;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Names sync files until they are whole. Each writer locks its draft, so one that is not locked is abandoned. */
+/**
+ * Names sync files until they are whole. Each writer locks its draft, so one that is not locked is
+ * abandoned.
+ */
 final class Drafts {
   private static final String SUFFIX = ".partial";
   private static final String GLOB = "????????-????-????-????-????????????" + SUFFIX;

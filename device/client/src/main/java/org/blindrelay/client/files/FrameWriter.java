@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.blindrelay.client.internal.PrivateFiles;
 import org.blindrelay.format.BlindrelayException;

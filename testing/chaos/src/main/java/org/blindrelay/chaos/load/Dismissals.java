@@ -8,8 +8,9 @@ import org.blindrelay.chaos.load.Reports.Copy;
 
 /**
  * Ends of a guest's grant that chance alone seldom brings about. The guest has an edit acked. Then
- * the administrator demotes it without having synced. Or it takes the guest's next edits and a photo by peer sync and removes it, but does not get them all to the cluster. Another member then syncs
- * and reads.
+ * the administrator demotes it without having synced. Or it takes the guest's next edits and a
+ * photo by peer sync and removes it, but does not get them all to the cluster. Another member then
+ * syncs and reads.
  */
 final class Dismissals {
   private static final Duration SYNC_LIMIT = Duration.ofSeconds(1);
