@@ -172,8 +172,6 @@ class RevocationStoriesTest {
     revokeAnnaWithoutRemovingHer();
     quay.edit(quay.anna, space, 1);
     quay.meet(quay.anna, quay.ben);
-    long late = Quay.core(quay.anna).status().unackedChanges(); // She may edit as they meet.
-
     quay.upToDate(quay.ben);
 
     for (int i = 0; i < empty.size(); i++) {
@@ -182,7 +180,7 @@ class RevocationStoriesTest {
       quay.awaitVoting();
     }
     quay.upToDate(quay.admin);
-    assertThat(Quay.core(quay.admin).status().heldChanges()).isPositive().isEqualTo(late);
+    assertThat(Quay.core(quay.admin).status().heldChanges()).isEqualTo(1);
   }
 
   @Test
