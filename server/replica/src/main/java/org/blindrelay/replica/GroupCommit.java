@@ -1,16 +1,20 @@
 package org.blindrelay.replica;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 
 /**
- * A shard's view of the disk. Writes go through at once, and every reply made after one waits for
- * an fsync, so nothing is shown that a power cut could take back. The shard works on during the
+ * A shard's view of the disk. Writes go through at once, and every reply that may show one waits
+ * for an fsync, so nothing is shown that a power cut could take back. The shard works on during the
  * fsync, so a task that waited may find later writes: what it then shows must wait again.
  */
 final class GroupCommit extends ForwardingEngine {
@@ -21,11 +25,27 @@ final class GroupCommit extends ForwardingEngine {
    */
   private static final int MAX_AHEAD_MILLIS = 250;
 
-  private record Waiting(long writes, Runnable task) {}
+  private record Waiting(long writes, long number, Runnable task) implements Comparable<Waiting> {
+    @Override
+    public int compareTo(Waiting other) {
+      return writes == other.writes
+          ? Long.compare(number, other.number)
+          : Long.compare(writes, other.writes);
+    }
+  }
 
   private final DiskSyncer syncer;
   private final Loop loop;
-  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final Queue<Waiting> waiting = new PriorityQueue<>();
+  private long lastNumber;
+
+  /** The count of each space's last upload, until that is fsynced. */
+  private final Map<Hash, Long> lastUploads = new HashMap<>();
+
+  /** The count of the last other write. Any reply may show those. */
+  private long lastShared;
+
+  private @Nullable Hash uploadingTo;
 
   /** Counts of this shard's writes: those made, and those fsynced. */
   private final AtomicLong written = new AtomicLong();
@@ -48,8 +68,31 @@ final class GroupCommit extends ForwardingEngine {
 
   /** Runs a task once all that this shard has written is fsynced. Tasks keep their order. */
   void whenDurable(Runnable task) {
-    if (written.get() > released) {
-      waiting.add(new Waiting(written.get(), task));
+    await(written.get(), task);
+  }
+
+  /** The same for a task that shows only these spaces, and so waits for no upload to another. */
+  void whenDurable(Collection<Hash> spaces, Runnable task) {
+    long writes = lastShared;
+    for (Hash space : spaces) {
+      writes = Math.max(writes, lastUploads.getOrDefault(space, 0L));
+    }
+    await(writes, task);
+  }
+
+  /** Runs work whose writes change nothing that a device is shown of any other space. */
+  void uploadTo(Hash space, Runnable work) {
+    uploadingTo = space;
+    try {
+      work.run();
+    } finally {
+      uploadingTo = null;
+    }
+  }
+
+  private void await(long writes, Runnable task) {
+    if (writes > released) {
+      waiting.add(new Waiting(writes, ++lastNumber, task));
       if (asked && loop.nowMillis() - askedAtMillis > MAX_AHEAD_MILLIS) {
         sync();
       }
@@ -60,7 +103,10 @@ final class GroupCommit extends ForwardingEngine {
 
   /** Runs the tasks whose wait is over, and asks for the next fsync. Call it between requests. */
   void advance() {
-    released = durable;
+    if (released != durable) {
+      released = durable;
+      lastUploads.values().removeIf(writes -> writes <= released);
+    }
     while (!waiting.isEmpty() && waiting.element().writes <= released) {
       waiting.remove().task.run();
     }
@@ -83,7 +129,16 @@ final class GroupCommit extends ForwardingEngine {
   @Override
   public void write(Batch batch) {
     super.write(batch);
-    if (!batch.isRecomputable() && written.getAndIncrement() == released) {
+    if (batch.isRecomputable()) {
+      return;
+    }
+    long count = written.incrementAndGet();
+    if (uploadingTo == null) {
+      lastShared = count;
+    } else {
+      lastUploads.put(uploadingTo, count);
+    }
+    if (count == released + 1) {
       loop.execute(this::advance);
     }
   }

@@ -71,9 +71,11 @@ final class Reads {
       shard.host.engine().leased(lease);
     }
     shard.disk.whenDurable(
+        shown.keySet(),
         () -> {
           List<JointAnswer.Entry> now = vouch();
-          shard.disk.whenDurable(() -> vouched.accept(now)); // Incarnations may have risen since.
+          // Incarnations may have risen since.
+          shard.disk.whenDurable(List.of(), () -> vouched.accept(now));
         });
   }
 

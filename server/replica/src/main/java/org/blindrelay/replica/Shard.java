@@ -199,7 +199,8 @@ final class Shard {
         // It would take a late item for an early one.
         throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
       } else if (frame.hasPut()) {
-        new Writes(replica(spaceOf(frame)), device, frame.getPut(), reply).accept();
+        Hash space = spaceOf(frame);
+        disk.uploadTo(space, new Writes(replica(space), device, frame.getPut(), reply)::accept);
       } else if (frame.hasLocate() && !replica(spaceOf(frame)).isVoting()) {
         // A reader takes any two lists to name all that was acked.
         throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.ManualLoop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -12,6 +13,9 @@ import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
 
 class GroupCommitTest {
+  private static final Hash QUIET = Hash.ZERO;
+  private static final Hash BUSY = Hash.of(new byte[1]);
+
   private final ManualLoop shard = new ManualLoop();
   private final ManualLoop disk = new ManualLoop();
   private final List<String> events = new ArrayList<>();
@@ -52,6 +56,39 @@ class GroupCommitTest {
     duringFsync = () -> write(commit, "during");
     settle();
     assertThat(events).containsExactly("fsync", "before", "fsync", "during", "shown");
+  }
+
+  @Test
+  void anAnswerWaitsOnlyForUploadsToItsOwnSpaces() {
+    commit.uploadTo(BUSY, () -> write(commit, "receipt"));
+    commit.whenDurable(List.of(QUIET, BUSY), () -> events.add("both"));
+    commit.whenDurable(List.of(QUIET), () -> events.add("quiet"));
+    duringFsync =
+        () -> {
+          commit.uploadTo(QUIET, () -> write(commit, "later receipt"));
+          commit.whenDurable(List.of(QUIET), () -> events.add("no longer quiet"));
+          commit.whenDurable(List.of(BUSY), () -> events.add("busy"));
+        };
+    settle();
+    assertThat(events)
+        .containsExactly(
+            "quiet",
+            "fsync",
+            "receipt",
+            "both",
+            "busy",
+            "fsync",
+            "later receipt",
+            "no longer quiet");
+  }
+
+  @Test
+  void everyAnswerWaitsForAWriteThatIsNoUpload() {
+    commit.uploadTo(BUSY, () -> {});
+    write(commit, "incarnation");
+    commit.whenDurable(List.of(QUIET), () -> events.add("answer"));
+    settle();
+    assertThat(events).containsExactly("fsync", "incarnation", "answer");
   }
 
   @Test
