@@ -3,6 +3,7 @@ package org.blindrelay.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.ManualLoop;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class GroupCommitTest {
   private static final Hash QUIET = Hash.ZERO;
-  private static final Hash BUSY = Hash.of(new byte[1]);
+  private static final Hash BUSY = Hash.fromBytes(Arrays.copyOf(new byte[] {1}, Hash.BYTES));
 
   private final ManualLoop shard = new ManualLoop();
   private final ManualLoop disk = new ManualLoop();

@@ -8,6 +8,8 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
@@ -66,23 +68,33 @@ class BackgroundStoriesTest {
   /** The other two never get the upload, nor hear of it from the first. */
   @Test
   void aPushThatOneReplicaAloneHasIsNotSavedAndStartsASync() {
-    for (Server only : quay.world.servers) {
-      quay.loses =
-          (from, frame) ->
-              (frame.hasPut() || frame.hasObjects())
-                  && quay.world.tabletOf(from.other().program()) == null
-                  && quay.world.tabletOf(from.program()) == null
-                  && !from.other().program().equals(only.program());
-      quay.edit(quay.ben, space, 1);
-      Uplink.sync(
-          quay.ben.run(), SyncOptions.defaults().withTimeout(Duration.ofMillis(300)), r -> {});
-      if (quay.scheduler.await(SECOND / 2, () -> items(quay.anna) == items(quay.ben))) {
-        break;
-      }
-    }
-    assertThat(items(quay.anna)).isEqualTo(items(quay.ben));
+    Server only = serverThatPushesToAnna();
+    quay.loses =
+        (from, frame) ->
+            (frame.hasPut() || frame.hasObjects())
+                && quay.world.tabletOf(from.other().program()) == null
+                && quay.world.tabletOf(from.program()) == null
+                && !from.other().program().equals(only.program());
+    quay.edit(quay.ben, space, 1);
+    Uplink.sync(
+        quay.ben.run(), SyncOptions.defaults().withTimeout(Duration.ofMillis(300)), r -> {});
+    assertThat(quay.scheduler.await(SECOND / 2, () -> items(quay.anna) == items(quay.ben)))
+        .isTrue();
     assertThat(core(quay.anna).status().unackedChanges()).isPositive();
     await(SECOND, State.RENEWING);
+  }
+
+  private Server serverThatPushesToAnna() {
+    List<Integer> nodes = new ArrayList<>();
+    quay.loses =
+        (from, frame) ->
+            frame.hasPush() && Quay.sends(quay.anna, from.other()) && !nodes.add(frame.getNode());
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(10 * SECOND);
+    assertThat(anna.status().state()).isEqualTo(State.UP_TO_DATE);
+    assertThat(core(quay.anna).status().unackedChanges()).isZero();
+    return quay.world.servers.get(nodes.get(0));
   }
 
   private Document report(Tablet tablet) {
