@@ -11,6 +11,7 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's view of the disk. Writes go through at once, and every reply that may show one waits
