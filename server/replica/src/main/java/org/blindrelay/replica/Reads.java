@@ -3,9 +3,11 @@ package org.blindrelay.replica;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -64,7 +66,7 @@ final class Reads {
     if (read.getWatch()) {
       Map<Hash, Boolean> watched = new LinkedHashMap<>();
       entries.forEach(one -> watched.put(Wire.hash(one.ask.getSpace()), !one.ask.getUnwatched()));
-      shard.watchers.watch(request, device, watched, reply);
+      shard.watchers.watch(request, device, watched, firstPath(), reply);
     }
     if (lease > 0 && !entries.isEmpty()) {
       shard.leases.take(device, read.getNonce(), shown, lease);
@@ -77,6 +79,16 @@ final class Reads {
           // Incarnations may have risen since.
           shard.disk.whenDurable(List.of(), () -> vouched.accept(now));
         });
+  }
+
+  /** For a standby link, the nodes that may carry the first link's pushes. Otherwise none. */
+  private Set<Integer> firstPath() {
+    Set<Integer> nodes = new HashSet<>();
+    if (read.hasStandbyFor()) {
+      nodes.add(read.getStandbyFor());
+      entries.forEach(one -> nodes.addAll(one.replica.quorums().members()));
+    }
+    return nodes;
   }
 
   private void refuse(Ask ask, Frame.Builder refusal) {

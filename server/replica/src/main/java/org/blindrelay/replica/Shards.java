@@ -77,7 +77,8 @@ public final class Shards {
   public void open(
       MarkedEngine engine,
       BiConsumer<Integer, Frame.Builder> sendToPeer,
-      BooleanSupplier pullsAreHeld) {
+      BooleanSupplier pullsAreHeld,
+      PeerProbe peers) {
     long process = environment.random().nextLong();
     Shard.Host host =
         new Shard.Host(
@@ -87,6 +88,7 @@ public final class Shards {
             environment.events(),
             sendToPeer,
             pullsAreHeld,
+            peers,
             standing,
             verifier,
             revocations,
