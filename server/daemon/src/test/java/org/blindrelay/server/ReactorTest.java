@@ -120,6 +120,63 @@ class ReactorTest {
     assertThat(await(done)).isEqualTo(true);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aBusyNodeSyncsAndWritesOnceInEachRound(int cores) throws Exception {
+    Reactor reactor = start(cores);
+    hearForEver(reactor, RecentDevices.MANY);
+    ThreadLoop disk = new ThreadLoop("disk");
+    try {
+      assertThat(millisForChain(reactor::write, 20)).isGreaterThan(150);
+      assertThat(millisForChain(reactor.inRounds(disk), 20)).isGreaterThan(150);
+    } finally {
+      disk.stop();
+    }
+  }
+
+  @Test
+  void aFewDevicesWaitForNoRoundHoweverMuchTheyAsk() throws Exception {
+    Reactor reactor = start(1);
+    hearForEver(reactor, RecentDevices.MANY - 1);
+    assertThat(millisForChain(reactor::write, 1000)).isLessThan(5000);
+  }
+
+  @Test
+  void aDiskThatHangsHoldsUpNoRound() throws Exception {
+    Reactor reactor = start(1);
+    hearForEver(reactor, RecentDevices.MANY);
+    ThreadLoop disk = new ThreadLoop("disk");
+    reactor.inRounds(disk).execute(done::join);
+    passThroughEverything(reactor);
+    assertThat(await(done)).isEqualTo(true);
+    disk.stop();
+  }
+
+  @Test
+  void aNodeIsQuietAgainSoonAfterItsDevicesHaveGone() {
+    RecentDevices devices = new RecentDevices();
+    IntStream.range(0, RecentDevices.MANY).forEach(devices::add);
+    assertThat(devices.areMany(RecentDevices.WINDOW_MILLIS)).isTrue();
+    assertThat(devices.areMany(2 * RecentDevices.WINDOW_MILLIS)).isFalse();
+  }
+
+  private static void hearForEver(Reactor reactor, int devices) {
+    reactor.execute(
+        () -> {
+          IntStream.range(0, devices).forEach(reactor::heardFrom);
+          hearForEver(reactor, devices);
+        });
+  }
+
+  /** Each task is queued once the one before has run. */
+  private static long millisForChain(Executor executor, int tasks) throws Exception {
+    long start = Alarms.nowMillis();
+    for (int i = 0; i < tasks; i++) {
+      await(CompletableFuture.supplyAsync(() -> true, executor));
+    }
+    return Alarms.nowMillis() - start;
+  }
+
   private void passThroughEverything(Reactor reactor) {
     Loop loop = reactor.newLoop();
     Runnable write = () -> reactor.write(() -> done.complete(true));

@@ -13,8 +13,11 @@ final class Heartbeats {
   private static final int SYNCING_MILLIS = 100;
   private static final int SLOWEST_MILLIS = 1000;
 
-  /** An online device that starts a sync turns to its other link after 40 ms of silence. */
-  private static final int WAKING_MILLIS = 20;
+  /**
+   * An online device that starts a sync turns to its other link after 40 ms of silence. A busy
+   * node's rounds add up to 25 ms to this.
+   */
+  private static final int WAKING_MILLIS = 15;
 
   private static final int MAX_ASKED_MILLIS = 60_000;
 
