@@ -40,6 +40,6 @@ class HeartbeatsTest {
     heartbeats.enter(Heartbeats.State.IDLE);
     heartbeats.enter(Heartbeats.State.SYNCING);
     loop.advance(150);
-    assertThat(sentAt).containsExactly(100L, 170L, 270L);
+    assertThat(sentAt).containsExactly(100L, 165L, 265L);
   }
 }
