@@ -87,3 +87,8 @@ for a link for later ones, and now compares only frames of one socket.
 | `in-sync-with-an-unfenced-peer` | 1 |
 | `vote-unregistered` | 4 |
 | `registrations-ignored` | 67 |
+
+With none planted, 600 seeds from 200,000,040 passed at 60aafb5b. They had 1,356 fences, 99 starts from one peer (6 of them during a move), and 514 times the operator's word.
+
+`chaos --outage --moves --nodes 5 --seed 7` first failed by the test's own fault: `--moves` replaces a dead node within seconds, so the fence that it waited for never came. With the outage put first, and six faults, it found no violation in 1,990 syncs.
+A tablet of 0.3.0 saved an edit and got up to date on three nodes, of which one was fenced and another had rebooted.
