@@ -72,3 +72,58 @@ to 70), a first read took 1.71 s (4.6) against 1.56 s (3.8), and `doc history` 2
 - **A status with 5,000 unacked bundles** reads the whole outbox. One scan of the log now replaces a lookup
   for each entry, but the gain is within the noise: 21 and 27 ms before, and from 11 to 28 ms after. A cache
   would have to follow every write and every failed one, and a stale one could say "saved" falsely.
+
+## Long reports and bulk work
+
+A study of a32073fe (its figures are not my own) found the gaps below. Mine are the calling thread's CPU unless they say otherwise, on four cores of a
+machine at a load of 60 to 100.
+
+### The first list was quadratic in unacked bundles
+
+Each step of indexing read the whole outbox again. It now takes a new view only if the space has been written to. With 20,000 bundles, the study's 9.0 s
+became 0.56 s of wall time.
+
+### Conflicts after an edit
+
+The report has 100,000 changes by 20 authors, a text of some 800,000 characters without a full stop, and 783 conflicts. The study had 1.1 to 2.5 s for
+reading it through the local API after an edit of another field, and 1.0 to 1.6 s for listing it.
+
+| Change | Gain by itself |
+| --- | --- |
+| Keep a text's review until the text changes | `conflicts()` from 4.6 s to 120 ms |
+| Keep each text conflict's values and id; put only ids in the catalog's digest | Not measured alone |
+| Keep what the walk found under each top-level key. Looking for copies among a list's rows was 37% of a call. | Listing from about 150 ms of wall time to 54, and reading from about 265 to 116 |
+
+Reading misses its goal of 100 ms: the answer has 13 MB, since each outcome of a text conflict is the whole text. With a line end after each insertion it has 20 MB, and
+takes 225 ms. Sending only the passages would change the API, and was not done.
+
+**Still slow.** All this helps only while the text is untouched. The first listing of its conflicts in a process takes 5 to 12 s. A first read that must
+replay the history examines about 1,000 merges of 20 branches each:
+
+| Step | Without stops | With lines |
+| --- | --: | --: |
+| At first | Not run; 2.1 s at a tenth of the size | |
+| Find a change's line by a table (the search was 70% of it), and stop comparing a stopless passage at the second changed side | 85 s | 47 s |
+| Ask the branches about a sentence end only where they may differ | Not run | 35 s, with the same conflicts |
+
+Most of what is left is asking whether a version has a change. Each merge examines again nearly all that the merge before it did.
+
+### Bulk work
+
+100,000 reports, three runs side by side with f9c3d0b0, in seconds:
+
+| | f9c3d0b0 | Now | Ratio | The study's ratio |
+| --- | --- | --- | --: | --: |
+| Import | 10.4, 10.8, 10.6 | 13.4, 13.3, 13.7 | 1.27 | 1.6 |
+| First list | 6.9, 6.8, 6.8 | 8.2, 8.3, 8.2 | 1.21 | 1.7 |
+| Export | 5.8, 5.8, 5.7 | 4.4, 4.5, 4.0 | 0.75 | 1.4 |
+
+Two changes did it. Their ratios are from single runs at half the size, in the same order. Before them they were 1.43, 1.40 and 1.31.
+
+| Change | Ratios after it |
+| --- | --- |
+| Remember that a space has no row of some kind, and look up no document in a first pass | 1.43, 1.42, 1.13 |
+| Read the rows by topic in one scan, once searches have cost as much | 1.29, 1.17, 0.92 |
+
+Remembering only the last topic asked for, which the first row includes, showed no gain and was dropped. Half of the first list is now writing rows, each with its mirror and its check for a
+rotten key. Those guard against damage, and stay.
