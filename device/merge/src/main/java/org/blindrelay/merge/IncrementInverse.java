@@ -29,8 +29,10 @@ record IncrementInverse(long write, BigDecimal amount) implements Inverse {
         || !Json.isNumber(number.value())) {
       throw target.changed();
     }
-    target.steps().addSmall(edit -> edit.increment(target.pointer(), amount));
     String sum = ExactNumber.format(numberIn(number).add(amount));
-    return new Scalar(number.writes(), Value.number(sum).toJson());
+    Scalar result = new Scalar(number.writes(), Value.number(sum).toJson());
+    // A decrement would also come off a figure that someone else writes meanwhile.
+    target.steps().set(target.pointer(), result);
+    return result;
   }
 }
