@@ -13,6 +13,8 @@ final class UsageMeter {
   /** A few milliseconds' work. */
   private static final int BODIES_PER_STEP = 4096;
 
+  private static final int BODIES_PER_STEP_IN_A_RUSH = 512;
+
   /** Roughly what a body's rows take in the index. */
   private static final int INDEX_BYTES_PER_BODY = 200;
 
@@ -47,7 +49,7 @@ final class UsageMeter {
       }
       partitionsLeft.addAll(Store.namespaces(engine));
     }
-    bodiesLeft = BODIES_PER_STEP;
+    bodiesLeft = engine.isInRush() ? BODIES_PER_STEP_IN_A_RUSH : BODIES_PER_STEP;
     while (bodiesLeft > 0 && !partitionsLeft.isEmpty()) {
       measure(partitionsLeft.element());
     }

@@ -26,6 +26,7 @@ final class Compactions implements Closeable {
       Executors.newSingleThreadScheduledExecutor(Upkeep.daemons("compactions"));
   private long seenBytes;
   private long calmSeconds;
+  private volatile boolean inRush;
 
   /** An index opens with none running, since a node that starts may be in a storm. */
   private boolean allowed;
@@ -43,10 +44,15 @@ final class Compactions implements Closeable {
     thread.scheduleWithFixedDelay(this::everySecond, 1, 1, TimeUnit.SECONDS);
   }
 
+  boolean isInRush() {
+    return inRush;
+  }
+
   void everySecond() {
     long bytes = bytesWritten.getAsLong();
     calmSeconds = bytes - seenBytes < RUSH_BYTES_PER_SECOND ? calmSeconds + 1 : 0;
     seenBytes = bytes;
+    inRush = calmSeconds == 0;
     try {
       boolean due =
           calmSeconds >= LULL_SECONDS

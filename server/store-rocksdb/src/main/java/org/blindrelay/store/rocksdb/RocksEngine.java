@@ -54,6 +54,7 @@ public final class RocksEngine implements Engine {
   private final Deque<Closeable> opened = new ArrayDeque<>();
   private final RocksIndex index;
   private final SegmentLog log;
+  private final Compactions compactions;
   private final Upkeep upkeep;
   private final long lostRows;
   private final Object writeLock = new Object();
@@ -87,7 +88,8 @@ public final class RocksEngine implements Engine {
       int next = Math.max(indexed.segment(), segments.lastNumber()) + 1;
       log = own(new SegmentLog(segments, mark, next, replay.rows()));
       index.follow(log);
-      own(new Compactions(index, bytesWritten::get)).start();
+      compactions = own(new Compactions(index, bytesWritten::get));
+      compactions.start();
       upkeep = own(new Upkeep(index, segments, indexed.segment(), surroundings.freeBytes));
       if (segments.between(indexed.segment(), next).size() > MAX_REPLAYED_SEGMENTS) {
         upkeep.retireBefore(next);
@@ -272,6 +274,11 @@ public final class RocksEngine implements Engine {
   /** Makes a new directory on the same disk, of hard links, that holds the store as it is now. */
   public void checkpoint(Path to) {
     attempt(() -> upkeep.checkpoint(to.toAbsolutePath(), log, this::seal));
+  }
+
+  /** Whether it was written at a storm's rate in the last second. */
+  public boolean isInRush() {
+    return compactions.isInRush();
   }
 
   /** How many bodies have been deleted since it was opened. */
