@@ -1,7 +1,7 @@
 # One node. Build it in the unpacked release archive: docker build -f deploy/Dockerfile .
 FROM eclipse-temurin:17-jre
 COPY blindrelay LICENSE /opt/blindrelay/
-COPY lib /opt/blindrelay/lib
+COPY lib/blindrelay-server.jar lib/jvm.options lib/compiler.json /opt/blindrelay/lib/
 COPY third-party /opt/blindrelay/third-party
 COPY deploy/start-node /opt/blindrelay/
 ENV PATH=/opt/blindrelay:$PATH

@@ -7,7 +7,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.server.SupersededException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -110,9 +109,6 @@ final class Exit {
     }
     if (trace) {
       e.printStackTrace(Output.ERRORS);
-    }
-    if (e instanceof SupersededException) {
-      return SupersededException.EXIT_STATUS;
     }
     return e instanceof UsageException ? USAGE : FAILED;
   }

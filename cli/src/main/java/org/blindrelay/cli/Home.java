@@ -6,26 +6,28 @@ import java.util.function.Function;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ScopeType;
+import picocli.CommandLine;
 
-/** The {@code --home} option, which every command inherits, and the device that lives there. */
-final class Home {
-  @Option(
-      names = "--home",
-      paramLabel = "DIR",
-      scope = ScopeType.INHERIT,
-      description = "The device's folder. Default: BLINDRELAY_HOME.")
-  @Nullable String option;
+/** The device that lives in the folder that {@code --home} names. */
+final class Home implements CommandLine.IFactory {
+  private final HomeOption option;
+
+  Home(HomeOption option) {
+    this.option = option;
+  }
 
   Path dir() {
-    String dir = option != null ? option : System.getenv("BLINDRELAY_HOME");
-    if (dir == null || dir.isEmpty()) {
-      throw new Exit.UsageException(
-          "which device? Name its folder with --home DIR, or set BLINDRELAY_HOME.");
+    return option.dir();
+  }
+
+  /** Makes a class that a group of commands lists, with this home if it takes one. */
+  @Override
+  public <T> T create(Class<T> type) throws Exception {
+    try {
+      return type.getDeclaredConstructor(Home.class).newInstance(this);
+    } catch (NoSuchMethodException e) {
+      return CommandLine.defaultFactory().create(type);
     }
-    return Path.of(dir);
   }
 
   /** Opens the device, which no other process can then open until it is closed. */

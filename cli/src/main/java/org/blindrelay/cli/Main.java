@@ -15,7 +15,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
-/** The entry point, and the list of commands. */
+/** The entry point of each jar. */
 @Command(
     name = "blindrelay",
     description = "An end-to-end encrypted, offline-first document database.",
@@ -40,7 +40,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    CompletableFuture<Void> loading = Preload.start(word(args, 0));
+    CompletableFuture<Void> loading = Commands.HAS_DEVICE ? Preload.start(word(args, 0)) : CompletableFuture.completedFuture(null);
     int status = run(args);
     loading.join();
     System.exit(status);
@@ -56,12 +56,12 @@ public final class Main {
    * no arguments, it has them all.
    */
   static CommandLine parser(String... args) {
-    Home home = new Home();
-    Factory factory = new Factory(home);
+    HomeOption home = new HomeOption();
+    IFactory factory = Commands.factory(home);
     CommandLine root = new CommandLine(new Main(), factory);
     root.addMixin("home", home);
     String word = word(args, 0);
-    List<Object> all = args.length == 1 && word.equals("--version") ? List.of() : commands(home);
+    List<Object> all = args.length == 1 && word.equals("--version") ? List.of() : Commands.all(home);
     for (Object command : meant(all, word)) {
       CommandLine group = new CommandLine(command, factory);
       if (args.length != 1 || !word.equals("--help")) {
@@ -105,53 +105,6 @@ public final class Main {
       verbs.sort(Comparator.comparing(Main::nameOf));
     }
     return verbs;
-  }
-
-  /** In the order of the help. */
-  private static List<Object> commands(Home home) {
-    return List.of(
-        new DemoCommand(),
-        new OrgCommand(home),
-        new DeviceCommand(home),
-        new SpaceCommand(home),
-        new PeopleCommand(home),
-        new RosterCommand(home),
-        new RecoveryCommand(home),
-        new DocCommand(home),
-        new ApproverCommand(home),
-        new FormCommand(home),
-        new CsvCommand(home),
-        new IndexCommand(home),
-        new QueryCommands.Find(home),
-        new QueryCommands.Search(home),
-        new QueryCommands.Feed(home),
-        new LinesCommands.Import(home),
-        new LinesCommands.Export(home),
-        new AppCommand(home),
-        new SyncCommand(home),
-        new PeerCommand(home),
-        new FileCommand(home),
-        new AttachmentsCommand(home),
-        new StatusCommand(home),
-        new ClusterCommand(),
-        new ServerCommand(),
-        new BackupCommand(),
-        new ChaosCommand(),
-        new FleetCommand(),
-        new BenchCommand(),
-        new CompletionCommand());
-  }
-
-  /** Makes the classes that a group lists, with the home if they take it. */
-  private record Factory(Home home) implements IFactory {
-    @Override
-    public <T> T create(Class<T> type) throws Exception {
-      try {
-        return type.getDeclaredConstructor(Home.class).newInstance(home);
-      } catch (NoSuchMethodException e) {
-        return CommandLine.defaultFactory().create(type);
-      }
-    }
   }
 
   static final class Version implements IVersionProvider {

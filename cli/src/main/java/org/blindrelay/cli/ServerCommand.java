@@ -1,13 +1,15 @@
 package org.blindrelay.cli;
 
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import org.blindrelay.server.ServerMain;
+import org.blindrelay.server.SupersededException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** One node, for a host's service manager to run. */
 @Command(name = "server", description = "Run one node in the foreground.")
-final class ServerCommand implements Runnable {
+final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--dir",
       required = true,
@@ -16,7 +18,13 @@ final class ServerCommand implements Runnable {
   Path dir;
 
   @Override
-  public void run() {
-    ServerMain.run(dir);
+  public Integer call() {
+    try {
+      ServerMain.run(dir);
+      return Exit.OK;
+    } catch (SupersededException e) {
+      Exit.complain(e.getMessage());
+      return SupersededException.EXIT_STATUS;
+    }
   }
 }

@@ -8,7 +8,7 @@ import java.nio.file.StandardCopyOption;
 import org.blindrelay.server.Disk;
 
 /**
- * A small stand-in for the repository: the real launcher, and an {@code mvn} that delivers the jar
+ * A small stand-in for the repository: the real launcher, and an {@code mvn} that delivers the jars
  * that this build has just packaged. Running Maven itself would rewrite the classes under test.
  */
 record Checkout(Path dir) {
@@ -19,7 +19,7 @@ record Checkout(Path dir) {
 
   private static Checkout shared;
 
-  static Checkout create(Path dir, Path jar) throws IOException {
+  static Checkout create(Path dir, Path jars) throws IOException {
     Checkout checkout = new Checkout(dir);
     Files.createDirectories(checkout.bin());
     Files.createDirectories(dir.resolve("cli/src/main"));
@@ -35,9 +35,9 @@ record Checkout(Path dir) {
         """
         #!/bin/sh
         echo built | tee -a builds
-        test ! -e broken && ln -sf '%s' cli/target/blindrelay.jar
+        test ! -e broken && ln -sf '%s'/blindrelay*.jar cli/target
         """
-            .formatted(jar));
+            .formatted(jars));
     if (!mvn.toFile().setExecutable(true)) {
       throw new IOException("cannot make " + mvn + " executable");
     }
@@ -51,7 +51,7 @@ record Checkout(Path dir) {
         Path dir = ROOT.resolve("cli/target/checkout-" + ProcessHandle.current().pid());
         Disk.deleteTree(dir);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> Disk.deleteTree(dir)));
-        shared = create(dir, ROOT.resolve("cli/target/blindrelay.jar"));
+        shared = create(dir, ROOT.resolve("cli/target"));
         Files.createDirectories(dir.resolve(NODE_OPTIONS).getParent());
         Files.createSymbolicLink(dir.resolve(NODE_OPTIONS), ROOT.resolve(NODE_OPTIONS));
         new Shell(shared, dir).ok("blindrelay --version");

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LauncherTest {
   @Test
   void buildsOnceWhenMissingOrStaleAndNeverRunsAStaleBuild(@TempDir Path dir) throws IOException {
-    Checkout checkout = Checkout.create(dir.resolve("a checkout"), jarThatGreets(dir));
+    Checkout checkout = Checkout.create(dir.resolve("a checkout"), jarsThatGreet(dir));
     Path builds = checkout.dir().resolve("builds");
     Shell shell = new Shell(checkout, dir);
     shell.ok("touch 'a checkout/cli/src/main/Old.java'");
@@ -45,7 +45,7 @@ class LauncherTest {
     private Greeter() {}
   }
 
-  private static Path jarThatGreets(Path dir) throws IOException {
+  private static Path jarsThatGreet(Path dir) throws IOException {
     Manifest manifest = new Manifest();
     Attributes attributes = manifest.getMainAttributes();
     attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
@@ -53,8 +53,9 @@ class LauncherTest {
     attributes.put(
         Attributes.Name.CLASS_PATH,
         Greeter.class.getProtectionDomain().getCodeSource().getLocation().toString());
-    Path jar = dir.resolve("greeter.jar");
-    new JarOutputStream(Files.newOutputStream(jar), manifest).close();
-    return jar;
+    for (String name : new String[] {"blindrelay", "blindrelay-server", "blindrelay-device"}) {
+      new JarOutputStream(Files.newOutputStream(dir.resolve(name + ".jar")), manifest).close();
+    }
+    return dir;
   }
 }

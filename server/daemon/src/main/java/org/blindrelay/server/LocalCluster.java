@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cluster on this machine's loopback, with a process for each node, and the faults that tests
  * inflict on it. All state is in its directory, so any process can open and control it.
- * Thread-safe.
+ * The faults of disks and links need the full jar. Thread-safe.
  */
 public final class LocalCluster {
   private static final String NOT_CAUGHT_UP = "has not caught up, which needs its peers";
@@ -101,7 +101,7 @@ public final class LocalCluster {
   private final Path dir;
   private final Options options;
   private volatile ClusterMap map;
-  private final Relays relays;
+  private final @Nullable Relays relays;
   private final List<NodeProcess> processes = new CopyOnWriteArrayList<>();
   private final Map<Integer, Inspector> inspectors = new ConcurrentHashMap<>();
 
@@ -109,7 +109,7 @@ public final class LocalCluster {
     this.dir = dir;
     this.options = options;
     this.map = ClusterMapJson.parse(Disk.read(dir.resolve(NodeDirectory.MAP_FILE)));
-    this.relays = new Relays(map);
+    this.relays = options.isolatable() ? new Relays(map) : null;
     addProcesses();
   }
 
@@ -326,7 +326,9 @@ public final class LocalCluster {
           stop(node);
           return node;
         });
-    relays.close();
+    if (relays != null) {
+      relays.close();
+    }
   }
 
   /** Stops a node gracefully, and returns once it has gone. */
@@ -385,14 +387,20 @@ public final class LocalCluster {
 
   /** Silently cuts a node off from the others, also across restarts. Devices still reach it. */
   public void isolate(int node) {
-    if (!options.isolatable()) {
-      throw new IllegalStateException("the cluster was not opened as isolatable");
-    }
-    relays.isolate(node);
+    relays().isolate(node);
   }
 
   public void rejoin(int node) {
-    relays.rejoin(node);
+    if (relays != null) {
+      relays.rejoin(node);
+    }
+  }
+
+  private Relays relays() {
+    if (relays == null) {
+      throw new IllegalStateException("the cluster was not opened as isolatable");
+    }
+    return relays;
   }
 
   /** The node's process id. Throws if it is down. */
@@ -522,7 +530,7 @@ public final class LocalCluster {
 
   private synchronized Path writeRoutes(int node) {
     Path file = directory(node).path().resolve("routes");
-    Disk.write(file, relays.routes(node, map));
+    Disk.write(file, relays().routes(node, map));
     return file;
   }
 

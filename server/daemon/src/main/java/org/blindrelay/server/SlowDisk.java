@@ -12,9 +12,9 @@ import org.blindrelay.store.ForwardingEngine;
  * While another file is there, fsyncs hang.
  */
 public final class SlowDisk extends ForwardingEngine {
-  private static final String PROPERTY = "blindrelay.slowableDisk";
+  static final String PROPERTY = "blindrelay.slowableDisk";
 
-  /** A node that is started without this never looks for the file. */
+  /** A node that is started without this never loads this class, which the server's jar lacks. */
   public static final String JVM_OPTION = "-D" + PROPERTY + "=true";
 
   static final String HUNG_FILE = "hung-disk";
@@ -28,8 +28,8 @@ public final class SlowDisk extends ForwardingEngine {
     this.file = file;
   }
 
-  static Engine ifAllowed(Engine engine, NodeDirectory node) {
-    return Boolean.getBoolean(PROPERTY) ? new SlowDisk(engine, file(node)) : engine;
+  static Engine around(Engine engine, NodeDirectory node) {
+    return new SlowDisk(engine, file(node));
   }
 
   static void set(NodeDirectory node, boolean slow) {

@@ -222,7 +222,7 @@ final class Supervisor implements Runnable, NodeEvents {
       NodeRun run =
           new NodeRun(
               config,
-              meters.timing(SlowDisk.ifAllowed(engine, directory)),
+              meters.timing(Boolean.getBoolean(SlowDisk.PROPERTY) ? SlowDisk.around(engine, directory) : engine),
               fsyncWatermark,
               dialer,
               reactor,
