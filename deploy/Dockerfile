@@ -1,4 +1,5 @@
-# One node. Build it in the unpacked release archive: docker build -f deploy/Dockerfile .
+# One node, with only the server's jar.
+# Build it in the unpacked release archive: docker build -f deploy/Dockerfile .
 FROM eclipse-temurin:17-jre
 COPY blindrelay LICENSE /opt/blindrelay/
 COPY lib/blindrelay-server.jar lib/jvm.options lib/compiler.json /opt/blindrelay/lib/

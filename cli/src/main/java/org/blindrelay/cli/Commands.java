@@ -22,35 +22,37 @@ final class Commands {
     }
     if (HAS_DEVICE) {
       Home home = new Home(option);
-      Collections.addAll(all,
-        new OrgCommand(home),
-        new DeviceCommand(home),
-        new SpaceCommand(home),
-        new PeopleCommand(home),
-        new RosterCommand(home),
-        new RecoveryCommand(home),
-        new DocCommand(home),
-        new ApproverCommand(home),
-        new FormCommand(home),
-        new CsvCommand(home),
-        new IndexCommand(home),
-        new QueryCommands.Find(home),
-        new QueryCommands.Search(home),
-        new QueryCommands.Feed(home),
-        new LinesCommands.Import(home),
-        new LinesCommands.Export(home),
-        new AppCommand(home),
-        new SyncCommand(home),
-        new PeerCommand(home),
-        new FileCommand(home),
-        new AttachmentsCommand(home),
-        new StatusCommand(home));
+      Collections.addAll(
+          all,
+          new OrgCommand(home),
+          new DeviceCommand(home),
+          new SpaceCommand(home),
+          new PeopleCommand(home),
+          new RosterCommand(home),
+          new RecoveryCommand(home),
+          new DocCommand(home),
+          new ApproverCommand(home),
+          new FormCommand(home),
+          new CsvCommand(home),
+          new IndexCommand(home),
+          new QueryCommands.Find(home),
+          new QueryCommands.Search(home),
+          new QueryCommands.Feed(home),
+          new LinesCommands.Import(home),
+          new LinesCommands.Export(home),
+          new AppCommand(home),
+          new SyncCommand(home),
+          new PeerCommand(home),
+          new FileCommand(home),
+          new AttachmentsCommand(home),
+          new StatusCommand(home));
     }
     if (HAS_SERVER) {
       Collections.addAll(all, new ClusterCommand(), new ServerCommand(), new BackupCommand());
     }
     if (HAS_TOOLING) {
-      Collections.addAll(all, new ChaosCommand(), new FleetCommand(), new BenchCommand(), new CompletionCommand());
+      Collections.addAll(
+          all, new ChaosCommand(), new FleetCommand(), new BenchCommand(), new CompletionCommand());
     }
     return all;
   }

@@ -1,9 +1,7 @@
 package org.blindrelay.cli;
 
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.blindrelay.access.Role;
@@ -15,11 +13,6 @@ import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
-import org.blindrelay.format.ClusterMap;
-import org.blindrelay.server.ClusterLayout;
-import org.blindrelay.server.Disk;
-import org.blindrelay.server.LocalCluster;
-import org.blindrelay.server.ServerMain;
 
 /** Does what everyday commands do, on two throw-away devices, for {@link StartupTraining}. */
 final class DeviceTraining {
@@ -47,11 +40,11 @@ final class DeviceTraining {
       tablet.syncWithPeer("127.0.0.1:" + server.port(), briefly);
       Preload.tls();
       if (Commands.HAS_SERVER) {
-      admin.connect(NodeTraining.start(dir.resolve("c"), admin.organizationJson()).clusterJson());
-      admin.sync(briefly);
+        admin.connect(NodeTraining.start(dir.resolve("c"), admin.organizationJson()).clusterJson());
+        admin.sync(briefly);
       } else {
         tablet.syncWithPeer("127.0.0.1:" + server.port(), briefly);
+      }
     }
   }
-}
 }

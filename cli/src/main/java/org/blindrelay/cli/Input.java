@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A file argument, or standard input if it is absent or "-". Text must be UTF-8. */
 final class Input implements AutoCloseable {
-  /** For a whole text, or for one line of a text that is read by line. */
-  static final int MAX_TEXT_BYTES = Json.MAX_TEXT_BYTES;
+  /**
+   * For a whole text, or for one line of a text that is read by line. The server's commands read
+   * only an organization's small file.
+   */
+  static final int MAX_TEXT_BYTES = Commands.HAS_DEVICE ? Json.MAX_TEXT_BYTES : 1 << 20;
 
   private static final String GIVEN_REPLACEMENTS = "blindrelay.givenReplacements";
 

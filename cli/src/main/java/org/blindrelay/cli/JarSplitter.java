@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The build's last step, which makes the server's jar and the device's from the full one. It deletes
- * entries from a copy, which is much quicker than compressing the libraries again.
+ * The build's last step, which makes the server's jar and the device's from the full one. It
+ * deletes entries from a copy, which is much quicker than compressing the libraries again.
  */
 final class JarSplitter {
   private JarSplitter() {}

@@ -40,7 +40,10 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    CompletableFuture<Void> loading = Commands.HAS_DEVICE ? Preload.start(word(args, 0)) : CompletableFuture.completedFuture(null);
+    CompletableFuture<Void> loading =
+        Commands.HAS_DEVICE
+            ? Preload.start(word(args, 0))
+            : CompletableFuture.completedFuture(null);
     int status = run(args);
     loading.join();
     System.exit(status);
@@ -61,7 +64,8 @@ public final class Main {
     CommandLine root = new CommandLine(new Main(), factory);
     root.addMixin("home", home);
     String word = word(args, 0);
-    List<Object> all = args.length == 1 && word.equals("--version") ? List.of() : Commands.all(home);
+    List<Object> all =
+        args.length == 1 && word.equals("--version") ? List.of() : Commands.all(home);
     for (Object command : meant(all, word)) {
       CommandLine group = new CommandLine(command, factory);
       if (args.length != 1 || !word.equals("--help")) {

@@ -1,29 +1,14 @@
 package org.blindrelay.cli;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.security.SecureRandom;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Organization;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
-import java.util.concurrent.locks.LockSupport;
-import org.blindrelay.client.Device;
-import org.blindrelay.client.DeviceOptions;
-import org.blindrelay.client.Filter;
-import org.blindrelay.client.Index;
-import org.blindrelay.client.PeerServer;
-import org.blindrelay.client.Query;
-import org.blindrelay.client.SyncOptions;
-import org.blindrelay.client.Unlock;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.server.ClusterLayout;
-import org.blindrelay.server.Disk;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.ServerMain;
 

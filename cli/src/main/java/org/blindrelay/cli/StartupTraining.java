@@ -9,13 +9,14 @@ import java.util.zip.ZipFile;
 import org.blindrelay.server.Disk;
 
 /**
- * Does what the everyday commands of a jar do. The launcher runs this once for each jar, and the JVM
- * archives the classes that it loads, so that later commands start sooner.
+ * Does what the everyday commands of a jar do. The launcher runs this once for each jar, and the
+ * JVM archives the classes that it loads, so that later commands start sooner.
  */
 final class StartupTraining {
   /** What a sync with a cluster needs, which a jar that has only one side of it cannot rehearse. */
   private static final Pattern PROTOCOL =
-      Pattern.compile("(org/blindrelay/(wire|reconcile|sync|client/sync|gateway|replica)/.*)\\.class");
+      Pattern.compile(
+          "(org/blindrelay/(wire|reconcile|sync|client/sync|gateway|replica)/.*)\\.class");
 
   private StartupTraining() {}
 

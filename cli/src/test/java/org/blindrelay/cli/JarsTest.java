@@ -43,7 +43,8 @@ class JarsTest {
     Set<String> deployed = new TreeSet<>(classes(SERVER).keySet());
     deployed.addAll(classes(DEVICE).keySet());
     Set<String> full = classes(FULL).keySet();
-    for (String fault : Set.of("/chaos/", "/fleet/", "/Saboteur", "/SlowDisk", "/DiskFaults", "/Relays")) {
+    for (String fault :
+        Set.of("/chaos/", "/fleet/", "/Saboteur", "/SlowDisk", "/DiskFaults", "/Relays")) {
       assertThat(full).anyMatch(name -> name.contains(fault));
       assertThat(deployed).noneMatch(name -> name.contains(fault));
     }
@@ -51,9 +52,15 @@ class JarsTest {
 
   @Test
   void onlyClassesThatCheckFirstReferToWhatTheirJarLacks() throws IOException {
-    // Input names a device's class only for a constant, which the compiler copies.
     assertThat(withMissingReferences(SERVER))
-        .containsOnly("Main", "Commands", "StartupTraining", "Input", "LocalCluster", "ServerMain", "Supervisor");
+        .containsOnly(
+            "Main",
+            "Commands",
+            "StartupTraining",
+            "Input",
+            "LocalCluster",
+            "ServerMain",
+            "Supervisor");
     assertThat(withMissingReferences(DEVICE))
         .containsOnly("Commands", "StartupTraining", "DeviceTraining");
   }
@@ -68,7 +75,8 @@ class JarsTest {
             (name, command) -> {
               String entry = command.getCommand().getClass().getName().replace('.', '/') + ".class";
               String jar =
-                  Map.of(JarPart.SERVER, SERVER, JarPart.DEVICE, DEVICE).getOrDefault(JarPart.of(entry), FULL);
+                  Map.of(JarPart.SERVER, SERVER, JarPart.DEVICE, DEVICE)
+                      .getOrDefault(JarPart.of(entry), FULL);
               assertThat(shell.ok("JAVA_HOME=$PWD blindrelay --home h " + name))
                   .endsWith("/" + jar + " --home h " + name + "\n");
             });
@@ -76,8 +84,20 @@ class JarsTest {
 
   @Test
   void eachJarAloneOffersItsOwnCommands(@TempDir Path dir) throws IOException {
-    assertThat(helpWithOnly(SERVER, dir)).contains("  cluster ").doesNotContain("  doc ", "  chaos ");
-    assertThat(helpWithOnly(DEVICE, dir)).contains("  doc ").doesNotContain("  cluster ", "  chaos ");
+    assertThat(helpWithOnly(SERVER, dir))
+        .contains("  cluster ")
+        .doesNotContain("  doc ", "  chaos ");
+    assertThat(helpWithOnly(DEVICE, dir))
+        .contains("  doc ")
+        .doesNotContain("  cluster ", "  chaos ");
+  }
+
+  @Test
+  void eachJarRehearsesItsCommandsToStartQuickly() {
+    Path launcher = Checkout.shared().dir().resolve("target/launcher");
+    for (String jar : Set.of(SERVER, DEVICE, FULL)) {
+      assertThat(launcher.resolve(jar.replace(".jar", ".jsa"))).isNotEmptyFile();
+    }
   }
 
   private static String helpWithOnly(String jar, Path parent) throws IOException {
@@ -96,7 +116,13 @@ class JarsTest {
     Set<String> missing = classes(FULL).keySet();
     missing.removeAll(classes.keySet());
     return classes.keySet().stream()
-        .filter(name -> OUR_CLASS.matcher(classes.get(name)).results().map(MatchResult::group).anyMatch(missing::contains))
+        .filter(
+            name ->
+                OUR_CLASS
+                    .matcher(classes.get(name))
+                    .results()
+                    .map(MatchResult::group)
+                    .anyMatch(missing::contains))
         .map(name -> name.substring(name.lastIndexOf('/') + 1));
   }
 

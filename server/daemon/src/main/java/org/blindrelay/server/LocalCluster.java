@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster on this machine's loopback, with a process for each node, and the faults that tests
- * inflict on it. All state is in its directory, so any process can open and control it.
- * The faults of disks and links need the full jar. Thread-safe.
+ * inflict on it. All state is in its directory, so any process can open and control it. The faults
+ * of disks and links need the full jar. Thread-safe.
  */
 public final class LocalCluster {
   private static final String NOT_CAUGHT_UP = "has not caught up, which needs its peers";

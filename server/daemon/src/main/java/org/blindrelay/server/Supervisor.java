@@ -222,7 +222,10 @@ final class Supervisor implements Runnable, NodeEvents {
       NodeRun run =
           new NodeRun(
               config,
-              meters.timing(Boolean.getBoolean(SlowDisk.PROPERTY) ? SlowDisk.around(engine, directory) : engine),
+              meters.timing(
+                  Boolean.getBoolean(SlowDisk.PROPERTY)
+                      ? SlowDisk.around(engine, directory)
+                      : engine),
               fsyncWatermark,
               dialer,
               reactor,
