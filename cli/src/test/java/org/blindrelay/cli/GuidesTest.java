@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the commands of guides for head office and the host, on a cluster. */
+/** Runs the commands of the tutorial, and of guides for head office and the host, on a cluster. */
 class GuidesTest {
   @TempDir Path dir;
   private Shell shell;
@@ -37,11 +37,27 @@ class GuidesTest {
   }
 
   private static List<String> blocksOf(String guide) throws IOException {
-    return Pattern.compile("(?s)```sh\n(.*?)```")
+    return blocksOf(guide, "sh");
+  }
+
+  private static List<String> blocksOf(String guide, String language) throws IOException {
+    return Pattern.compile("(?s)```" + language + "\n(.*?)```")
         .matcher(Files.readString(Checkout.ROOT.resolve("docs").resolve(guide)))
         .results()
         .map(block -> block.group(1))
         .toList();
+  }
+
+  @Test
+  void tutorial() throws IOException {
+    // The folder that the tutorial makes is this test's, so that its cluster is always stopped.
+    String before = "ln -s \"$(type -P blindrelay)\" .; mktemp() { pwd; }\n";
+    String commands =
+        commandsOf("tutorial.md").replace("7400", String.valueOf(LocalCluster.freeBasePort()));
+    assertThat(shell.ok(before + commands).lines())
+        .containsSubsequence(String.join("", blocksOf("tutorial.md", "text")).lines().toList())
+        .anyMatch(line -> line.startsWith("/verdict  (written at once)"));
+    assertThat(dir.resolve("c/node-0/data")).as("what it searches").isNotEmptyDirectory();
   }
 
   @Test
