@@ -7,3 +7,35 @@ Loopback has no tunnels, and one machine cannot hold both 48 server cores and en
 So only separate machines can answer this: with rounds, late sealing, copied replies and the native verifier, what is the p99, and where does a server's whole machine spend its time at the peak?
 
 The workload fixes 12 servers of 4 cores. The devices need about 290 × 0.75 = 220 cores at the peak, and waited 2.9 s for one when they had 320 in machines of 4. So they get 60 machines of 8.
+
+## The first run
+
+One run of d3c0c7ac with seed 52361, as written. The earlier figures are from the run of 4940a54, on other machines, so only large differences count.
+
+| | 4940a54 | d3c0c7ac |
+| --- | --: | --: |
+| Violations | 0 | 0 |
+| Up to date, p50 / p99 / maximum, s | 11.9 / 47.3 / 53.3 | 1.0 / 11.8 / 13.3 |
+| Second sync, p50 / p99, s | 18.2 / 49.8 | 0.4 / 11.5 |
+| Live acks, p50 / p99, ms | 247 / 1,525 | 120 / 653 |
+| A node's CPU for each device, ms | 162 | 81 |
+| Waiting for a device's own core, p99, s | 2.9 | 0.4 |
+
+The devices were not the limit: their busiest machine averaged 26%. Seen from outside near the peak, the five busiest machines were servers', at 77 to 87%.
+
+**Where a server's machine goes.** These are means over all twelve, in the busiest 20 s, from `/proc`. One node was dead for most of that time.
+
+| Work | Share of one core |
+| --- | --: |
+| The node's workers | 127% |
+| Its disk thread, collector and other threads | 14% |
+| The tunnel's two processes | 69% |
+| The kernel's workers for the virtual socket under the tunnel | 19% |
+
+So the missing half is the tunnel. It takes 0.6 of what the node does, for 120 MB/s out and 55 MB/s in, and 17,000 packets a second. A real network card would not cost that.
+We also meant to take the stacks of two nodes, but the script did not find their processes.
+
+**The tail is one slow machine, and no longer a lack of CPU.** Until second 56 the p99 stayed under 2.7 s, through the pause. Then the hypervisor took a third of server 10's time, which left it 13% idle, and a seventh of server 11's.
+Eight others were 34 to 46% idle. For the next 35 s the median stayed near 1.1 s, while the slowest waited 12 s and were overtaken by as much.
+
+That looks like devices standing in one gateway's line. The rule that moved a device to a shorter line had just been deleted, because on one machine with equal nodes it showed no gain. Only 3 devices in 100 were sent on.
