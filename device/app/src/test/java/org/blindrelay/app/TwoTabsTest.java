@@ -1,5 +1,6 @@
 package org.blindrelay.app;
 
+import org.openqa.selenium.By;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
@@ -43,6 +44,27 @@ class TwoTabsTest extends OpenSurvey {
     ship.serve();
     eventually(() -> assertThat(stored("/notes")).contains("1 is sound.", "2 is cracked."));
     assertThat(stored("/notes")).contains("Tank 1 is sound.", "Tank 2 is cracked.");
+  }
+
+  @Test
+  void aTabThatTakesOverAnothersEditsWarnsOnce() {
+    ship.stop();
+    String second = browser.driver.getWindowHandle();
+    browser.field("/notes").sendKeys("Tank 1 is sound.");
+    browser.awaitText(".unsent-warning", "This browser keeps");
+    browser.driver.switchTo().window(first);
+    browser.field("/notes").sendKeys("Tank 2 is cracked.");
+    browser.awaitText(".unsent-warning", "This browser keeps");
+
+    browser.driver.switchTo().window(second).close();
+    browser.driver.switchTo().window(first);
+
+    String takenOver = "return import('/js/drafts.js').then((m) => m.othersDrafts.size === 0)";
+    eventually(() -> assertThat(browser.driver.executeScript(takenOver)).isEqualTo(true));
+    browser.driver.executeScript("return new Promise((done) => setTimeout(done, 1000))");
+    eventually(() -> assertThat(browser.driver.findElements(By.cssSelector(".unsent-warning"))).hasSize(1));
+    ship.serve();
+    eventually(() -> assertThat(stored("/notes")).contains("1 is sound.", "2 is cracked."));
   }
 
   @Test

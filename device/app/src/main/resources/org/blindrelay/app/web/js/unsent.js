@@ -32,16 +32,18 @@ export function unsentWarnings(editors) {
   let isElsewhere = false;
   const update = () => {
     const stuck = editors().filter((editor) => editor.outbox.problem);
+    const wordings = stuck.map(wordingOf);
+    const alike = (wording) => stuck.filter((editor, at) => wordings[at] === wording);
     const remarked = editors().filter((editor) => editor.remarks.length > 0);
     setUnread(remarked.length > 0);
     const data = [
       isElsewhere,
-      stuck.map(({ name, outbox, draft }) => [name, outbox.problem.message, keeping(draft)]),
+      wordings,
       remarked.map(({ name, remarks }) => [name, remarks]),
       [...blockedPorts.keys()],
     ];
     redraw(element, data, () => [
-      ...stuck.map(warning),
+      ...[...new Set(wordings)].map(alike).map(warning),
       ...remarked.map(remark),
       isElsewhere && remarkElsewhere(),
       ...[...blockedPorts].map(blockedPort),
@@ -60,20 +62,27 @@ function keeping(draft) {
   return `${why} They may be lost if this page closes.`;
 }
 
-function warning(editor) {
+function wordingOf({ space, name, outbox, draft }) {
+  return JSON.stringify([space, name, outbox.problem.message, keeping(draft)]);
+}
+
+/** A tab that has taken over another's edits may have two editors of one report. */
+function warning(editors) {
+  const [editor] = editors;
   const { outbox } = editor;
-  const discard = () => confirm('Discard the edits that were not stored?') && editor.discard();
+  const discard = () =>
+    confirm('Discard the edits that were not stored?') && editors.forEach((each) => each.discard());
   const kept = keeping(editor.draft);
   const advice = outbox.isRefused ? kept : ` They are stored as soon as it is back.${kept}`;
   const retry =
     outbox.problem.code === 'deleted'
       ? button('plain', 'Restore report', () => editor.restore())
-      : button('plain', 'Try again', () => outbox.flush());
+      : button('plain', 'Try again', () => editors.forEach((each) => each.outbox.flush()));
   return banner(
     `Your latest edits to “${titleOf(editor.name, editor.value)}” are not stored. `,
     aboutReport(editor.name, outbox.problem.message) + advice,
     outbox.isRefused && retry,
-    button('plain', 'Save a copy', () => saveCopy(editor)),
+    button('plain', 'Save a copy', () => editors.forEach(saveCopy)),
     outbox.isRefused && button('danger', 'Discard', discard),
   );
 }
