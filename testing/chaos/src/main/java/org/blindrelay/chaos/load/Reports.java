@@ -90,11 +90,12 @@ final class Reports {
 
   /** Makes edits of about so many bytes, which leave the document as small as it was. */
   void editMuch(Copy copy, int bytes, Random random) {
+    Consumer<Transaction> count = tx -> tx.increment("/tally", 1);
     byte[] noise = new byte[LARGE_EDIT_BYTES / 2];
     for (int made = 0; made < bytes; made += LARGE_EDIT_BYTES) {
       random.nextBytes(noise);
-      edit(copy, tx -> tx.set("/scan", HexFormat.of().formatHex(noise)));
-      edit(copy, tx -> tx.remove("/scan"));
+      edit(copy, count.andThen(tx -> tx.set("/scan", HexFormat.of().formatHex(noise))));
+      edit(copy, count.andThen(tx -> tx.remove("/scan")));
     }
   }
 
