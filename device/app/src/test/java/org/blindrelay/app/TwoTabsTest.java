@@ -1,6 +1,5 @@
 package org.blindrelay.app;
 
-import org.openqa.selenium.By;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
 import org.openqa.selenium.WindowType;
 
 /** The survey is open in two tabs of one tablet. Each test starts in the second. */
@@ -62,7 +62,9 @@ class TwoTabsTest extends OpenSurvey {
     String takenOver = "return import('/js/drafts.js').then((m) => m.othersDrafts.size === 0)";
     eventually(() -> assertThat(browser.driver.executeScript(takenOver)).isEqualTo(true));
     browser.driver.executeScript("return new Promise((done) => setTimeout(done, 1000))");
-    eventually(() -> assertThat(browser.driver.findElements(By.cssSelector(".unsent-warning"))).hasSize(1));
+    eventually(
+        () ->
+            assertThat(browser.driver.findElements(By.cssSelector(".unsent-warning"))).hasSize(1));
     ship.serve();
     eventually(() -> assertThat(stored("/notes")).contains("1 is sound.", "2 is cracked."));
   }
