@@ -85,7 +85,7 @@ became 0.56 s of wall time.
 
 ### Conflicts after an edit
 
-The report has 100,000 changes by 20 authors, a text of some 800,000 characters without a full stop, and 783 conflicts. The study had 1.1 to 2.5 s for
+The report has 100,000 changes by 20 authors, a value of 1.2 MB whose text has no full stop, and 783 conflicts. The study had 1.1 to 2.5 s for
 reading it through the local API after an edit of another field, and 1.0 to 1.6 s for listing it.
 
 | Change | Gain by itself |

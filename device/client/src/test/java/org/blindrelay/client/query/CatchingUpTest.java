@@ -10,10 +10,43 @@ import java.util.stream.IntStream;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.Hash;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
 
 class CatchingUpTest {
+  @Test
+  void theFirstListReadsInProportionToTheUnackedBundles() {
+    assertThat(rowsScannedByFirstList(4000)).isLessThan(6 * rowsScannedByFirstList(1000));
+  }
+
+  private static int rowsScannedByFirstList(int bundles) {
+    AtomicInteger rows = new AtomicInteger();
+    Engine counting =
+        new ForwardingEngine(new MemoryEngine()) {
+          @Override
+          public void scan(Engine.Table table, byte[] from, byte[] to, Engine.Visitor visitor) {
+            super.scan(
+                table,
+                from,
+                to,
+                (key, value) -> rows.incrementAndGet() > 0 && visitor.row(key, value));
+          }
+        };
+    Core core = Core.createOrganization(counting, new Random(1), 1, "Tidewater");
+    Hash space = core.createSpace("s");
+    for (int i = 0; i < bundles; i++) {
+      core.documents().document(core, space, "d" + i).put("{}");
+    }
+    core.seal();
+    rows.set(0);
+    try (Queries queries = new Queries(core)) {
+      assertThat(queries.names(space)).hasSize(bundles);
+    }
+    return rows.get();
+  }
+
   @Test
   void anAnswerComesThoughWritersSpoilMoreBetweenTwoHoldsThanAStepMends() {
     Core core = Core.createOrganization(new MemoryEngine(), new Random(1), 1000, "Tidewater");
