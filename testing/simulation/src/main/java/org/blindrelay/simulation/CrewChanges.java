@@ -2,6 +2,8 @@ package org.blindrelay.simulation;
 
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +11,10 @@ import java.util.Set;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.internal.Membership;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.wire.Put;
 
 /** The administrator's removals, demotions and admissions, and which edits each must keep. */
 final class CrewChanges {
@@ -58,18 +62,26 @@ final class CrewChanges {
         });
   }
 
-  /** For some seconds the administrator's records reach the cluster, but no attachment does. */
+  /**
+   * For some seconds the administrator's records reach the cluster, but no bundle or attachment
+   * does.
+   */
   void breakOffUploads(Tablet admin) {
     long until = world.endOfFault(SECOND, 10 * SECOND);
     world.network.tap(
         (from, frame) -> {
+          List<ByteString> others = new ArrayList<>(frame.getPut().getItemsList());
+          boolean hasBundles = others.removeIf(item -> Bundle.isBundle(item.toByteArray()));
           if (world.scheduler.now() >= until
-              || frame.getPut().getPartsCount() == 0
+              || (frame.getPut().getPartsCount() == 0 && !hasBundles)
               || !from.program().equals(admin.run().program)) {
             return List.of(frame);
           }
           world.note("a remover's upload breaks off", admin);
-          return List.of();
+          Put.Builder rest = frame.getPut().toBuilder().clearItems().addAllItems(others);
+          return rest.getPartsCount() > 0
+              ? List.of()
+              : List.of(frame.toBuilder().setPut(rest).build());
         });
   }
 }
