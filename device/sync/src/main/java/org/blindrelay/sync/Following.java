@@ -1,6 +1,7 @@
 package org.blindrelay.sync;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +11,6 @@ import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
-import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /**

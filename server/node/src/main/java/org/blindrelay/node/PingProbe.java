@@ -30,7 +30,9 @@ final class PingProbe implements PeerProbe {
           long since = loop.nowMillis();
           long quietSince =
               unheard(nodes, since).stream().mapToLong(peers::heardAt).min().orElse(since);
-          loop.after(Math.max(quietSince + QUIET_MILLIS, since) - since, () -> ping(unheard(nodes, since), since, silent));
+          loop.after(
+              Math.max(quietSince + QUIET_MILLIS, since) - since,
+              () -> ping(unheard(nodes, since), since, silent));
         });
   }
 

@@ -97,7 +97,9 @@ public final class Scheduler implements BackgroundSync {
       delays = core.transact(core.syncActivity()::delays);
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
       unackedAttachments = core.with(parts -> parts.standing().attachments().toSend());
-      nothingToDo &= unackedChanges == 0 && !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
+      nothingToDo &=
+          unackedChanges == 0
+              && !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
     } catch (BlindrelayException e) {
       nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
     }
