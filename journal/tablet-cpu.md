@@ -74,4 +74,4 @@ which would let the command stop at the quick compiler.
   so only the benchmark would gain, and a long text would be reviewed again at every load.
 - **The store** takes 120 ms, with no single large cost. A device ends with 14,000 index rows for 1,500 items, half of them mirrors.
   Fewer rows would change the stored format.
-- Remembering membership between pushes, and counting unsaved work once for each state, were each about 5 ms in the profile. They were changed, and not measured again.
+- Remembering membership between pushes removes a scan that took 5 to 8 ms. It was changed, and not measured again.

@@ -97,14 +97,12 @@ public final class Scheduler implements BackgroundSync {
       delays = core.transact(core.syncActivity()::delays);
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
       unackedAttachments = core.with(parts -> parts.standing().attachments().toSend());
-      nothingToDo &=
-          unackedChanges == 0
-              && !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
+      nothingToDo &= !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
     } catch (BlindrelayException e) {
       nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
     }
     long unacked = unackedChanges;
-    Phase phase = phase(status, nothingToDo);
+    Phase phase = phase(status, nothingToDo && unacked == 0);
     return new SyncState(
         phase,
         status.asOf(),
