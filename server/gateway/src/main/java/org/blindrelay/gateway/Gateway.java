@@ -38,6 +38,11 @@ public final class Gateway {
   /** Enough to keep the shards busy while the line is looked at again. */
   private static final int MAX_BACKLOG_MILLIS = 50;
 
+  /** With no queue anywhere, a reply takes less than this and a few fsyncs. */
+  private static final int MAX_REPLY_MILLIS = 60;
+
+  private static final int FSYNCS_PER_REPLY = 4;
+
   public final RevocationService revocations;
   final Maps maps;
   final Nodes nodes;
@@ -186,8 +191,12 @@ public final class Gateway {
     return allowances.computeIfAbsent(device, key -> RequestCost.allowance(loop.nowMillis()));
   }
 
+  /** A backlog may also wait in sockets, or at other nodes. Then only the replies show it. */
   private boolean keepsUp() {
-    return nodes.backlogMillis() < MAX_BACKLOG_MILLIS && !room.isFull();
+    return nodes.backlogMillis() < MAX_BACKLOG_MILLIS
+        && replyTimes.medianMillis(loop.nowMillis())
+            < MAX_REPLY_MILLIS + FSYNCS_PER_REPLY * nodes.usualFsyncMillis()
+        && !room.isFull();
   }
 
   /** Whether to leave a node out of what others can do as well. */

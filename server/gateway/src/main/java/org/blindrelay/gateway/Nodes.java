@@ -16,6 +16,9 @@ public interface Nodes {
   /** About how long the oldest request has waited for this node's own replicas. */
   long backlogMillis();
 
+  /** How long an fsync of this node's disk takes at present. */
+  long usualFsyncMillis();
+
   /** Whether a node has stopped answering. */
   boolean isSuspect(int node);
 

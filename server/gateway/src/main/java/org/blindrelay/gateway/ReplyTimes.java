@@ -100,7 +100,8 @@ final class ReplyTimes {
         Math.max(TOLERATED_MILLIS, Math.min(LATE_RATIO * medianMillis(now), MAX_HEDGE_MILLIS));
   }
 
-  private double medianMillis(long now) {
+  /** What a reply takes at the median node. */
+  double medianMillis(long now) {
     if (now >= medianUntil) {
       medianUntil = now + MEDIAN_EVERY_MILLIS;
       double[] sorted =

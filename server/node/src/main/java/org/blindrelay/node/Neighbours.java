@@ -136,6 +136,11 @@ final class Neighbours implements Nodes {
   }
 
   @Override
+  public long usualFsyncMillis() {
+    return shards.usualFsyncMillis();
+  }
+
+  @Override
   public boolean isSuspect(int node) {
     return peers.isSuspect(node);
   }

@@ -1,6 +1,7 @@
 package org.blindrelay.replica;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Engine;
@@ -27,6 +28,9 @@ final class DiskSyncer {
   private final List<Waiter> asked = new ArrayList<>();
 
   private volatile long busySinceMillis = IDLE;
+  private final long[] recentMillis = new long[3];
+  private int oldest;
+  private volatile long usualMillis;
 
   DiskSyncer(Engine engine, Loop loop) {
     this.engine = engine;
@@ -50,6 +54,11 @@ final class DiskSyncer {
     return since == IDLE ? 0 : loop.nowMillis() - since;
   }
 
+  /** The shortest of the last few fsyncs, since a starved process stretches some of them. */
+  long usualMillis() {
+    return usualMillis;
+  }
+
   private void syncNow() {
     List<Runnable> done = new ArrayList<>();
     synchronized (asked) {
@@ -58,6 +67,9 @@ final class DiskSyncer {
     }
     busySinceMillis = loop.nowMillis();
     engine.sync();
+    recentMillis[oldest] = busyMillis();
+    oldest = (oldest + 1) % recentMillis.length;
+    usualMillis = Arrays.stream(recentMillis).min().orElseThrow();
     busySinceMillis = IDLE;
     done.forEach(Runnable::run);
   }

@@ -170,6 +170,11 @@ public final class Shards {
     return requireNonNull(syncer).busyMillis();
   }
 
+  /** How long an fsync takes at present. */
+  public long usualFsyncMillis() {
+    return requireNonNull(syncer).usualMillis();
+  }
+
   public void scrub(ScrubPolicy policy) {
     shards.forEach(shard -> shard.loop.execute(() -> shard.scrub(policy.sharedBy(shards.size()))));
   }

@@ -114,6 +114,20 @@ class GroupCommitTest {
     assertThat(events).containsSubsequence("first", "soon", "late");
   }
 
+  @Test
+  void aDiskIsSlowOnlyWhileSeveralFsyncsInARowAre() {
+    List<Long> usual = new ArrayList<>();
+    for (int millis : List.of(400, 300, 500, 2)) {
+      duringFsync = () -> disk.advance(millis);
+      write(commit, "ack");
+      settle();
+      usual.add(syncer.usualMillis());
+      disk.advance(1000);
+      settle();
+    }
+    assertThat(usual).containsExactly(0L, 0L, 300L, 2L);
+  }
+
   private void write(GroupCommit through, String reply) {
     through.write(new Batch().put(Engine.Table.INDEX, new byte[1], new byte[1]));
     through.whenDurable(() -> events.add(reply));
