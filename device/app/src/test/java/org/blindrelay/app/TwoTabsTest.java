@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
 import org.openqa.selenium.WindowType;
 
 /** The survey is open in two tabs of one tablet. Each test starts in the second. */
@@ -43,6 +44,29 @@ class TwoTabsTest extends OpenSurvey {
     ship.serve();
     eventually(() -> assertThat(stored("/notes")).contains("1 is sound.", "2 is cracked."));
     assertThat(stored("/notes")).contains("Tank 1 is sound.", "Tank 2 is cracked.");
+  }
+
+  @Test
+  void aTabThatTakesOverAnothersEditsWarnsOnce() {
+    ship.stop();
+    String second = browser.driver.getWindowHandle();
+    browser.field("/notes").sendKeys("Tank 1 is sound.");
+    browser.awaitText(".unsent-warning", "This browser keeps");
+    browser.driver.switchTo().window(first);
+    browser.field("/notes").sendKeys("Tank 2 is cracked.");
+    browser.awaitText(".unsent-warning", "This browser keeps");
+
+    browser.driver.switchTo().window(second).close();
+    browser.driver.switchTo().window(first);
+
+    String takenOver = "return import('/js/drafts.js').then((m) => m.othersDrafts.size === 0)";
+    eventually(() -> assertThat(browser.driver.executeScript(takenOver)).isEqualTo(true));
+    browser.driver.executeScript("return new Promise((done) => setTimeout(done, 1000))");
+    eventually(
+        () ->
+            assertThat(browser.driver.findElements(By.cssSelector(".unsent-warning"))).hasSize(1));
+    ship.serve();
+    eventually(() -> assertThat(stored("/notes")).contains("1 is sound.", "2 is cracked."));
   }
 
   @Test

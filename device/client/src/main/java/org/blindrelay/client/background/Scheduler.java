@@ -55,6 +55,7 @@ public final class Scheduler implements BackgroundSync {
   private volatile boolean closed;
   private volatile @Nullable Online connection;
   private volatile long unackedChanges;
+  private volatile long unackedAttachments;
   private volatile List<String> leftOut = List.of();
   private volatile int syncedCoverage = -1;
 
@@ -91,8 +92,11 @@ public final class Scheduler implements BackgroundSync {
     Background.Status status = background.status();
     Online current = connection;
     boolean nothingToDo = current != null && current.isOpen();
+    List<String> delays = List.of();
     try {
+      delays = core.transact(core.syncActivity()::delays);
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
+      unackedAttachments = core.with(parts -> parts.standing().attachments().toSend());
       nothingToDo &= !core.with(parts -> followsOtherSpaces() || parts.standing().hasUnsaved());
     } catch (BlindrelayException e) {
       nothingToDo = false; // The device is closed or its disk has failed. The last count stands.
@@ -104,10 +108,12 @@ public final class Scheduler implements BackgroundSync {
         status.asOf(),
         status.currentAsOf(),
         unacked,
+        unackedAttachments,
         background.changesSent(),
         background.changesReceived(),
         phase == Phase.WAITING ? status.nextAttempt() : null,
         phase == Phase.OFFLINE ? List.of() : status.problems(),
+        delays,
         leftOut);
   }
 

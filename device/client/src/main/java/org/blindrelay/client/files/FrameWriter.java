@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.blindrelay.client.internal.PrivateFiles;
 import org.blindrelay.format.BlindrelayException;
@@ -32,10 +31,10 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
     if (Files.exists(file)) {
       throw taken();
     }
-    // Another device may be writing the same name into a shared folder.
-    this.draft = file.resolveSibling(UUID.randomUUID() + ".partial");
+    this.draft = Drafts.beside(file);
     try {
       disk = new FileOutputStream(draft.toFile());
+      Drafts.lock(disk.getChannel());
       out = new DataOutputStream(new DigestOutputStream(new BufferedOutputStream(disk), digest));
     } catch (IOException e) {
       throw unwritable(e);
@@ -95,7 +94,7 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
   public void close() {
     try {
       disk.close();
-      Files.deleteIfExists(draft);
+      Drafts.delete(draft);
     } catch (IOException e) {
       throw unwritable(e);
     }
