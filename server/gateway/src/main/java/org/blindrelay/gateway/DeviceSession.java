@@ -45,6 +45,12 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   /** As long as a device stands in a line that does not move. */
   private static final int MAX_EARLIER_WAIT_MILLIS = 15 * 60_000;
 
+  /**
+   * A sync tries another gateway once it has stood in this line so long, and for twice its earlier
+   * age. So moves are rare on slow links, and when all lines are long.
+   */
+  private static final int MIN_PATIENCE_MILLIS = 300;
+
   private enum Stage {
     /** It has yet to ask for anything. */
     GREETED,
@@ -82,6 +88,12 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   /** It is a subscriber whose link has just broken, and so goes first. */
   private final boolean resumes;
 
+  /** It tells each gateway its age, and so loses no turn by moving. */
+  private final boolean mayMove;
+
+  /** Runs while it is in line. */
+  private Loop.@Nullable Timer patience;
+
   private Stage stage = Stage.GREETED;
   private long number;
 
@@ -117,6 +129,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     this.heartbeats = new Heartbeats(loop, this::pulse, relay::watch);
     this.resumes = hello.getHello().getResumes();
     long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
+    this.mayMove = waited > 0;
     // An overloaded node may read a hello seconds after it was written.
     this.beganAt =
         loop.nowMillis() - link.millisSinceHandshake() - Math.min(waited, MAX_EARLIER_WAIT_MILLIS);
@@ -211,6 +224,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       return;
     }
     boolean needsTurn = needsTurn(isBulk(frame));
+    if (isResting()) {
+      relay.setLive(!needsTurn);
+    }
     heartbeats.ask(frame.getPulseMs());
     setIdle(frame.getRelease().getIdle());
     if (!idle) {
@@ -240,7 +256,11 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
 
   /** A device that stays online waits its turn too, but not for a live edit. */
   private boolean needsTurn(boolean forBulk) {
-    return stage == Stage.GREETED || (stage == Stage.ADMITTED && forBulk && idle && !expected);
+    return stage == Stage.GREETED || (forBulk && isResting());
+  }
+
+  private boolean isResting() {
+    return isAdmitted() && idle && !expected;
   }
 
   private void joinLine() {
@@ -254,6 +274,23 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       defer();
     } else if (stage == Stage.IN_LINE) {
       setPulses();
+      if (mayMove) {
+        patience = loop.after(Math.max(MIN_PATIENCE_MILLIS, 2 * waited), this::moveOn);
+      }
+    }
+  }
+
+  private void moveOn() {
+    gateway.events.measured(Measure.DEVICES_SENT_ON, 1);
+    serveNoMore();
+    Reception.sendOn(link, "its line is long");
+  }
+
+  private void leaveLine() {
+    gateway.admission.leave(this);
+    if (patience != null) {
+      patience.cancel();
+      patience = null;
     }
   }
 
@@ -277,7 +314,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     held.clear();
     fetches.clear();
     endArrival();
-    gateway.admission.leave(this);
+    leaveLine();
     room.served(this);
   }
 
@@ -290,6 +327,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   @Override
   public void admit() {
     stage = Stage.ADMITTED;
+    leaveLine();
+    relay.setLive(false);
     expected = reading.isStopped();
     if (expected) {
       // Otherwise all who wait with an upload would be admitted before the first had been read.

@@ -39,7 +39,7 @@ public final class Gateway {
   private static final int MAX_BACKLOG_MILLIS = 50;
 
   /** With no queue anywhere, a reply takes less than this and a few fsyncs. */
-  private static final int MAX_REPLY_MILLIS = 60;
+  private static final int MAX_REPLY_MILLIS = 100;
 
   private static final int FSYNCS_PER_REPLY = 4;
 

@@ -41,6 +41,7 @@ final class Relay {
   private @Nullable Frame lastRelease;
   private boolean busy;
   private boolean keepsPlace;
+  private boolean live;
 
   /** {@code device} is told of nodes that will not reply. */
   Relay(Gateway gateway, Consumer<Frame.Builder> device) {
@@ -196,8 +197,13 @@ final class Relay {
     updateBusy();
   }
 
+  /** Live edits wait in no line, so they take no place: they could keep it from ever moving. */
+  void setLive(boolean now) {
+    live = now;
+  }
+
   private void updateBusy() {
-    if (busy != (keepsPlace || !awaited.isEmpty())) {
+    if (busy != (!live && (keepsPlace || !awaited.isEmpty()))) {
       busy = !busy;
       gateway.admission.setBusy(busy);
     }
