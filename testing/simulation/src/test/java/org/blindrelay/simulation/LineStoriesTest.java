@@ -1,0 +1,51 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.client.SyncOptions;
+import org.junit.jupiter.api.Test;
+
+/** Devices that wait in a gateway's line. Times are simulated. */
+class LineStoriesTest {
+  private static final int SURE_PLACES = 6;
+
+  private final Quay quay = new Quay(HONEST, 45, 10 * MILLI);
+
+  @Test
+  void aGatewayWhoseSyncsStandStillHoldsUpOnlyThoseInItsSurePlaces() {
+    quay.world.tablets.forEach(quay::upToDate);
+    String slow = Server.host(0);
+    Set<String> callers = new HashSet<>();
+    quay.loses =
+        (from, frame) -> {
+          if (frame.getHello().hasDeviceCredential()
+              && from.other().program().host().equals(slow)) {
+            callers.add(from.program().host());
+          }
+          return frame.hasRead() && from.program().host().equals(slow);
+        };
+    List<Tablet> late = new ArrayList<>(quay.world.tablets);
+    for (Tablet tablet : quay.world.tablets) {
+      long start = quay.scheduler.now();
+      Uplink.sync(
+          tablet.run(),
+          SyncOptions.defaults(),
+          result -> {
+            if (result.upToDate() && quay.scheduler.now() - start < SECOND) {
+              late.remove(tablet);
+            }
+          });
+      quay.scheduler.sleep(40 * MILLI);
+    }
+    quay.scheduler.sleep(SECOND);
+    assertThat(callers).hasSizeGreaterThan(SURE_PLACES);
+    assertThat(late).hasSizeLessThanOrEqualTo(SURE_PLACES);
+  }
+}
