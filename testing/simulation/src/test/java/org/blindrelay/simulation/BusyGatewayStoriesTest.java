@@ -44,10 +44,14 @@ class BusyGatewayStoriesTest {
   void devicesInALongLineGetFewPulsesAndKeepTheirPlaces() {
     Quay quay = new Quay(HONEST, CROWD, 10 * MILLI);
     Map<Socket, List<Integer>> gaps = new HashMap<>();
-    int[] hellos = {0};
+    List<Long> forgottenMillis = new ArrayList<>();
+    long start = quay.scheduler.now();
     quay.loses =
         (from, frame) -> {
-          hellos[0] += frame.hasHello() ? 1 : 0;
+          if (frame.hasHello()) {
+            forgottenMillis.add(
+                (quay.scheduler.now() - start) / MILLI - frame.getHello().getWaitedMs());
+          }
           if (frame.getPulse().getNextMs() > 0) {
             gaps.computeIfAbsent(from, line -> new ArrayList<>()).add(frame.getPulse().getNextMs());
           }
@@ -59,13 +63,12 @@ class BusyGatewayStoriesTest {
     quay.scheduler.sleep(2990 * MILLI);
 
     assertThat(gaps.values())
-        .isNotEmpty()
-        .allSatisfy(
-            one -> {
-              assertThat(one).hasSizeLessThan(15).isSorted();
-              assertThat(one.get(one.size() - 1)).isGreaterThan(600);
-            });
-    assertThat(hellos[0]).isEqualTo(CROWD);
+        .allSatisfy(one -> assertThat(one).hasSizeLessThan(15).isSorted())
+        .anyMatch(one -> one.get(one.size() - 1) > 600);
+    assertThat(forgottenMillis)
+        .as("each moves twice at most, and keeps its age")
+        .hasSizeBetween(CROWD, 3 * CROWD)
+        .allMatch(millis -> millis < 150);
 
     quay.loses = (from, frame) -> false;
     quay.scheduler.await(60 * SECOND, () -> results.size() == CROWD);

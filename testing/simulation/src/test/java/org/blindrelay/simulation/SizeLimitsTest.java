@@ -157,7 +157,9 @@ class SizeLimitsTest {
     List<SyncResult> results = startSyncs(late);
     quay.scheduler.sleep(1500 * MILLI);
 
-    assertThat(lateLinks).hasSize(late.size()).allMatch(link -> link.bytesReceived() < 64 * KIB);
+    assertThat(lateLinks.stream().map(link -> link.other().program()).distinct())
+        .hasSize(late.size());
+    assertThat(lateLinks).allMatch(link -> link.bytesReceived() < 64 * KIB);
 
     quay.loses = (from, frame) -> false;
     assertAllFinish(quay, early, 70);

@@ -1,0 +1,65 @@
+# One line and one limit at a gateway
+
+**Problem.** Between f9c3d0b0 and 30851f05, the p99 of `busy-small.json` rose from 6–9 s to 11–21 s, and that of live acks from 1–2 s to 4–10 s (figures from
+MEASUREMENTS.md, not my own). Flow control had also grown to 14 files.
+
+## The regression was not in the gateway
+
+The suspect was the byte budget of 29c403a5. These three alternating runs, with seed 640217, are not my own either.
+
+| | p99, s | Live acks' p99, s | Server CPU a device, ms |
+| --- | --- | --- | --- |
+| Its parent, aabbe094 | 7.0, 3.9, 3.4 | 1.46, 0.55, 0.60 | 208, 189, 193 |
+| 29c403a5 | 5.9, 6.8, 4.8 | 0.98, 2.53, 0.89 | 202, 208, 196 |
+
+My own guess was the verdict "swamped", which a receipt that waits for a lease could bring. But that came after the regression. So I counted what fires at cc7ea4bf,
+in three runs on a quiet 32-core machine, with seed 318841. All my runs here reused one saved set-up, and skipped the last restart and comparison.
+
+| For each device | cc7ea4bf | With the first rewrite below |
+| --- | --- | --- |
+| Mean wait in line, ms | 78, 0.4, 0.3 | 1.7, 0.8 |
+| Lacks of room that all share | 0.10, 0, 0.02 | 0.55, 0.01 |
+| Tries past a device's own share, 5 ms apart at most | 61, 36, 32 | 68, 36 |
+| Lists and offers refused for a spared node | 3.2, 1.9, 1.7 | 1.8, 1.4 |
+| Rounds that outlasted their leases | 1.4, 0.7, 0.7 | 1.1, 0.7 |
+| Server CPU; the devices', ms | 287, 234, 221; 1,120, 964, 938 | 218, 224; 941, 923 |
+| p99; live acks' p99, s | 34, 22, 19; 34, 16, 17 | 22, 21; 22, 15 |
+
+The host took much of the first run's time. In the others no gateway had a line. A later run sampled the devices' 20 cores: **they were 4 to 12% idle from second 6 on.**
+The peak brings 33 devices a second, so those cores overflow once a device costs 600 ms. A starved device outlasts its lease and doubles it, and writers wait for that.
+The p99 follows the devices' CPU: 7 s at 660 ms, 13 s at 750, 20 s at 940, and 32 s at 1,190. In one run by another engineer, with cheaper servers too, it was 2.2 s at 613 ms.
+I did not find which commits added the first 90 ms.
+
+## The rewrite
+
+| Rule | Verdict |
+| --- | --- |
+| "Swamped", places that double, yielding to older lines | Deleted. |
+| Gossip about lines, and offers of a shorter one | Deleted. A plain time limit replaces them. |
+| Two thresholds for a slow node | One. Uploads are no longer timed, since their receipts wait for leases. |
+| Refusing lists and offers for a spared node | Kept. Nothing else takes them off a slow replica. |
+| Byte budgets, read-ahead, allowances | Kept, for memory and abuse. |
+| A session's four flags | One enum of five stages. |
+
+The first version had six sure places, and up to 64 while the node's own shards had no backlog of 50 ms. **It failed twice.**
+
+**It let in too many.** 144 devices came in 10 s to three nodes that shared one core with six busy loops. These are single runs on a loaded machine.
+
+| | First sync: p50 / p99, s | Longest overtaken, s | Live ack: p50 / p99, s |
+| --- | --- | --- | --- |
+| cc7ea4bf | 14.9 / 17.5 | 5.3 | 8.0 / 9.6 |
+| The first version | 16.0 / 21.5 | **15.6** | 4.3 / 10.0 |
+| Further places only while the median node replies within 60 ms and four fsyncs | 7.8 / 9.5 | 5.2 | 3.0 / 6.7 |
+| The same with three sure places; not kept | 12.8 / 15.9 | 6.8 | 3.2 / 6.1 |
+
+The machine was quicker in the third run: a device cost the servers 39 ms, against 56 to 71. I take it that a starved node's backlog waits in sockets and at its peers, where only
+replies show it. The limit is now 100 ms, to stay clear of a healthy node's [rounds](rounds.md). Live acks are not quick at this degree of starvation.
+
+**A slow gateway kept its devices.** At full size (not my run), `port-busy.json` had a p99 of 11.8 s and a median of 1.0. One machine lost a third of its time, and a tenth of the arrivals waited while
+nine others were partly idle. I had argued that six places would keep any line moving. But live edits took places without waiting in line, so they could fill all six. They now take none.
+
+| To leave a slow line | Verdict |
+| --- | --- |
+| Bring the gossip back | Argued only: it moves nobody in vain, but was two classes and three fields on the wire. |
+| Move after a fixed time | Argued only: when all lines are long, a wait of 20 s would cost 40 handshakes. |
+| **Move after 300 ms, and twice the sync's earlier age** | Chosen. That wait costs four. It uses a refusal that 0.3.0 knows. |
