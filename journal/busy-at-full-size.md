@@ -35,7 +35,7 @@ The devices were not the limit: their busiest machine averaged 26%. Seen from ou
 So the missing half is the tunnel. It takes 0.6 of what the node does, for 120 MB/s out and 55 MB/s in, and 17,000 packets a second. A real network card would not cost that.
 We also meant to take the stacks of two nodes, but the script did not find their processes.
 
-**The tail is one slow machine, and no longer a lack of CPU.** Until second 56 the p99 stayed under 2.7 s, through the pause. Then the hypervisor took a third of server 10's time, which left it 13% idle, and a seventh of server 11's.
+**The tail is one slow machine, and no longer a lack of CPU.** Until second 56 the p99 stayed under 3 s, through the pause. Then the hypervisor took a third of server 10's time, which left it 13% idle, and a seventh of server 11's.
 Eight others were 34 to 46% idle. For the next 35 s the median stayed near 1.1 s, while the slowest waited 12 s and were overtaken by as much.
 
 That looks like devices standing in one gateway's line. The rule that moved a device to a shorter line had just been deleted, because on one machine with equal nodes it showed no gain. Only 3 devices in 100 were sent on.
