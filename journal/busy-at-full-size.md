@@ -39,3 +39,7 @@ We also meant to take the stacks of two nodes, but the script did not find their
 Eight others were 34 to 46% idle. For the next 35 s the median stayed near 1.1 s, while the slowest waited 12 s and were overtaken by as much.
 
 That looks like devices standing in one gateway's line. The rule that moved a device to a shorter line had just been deleted, because on one machine with equal nodes it showed no gain. Only 3 devices in 100 were sent on.
+
+## The second question
+
+A sync now leaves a line in which it has waited long, and each push goes once. Does that remove the tail on machines that really are uneven? The cluster is the same size, and the kit is the same.
