@@ -75,15 +75,23 @@ class MembershipTest {
     JsonObject stuck = shell.json("blindrelay cluster status --dir c --json");
     assertThat(stuck.get("map_version").getAsInt()).isOne();
     assertThat(stuck.get("waiting").getAsInt()).isPositive();
-    assertThat(stuck.getAsJsonArray("troubles").toString()).contains("lost --node 0");
+    assertThat(stuck.getAsJsonArray("troubles").toString())
+        .containsSubsequence("backup confirm", "lost --node 0");
     shell.fails(
         Exit.FAILED,
         "blindrelay cluster lost --dir c --node 0",
         "node 1 has not caught up",
         "--accept-data-loss");
+    shell.fails(
+        Exit.FAILED,
+        "blindrelay cluster lost --dir c --node 0 --accept-data-loss",
+        "to vouch for node 1",
+        "backup confirm");
+    assertThat(mapVersion(shell)).isOne();
 
     shell.ok(
         """
+        blindrelay backup confirm --dir c/node-1
         blindrelay cluster lost --dir c --node 0 --accept-data-loss
         blindrelay cluster remove --dir c --node 0
         cp c/node-2/identity.json old.json

@@ -17,6 +17,7 @@ import org.blindrelay.membership.ClusterConfig.Departure;
 import org.blindrelay.membership.Endangered;
 import org.blindrelay.membership.Plan;
 import org.blindrelay.membership.Trouble;
+import org.blindrelay.membership.Vouchers;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.server.ClusterLayout.Host;
 import org.blindrelay.server.ClusterStatus.Member;
@@ -33,6 +34,9 @@ public final class Administration {
 
   /** By then every node that can act on the operator's word has done so. */
   private static final Duration VOUCH_TAKES = Duration.ofSeconds(15);
+
+  /** For running nodes to hear of a confirmation that was only just given. */
+  private static final Duration CONFIRMATION_TAKES = Duration.ofSeconds(10);
 
   private final Operator operator;
   private final Consumer<String> progress;
@@ -150,7 +154,23 @@ public final class Administration {
               + String.join("\n  ", risks)
               + "\nBring the nodes back, or add --accept-data-loss.");
     }
+    requireVouchedVoters();
     operator.order(Order.newBuilder().addAllLose(nodes));
+  }
+
+  /** A restored voter decides nothing until it is vouched for, so the order would only time out. */
+  private void requireVouchedVoters() {
+    if (!Polling.until(CONFIRMATION_TAKES, () -> unvouchedVoters().isEmpty())) {
+      throw new BlindrelayException(
+          "the voters cannot decide, since too few have kept their stores to vouch for "
+              + (Trouble.name(unvouchedVoters()) + "; ")
+              + Vouchers.remedy(operator.clusterConfig(), operator.failureDetector()));
+    }
+  }
+
+  private List<Integer> unvouchedVoters() {
+    operator.status();
+    return Vouchers.unvouched(operator.clusterConfig(), operator.failureDetector());
   }
 
   /**

@@ -137,9 +137,9 @@ public final class Confirmation {
   }
 
   private boolean isAwaited(RestoreMark mark, Watch watch) {
-    Map<Integer, Note> receiptDigests = new TreeMap<>(watch.replies());
-    receiptDigests.values().removeIf(reply -> !vouches(reply));
-    return (mark.isDue() && !Vouchers.suffice(configStore.clusterConfig(), receiptDigests.keySet()))
+    Map<Integer, Note> vouchers = new TreeMap<>(watch.replies());
+    vouchers.values().removeIf(reply -> !vouches(reply));
+    return (mark.isDue() && !Vouchers.suffice(configStore.clusterConfig(), vouchers.keySet()))
         || watch.failureDetector().hasUnconfirmed()
         || (watch.failureDetector().answers(self)
             && !watch.failureDetector().isReady(self)

@@ -3,6 +3,7 @@ package org.blindrelay.membership;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -79,6 +80,10 @@ public record Trouble(
   public static String name(List<Integer> nodes) {
     return (nodes.size() == 1 ? "node " : "nodes ")
         + nodes.stream().sorted().map(String::valueOf).collect(joining(", "));
+  }
+
+  static String lose(Collection<Integer> nodes) {
+    return "lost --node " + nodes.stream().map(String::valueOf).collect(joining(","));
   }
 
   private static boolean isOutage(ClusterConfig clusterConfig, FailureDetector failureDetector) {
@@ -176,8 +181,7 @@ public record Trouble(
         return of(
             name(restored)
                 + " came from a backup or lost its store, and too few voters have vouched for the map",
-            "start the voters that were not restored. Only if the whole cluster or most of its voters were"
-                + " lost, run 'blindrelay backup confirm' on one restored node's host",
+            Vouchers.remedy(clusterConfig, failureDetector),
             "");
       }
       if (!full.isEmpty()) {
@@ -265,10 +269,6 @@ public record Trouble(
       return !behind.isEmpty()
           && behind.stream()
               .allMatch(node -> failureDetector.isIn(phase, node, partition, clusterConfig.map()));
-    }
-
-    private static String lose(NavigableSet<Integer> nodes) {
-      return "lost --node " + nodes.stream().map(String::valueOf).collect(joining(","));
     }
 
     private String unlessReplaced(int node, boolean outage) {

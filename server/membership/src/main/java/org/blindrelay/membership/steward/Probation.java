@@ -33,7 +33,7 @@ final class Probation {
   private final MembershipAgent.Host host;
   private final Runnable passed;
   private final Set<Integer> novices = new HashSet<>();
-  private final Set<Integer> receiptDigests = new HashSet<>();
+  private final Set<Integer> vouchers = new HashSet<>();
   private boolean over;
 
   Probation(int self, Voter.Surroundings world, MembershipAgent.Host host, Runnable passed) {
@@ -107,8 +107,8 @@ final class Probation {
     }
     if (!reply.getCondition().getNovice()) {
       host.settledIn();
-      receiptDigests.add(node);
-      if (Vouchers.suffice(world.configStore().clusterConfig(), receiptDigests)) {
+      vouchers.add(node);
+      if (Vouchers.suffice(world.configStore().clusterConfig(), vouchers)) {
         pass();
       }
     } else {
