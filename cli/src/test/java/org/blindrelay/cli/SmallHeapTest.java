@@ -185,7 +185,7 @@ class SmallHeapTest extends WithPort {
   void tooLargeAnInputIsRefusedAndLeavesNothing() throws IOException {
     Document notes = share("inputs", "").document("notes");
     notes.put("{\"t\":\"\"}");
-    IntStream.range(0, 8).forEach(i -> notes.edit(e -> e.splice("/t", 0, 0, "a ".repeat(60_000))));
+    IntStream.range(0, 24).forEach(i -> notes.edit(e -> e.splice("/t", 0, 0, "a ".repeat(60_000))));
     Port.sync(port.admin);
     Files.writeString(dir.resolve("list"), "{\"a\":[" + "0,".repeat(1 << 20) + "0]}");
     Files.writeString(dir.resolve("line"), line("huge", 100_000));
@@ -201,15 +201,15 @@ class SmallHeapTest extends WithPort {
               blindrelay doc attach inputs d film film || {
               echo '[{"op":"splice","path":"/t","at":5,"delete":1}]' | blindrelay doc edit inputs notes
               blindrelay doc undo inputs notes || exit 9
-              echo '[{"op":"splice","path":"/t","at":0,"delete":900000}]' |
-                blindrelay doc edit inputs notes
+              echo '[{"op":"splice","path":"/t","at":0,"delete":2800000}]' |
+                blindrelay doc edit inputs notes || exit 9
               blindrelay doc undo inputs notes
             }
             """,
         "blindrelay: the JSON is too large",
         "line 1 of line: the JSON is too large",
         "at most 1000000000 bytes",
-        "to be undone is too large");
+        "the document is too large");
     assertThat(Folders.size(dir.resolve("tablet").toFile())).isLessThan(200_000_000);
   }
 
