@@ -19,7 +19,9 @@ import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.merge.UndoRefusedException;
+import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.LocalCluster;
+import org.blindrelay.server.NodeDirectory;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +43,10 @@ class StoredFormatsTest {
       assertHasTheSurvey(writer);
       assertThat(writer.status().unackedChanges()).isEqualTo(1);
 
+      // The archives have one store of three, which might have missed an acked change.
+      assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
+      assertThat(new Confirmation(new NodeDirectory(dir.resolve("c/node-1"))).give(null))
+          .isEqualTo(Confirmation.Outcome.SIGNED);
       cluster.up();
       sync(newcomer, cluster);
       assertHasTheSurvey(newcomer);
