@@ -63,3 +63,23 @@ nine others were partly idle. I had argued that six places would keep any line m
 | Bring the gossip back | Argued only: it moves nobody in vain, but was two classes and three fields on the wire. |
 | Move after a fixed time | Argued only: when all lines are long, a wait of 20 s would cost 40 handshakes. |
 | **Move after 300 ms, and twice the sync's earlier age** | Chosen. That wait costs four. It uses a refusal that 0.3.0 knows. |
+
+## What it costs when every node is overloaded
+
+The fleet of `overload/300-a-second.json` came within 8 s to three nodes that shared one core with two busy loops, which is about six times what they can serve. The three builds ran side by side
+on a quiet machine, three times, with no violation. The later two also have that round's other speed work, and only the last moves devices by the time limit.
+
+| | cc7ea4bf | The first version, 2fb08050 | As it stands, 98f3a352 |
+| --- | --- | --- | --- |
+| First sync's p99, s | 34, 28, 31 | 33, 20, 24 | 37, 23, 30 |
+| Second sync's p99, s | 56, 45, 45 | 36, 23, 26 | 39, 26, 34 |
+| Longest overtaken, s | 5.5, 4.8, 3.6 | 19.5, 8.4, 9.3 | **27.4, 6.3, 8.5** |
+| Live acks' p99, s | 6.3, 5.4, 6.4 | 15.0, 8.2, 8.6 | **11.8, 10.6, 15.3** |
+| Server CPU a device, ms | 58, 50, 54 | 52, 36, 40 | 54, 41, 49 |
+| Moves a device | 0.02 | 0 | 3.1, 3.9, 3.4 |
+| Leases of over 2 s | 4, 3, 3 | 209, 14, 19 | 289, 352, 354 |
+
+So the storm ends sooner than at cc7ea4bf, but **the old rules kept better order, and their live acks were twice as quick.** They fell to two places, where there are now six. Moves that gain nothing also cost
+up to a fifth of the CPU. My guess for the long leases is that a device sizes its lease by its last handshake, which a starved node makes slow.
+
+Not tried: sure places in proportion to the cores, and a lease sized by the quickest handshake. The gain beside one slow gateway is shown only by `LineStoriesTest`; I did not run `server-faults/slow-cpu.json`.
