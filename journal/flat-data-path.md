@@ -59,6 +59,20 @@ said of other ids. Once those lookups have cost as much as reading the whole log
 They add no signature. In a sync that no revocation concerns, 143 of a device's 272 listings carry a context. Making contexts cost 1.3 ms, in a run with real clients, and costs 0.2 in answers now.
 In all, answers' receipts then took 1.9 ms: 0.6 for contexts and looking up unproved ids, 0.5 for joining ids, and 0.8 for hashing. A node has since stopped building each as a message, which was not measured alone.
 
+## A restart
+
+`bench restart --store server --changes 1000000` on two busy cores. Two pairs finished, and three more ran out of time at both commits. Much besides these changes lies between the commits.
+
+| | a32073fe | About 459f47b1 |
+| --- | --: | --: |
+| Opening, ms | 1,213; 2,614 | 1,590; 2,417 |
+| Voting, ms | 2,484; 4,507 | 2,482; 3,991 |
+| First sync, ms | 197; 312 | **369; 587** |
+| Memory once open, MB | 184; 189 | 188; 184 |
+| Peak memory, MB | 229; 229 | **250; 242** |
+
+The causes of the two worse rows were not traced.
+
 ## What failed, and wrong guesses
 
 | Idea | Result |
