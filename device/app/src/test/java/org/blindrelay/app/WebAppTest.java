@@ -252,7 +252,11 @@ class WebAppTest extends OpenSurvey {
     browser.driver.executeScript("return import('/js/storage.js').then((m) => m.askKeeper('ids'))");
     ship.stop();
     browser.awaitText(".sync", "App not running");
-    String worker = "onmessage = () => new BroadcastChannel('heard').postMessage(1)";
+    String worker =
+        """
+        onmessage = () => new BroadcastChannel('heard').postMessage(1);
+        onactivate = (event) => event.waitUntil(new Promise(() => {})); // It never gives way.
+        """;
     HttpServer stranger = serve(port, worker, null);
     try {
       // A browser looks for a new version of a worker by itself, about once a day.

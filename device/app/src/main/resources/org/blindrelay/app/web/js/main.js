@@ -195,7 +195,7 @@ function showFailure(error) {
 async function showFirstStatus() {
   await unlockStorage();
   // Nothing can be typed before the browser is ready to keep it, unless that never happens.
-  await Promise.race([takeUpDrafts(), new Promise((resume) => setTimeout(resume, STORAGE_MS))]);
+  await readyToKeep();
   await lookAtFormerPorts();
   await loadBuiltInForm();
   const place = await lastPlace();
@@ -204,6 +204,16 @@ async function showFirstStatus() {
   if (!status.spaces.some((each) => each.name === place?.space)) return;
   spaces.value = space = place.space;
   open(place.name);
+}
+
+/** The keeper comes first, since the calls that follow may take every connection to a busy app. */
+async function reconnect() {
+  await lookAtFormerPorts();
+  await readyToKeep();
+}
+
+function readyToKeep() {
+  return Promise.race([takeUpDrafts(), new Promise((resume) => setTimeout(resume, STORAGE_MS))]);
 }
 
 /** A full disk must not keep the reports from being read. */
@@ -235,7 +245,7 @@ async function follow() {
       document.body.classList.add('following');
     };
     if (!document.hidden)
-      await (status === null ? showFirstStatus() : lookAtFormerPorts())
+      await (status === null ? showFirstStatus() : reconnect())
         .then(() => listen(onEvent, showSilence, hidden.signal))
         .catch((error) => hidden.signal.aborted || showFailure(error));
     clearTimeout(unanswered);

@@ -11,6 +11,7 @@ const policy = globalThis.trustedTypes?.createPolicy('keeper', { createScriptURL
 let key = null;
 let tag = null;
 let keeper = null;
+let wasReplaced = false;
 let remembering = Promise.resolve();
 
 /** Gets the key from the device. Nothing else here works before that. */
@@ -28,7 +29,13 @@ export async function askKeeper(action, id, blob) {
     throw error;
   });
   const worker = await keeper;
-  return ask((ports) => worker.postMessage({ action, key, id, blob }, ports));
+  return new Promise((resolve, reject) => {
+    const failIfGone = () => worker.state === 'redundant' && reject(new Error('The keeper is gone.'));
+    worker.addEventListener('statechange', failIfGone);
+    ask((ports) => worker.postMessage({ action, key, id, blob }, ports))
+      .then(resolve, reject)
+      .finally(() => worker.removeEventListener('statechange', failIfGone));
+  });
 }
 
 /** What was stored on another port. It fails if another device sealed that. */
@@ -51,11 +58,14 @@ async function startKeeper() {
   const registration = await navigator.serviceWorker.register(script, { type: 'module' });
   await registration.update();
   const worker = registration.installing ?? registration.waiting ?? registration.active;
-  while (worker.state !== 'activated') {
+  // Another program's worker can keep this one from activating, but not from taking messages.
+  while (worker.state !== 'activated' && !(wasReplaced && worker.state === 'installed')) {
     if (worker.state === 'redundant') throw new Error('The keeper did not start.');
     await new Promise((resume) => (worker.onstatechange = resume));
   }
-  worker.onstatechange = () => (keeper = null);
+  worker.onstatechange = () => {
+    if (worker.state === 'redundant') [keeper, wasReplaced] = [null, true];
+  };
   return worker;
 }
 
