@@ -43,3 +43,22 @@ That looks like devices standing in one gateway's line. The rule that moved a de
 ## The second question
 
 A sync now leaves a line in which it has waited long, and each push goes once. Does that remove the tail on machines that really are uneven? The cluster is the same size, and the kit is the same.
+
+| | d3c0c7ac | 4e617059 |
+| --- | --: | --: |
+| Violations | 0 | 0 |
+| Up to date, p50 / p99 / maximum, s | 1.0 / 11.8 / 13.3 | 0.9 / 2.1 / 3.9 |
+| Second sync, p99, s | 11.5 | 1.0 |
+| Live acks, p99 / maximum, ms | 653 / 15,954 | 471 / 16,602 |
+| Longest overtaken, s | 12.5 | 3.2 |
+| A node's CPU for each device, ms | 81 | 79 |
+| Frames that nodes received; signed answers, for each device | 480; 56 | 418; 49 |
+| Devices in 100 that were sent on | 3 | 4 |
+| Time that the hypervisor took from the three worst servers | 32, 15 and 3% | 23, 13 and 12% |
+| The least idle server's idle time | 13% | 21% |
+| The five busiest machines from outside, near the peak | 77 to 87% | 62 to 69% |
+
+The tail is gone, and the goal is met. **This does not show that the new rule did it.** The machines were others, their slowest was less slow, and only one more device in a hundred moved.
+The same commit also stopped live edits from taking a gateway's places, which may matter more. `server-faults/slow-cpu.json` can tell those apart on one machine.
+
+In all three runs some live edit took at least as long as a fault lasted. That is not traced.
