@@ -141,7 +141,7 @@ final class Tablet implements AutoCloseable {
     long at = result.upToDate() ? record.timeOf(result.completedNanos()) : record.now();
     record.add(new Synced(at, since, name, coversAll.test(result), result.problems()));
     takeStock();
-    if (coversAll.test(result) && !device.isMetered()) {
+    if (coversAll.test(result) && (!device.isMetered() || result.leftOut().isEmpty())) {
       spaces().forEach((spaceName, space) -> checkAttachments(at, spaceName, space));
     }
     return result;
