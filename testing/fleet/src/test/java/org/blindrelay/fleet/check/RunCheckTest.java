@@ -92,6 +92,24 @@ class RunCheckTest {
   }
 
   @Test
+  void upToDateWithoutAnEarlierAckedPhotoFails() {
+    Parcel photo = ann.attach();
+    Parcel text = ann.edit(TEXT, 0, 0);
+    ann.acked(10, photo, text);
+    office.upToDate(12, photo, text);
+    bob.upToDate(12, text);
+    assertThat(violations(0)).singleElement().asString().contains("without a photo");
+  }
+
+  @Test
+  void upToDateBeforeTheAckOfItsOwnPhotoFails() {
+    ann.acked(9, ann.attach());
+    ann.acked(7, ann.edit(TEXT, 0, 0));
+    ann.upToDate(8);
+    assertThat(violations(0)).singleElement().asString().contains("before a photo");
+  }
+
+  @Test
   void upToDateBeforeItsOwnAckFails() {
     ann.acked(9, ann.edit(TEXT, 0, 0));
     ann.upToDate(8);

@@ -17,8 +17,12 @@ import org.blindrelay.fleet.workload.Edit.Kind;
 
 /** A make-believe device in space 0, which holds and claims whatever a test tells it to. */
 final class Tablet {
-  /** A bundle of one change, which shares its id. */
-  record Parcel(int author, long id) {}
+  /** A bundle of one change, which shares its id; or an attachment. */
+  record Parcel(int author, long id, boolean isAttachment) {
+    Parcel(int author, long id) {
+      this(author, id, false);
+    }
+  }
 
   static final Parcel HISTORY = new Parcel(-1, 987_654_321);
 
@@ -46,6 +50,13 @@ final class Tablet {
     Parcel parcel = new Parcel(number, 1_000_003L * (number + 1) + ++edits);
     log.edited(parcel.id);
     log.wrote(document, kind, field, value);
+    store.add(parcel);
+    return parcel;
+  }
+
+  /** Stores an attachment, which the next edit seals. */
+  Parcel attach() {
+    Parcel parcel = new Parcel(number, -1_000_003L * (number + 1) - store.size(), true);
     store.add(parcel);
     return parcel;
   }
@@ -79,7 +90,13 @@ final class Tablet {
 
   DeviceRecord finish(Consumer<Violation> violations) {
     SpaceLog.Audit audit = log.audit(number, violations);
-    store.forEach(parcel -> audit.bundle(parcel.author, parcel.id, List.of(parcel.id)));
+    for (Parcel parcel : store) {
+      if (parcel.isAttachment) {
+        audit.attachment(parcel.author, parcel.id);
+      } else {
+        audit.bundle(parcel.author, parcel.id, List.of(parcel.id));
+      }
+    }
     DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
     return new DeviceRecord(
         number, List.of(audit.finish()), syncs, meetings, reads, losses, 1, usage, usage, 0, 0);
