@@ -72,7 +72,7 @@ In `AtSeaTest`, each word is written once, so a judge that knows no merge rule c
 | Seeds | Reports | Cause |
 | --- | --- | --- |
 | 100,000 from 5,000,000 | 1 lost | A real loss, in seed 5045512. A rival string left its conflict after the string that showed had been both erased and overwritten. A fix for text conflicts cured it. |
-| | 2 garbled | The judge's mistake. A user had chosen the mixed text from its conflict. |
+| | 2 garbled | A user had chosen the mixed text from its conflict. I took both for the judge's mistake, but [one was note-14](second-reading-of-changed-checks.md). |
 | | 1 doubled | The judge's mistake. A user had kept both copies of a row, and an undo then restored a word in one. |
 | 20,000 from 6,000,000 | 1 garbled | My first mending of the judge accepted only the very text that was chosen, and the user typed on. It now accepts the same broken words, and no others. |
 | 100,000 from 7,000,000 | None | Half of each run had rows without ids. |
