@@ -7,10 +7,10 @@ keep the stronger statement. Only where it cannot were the words changed.
 
 | # | What was taken back | Now |
 | --: | --- | --- |
-| 6 | "Nothing is lost; run it again", but some work could never be saved | Work on [a lost photo](bug-k5-work-on-a-lost-metered-photo.md) is saved, and [a damaged unsent bundle](bug-tablets-2-a-damaged-unsent-bundle.md) is salvaged. The pages on exit 75 and on failing reads now name the salvage. |
-| 8 | A new meaning always comes as a new kind, but 0.2.0's did not | [Older releases are stopped](bug-k12-releases-show-different-values.md). `merging.md` now says that state also depends on which changes are held. |
+| 6 | "Nothing is lost; run it again", but some work could never be saved | Work on [a lost photo](bugs/k5-work-on-a-lost-metered-photo.md) is saved, and [a damaged unsent bundle](bugs/tablets-2-a-damaged-unsent-bundle.md) is salvaged. The pages on exit 75 and on failing reads now name the salvage. |
+| 8 | A new meaning always comes as a new kind, but 0.2.0's did not | [Older releases are stopped](bugs/k12-releases-show-different-values.md). `merging.md` now says that state also depends on which changes are held. |
 | 11 | A history "of any length" was refused past 100,000 bundles in 128 MB | Fixed here; see below. The document that stays too large once shrunk is K14. |
-| 19 | An undo is as if the edit had never been made, but crossed ones waited for their author | [Corrections](bug-k27-crossed-undos.md) make it so. Until one arrives, a conflict offers that value. An old undo without a mark cannot be told from an edit. |
+| 19 | An undo is as if the edit had never been made, but crossed ones waited for their author | [Corrections](bugs/k27-crossed-undos.md) make it so. Until one arrives, a conflict offers that value. An old undo without a mark cannot be told from an edit. |
 
 To list a history in the one order that all devices agree on, the reader must know every change that waits for another. It kept 320
 bytes for each bundle in the heap. Past an eighth of the heap, `WaitingRuns` now keeps them in a temporary file, which holds only ids.
@@ -33,10 +33,10 @@ compares the order with and without the file, on random histories.
 | # | The stronger statement | Why not |
 | --: | --- | --- |
 | 1 | P1 and P4 hold against the host | A device hears of others' work only from servers. Two dishonest replicas that withhold it, or a cluster that was restored without it, look exactly like a cluster that never got it. `promises.md` has the assumptions. |
-| 2 | A revoked device's unsent work has no effect anywhere, and all its saved work stays | A device that has not heard cannot act on it, and what the cluster had before cannot be told from honest work. An administrator at sea cannot know what was saved, so her removal holds what she has not seen, which loses nothing. The opening of `revocation.md` now says for whom it holds. See [K6](bug-k6-revoked-edits-through-a-shipmate.md) for the part that can be fixed. |
-| 5 | Every loss is found out | A [freed space's](bug-k51-loss-of-a-freed-space.md) now is. A snapshot is a cache, and is not looked for. Replicas that disagree on incarnations form no quorum, so their lack of an item proves nothing, and the device just uploads it again. |
+| 2 | A revoked device's unsent work has no effect anywhere, and all its saved work stays | A device that has not heard cannot act on it, and what the cluster had before cannot be told from honest work. An administrator at sea cannot know what was saved, so her removal holds what she has not seen, which loses nothing. The opening of `revocation.md` now says for whom it holds. See [K6](bugs/k6-revoked-edits-through-a-shipmate.md) for the part that can be fixed. |
+| 5 | Every loss is found out | A [freed space's](bugs/k51-loss-of-a-freed-space.md) now is. A snapshot is a cache, and is not looked for. Replicas that disagree on incarnations form no quorum, so their lack of an item proves nothing, and the device just uploads it again. |
 | 10 | A restarted process votes "at once" | It must not while a lease that it gave may run, nor before a peer has told it of any newer incarnation. All pages now say so, or link to `protocol.md`. |
-| 12 | Syncs need no voter | If a replica dies during a move, the others cannot know alone whether the move was finished or called off. See [K49](bug-k49-dead-stayer-stops-a-moving-partition.md). |
+| 12 | Syncs need no voter | If a replica dies during a move, the others cannot know alone whether the move was finished or called off. See [K49](bugs/k49-dead-stayer-stops-a-moving-partition.md). |
 | 13 | Opening takes the same time whatever a device holds | Rights cannot be judged without the grants. A change of passphrase or a freeing that was cut off has left data that should be gone, and must be finished first. The Javadoc now says that no document is read otherwise. |
 | 15 | No device keeps the recovery key, and its file is locked | A founder of 0.1.0, or of the call that names no file, has the only copy, which cannot be deleted unasked. A keystore's key would be lost with the device, so it cannot lock the file. `recovery export` could use the passphrase, but never promised to, and files are used today without one. |
 
@@ -44,8 +44,8 @@ compares the order with and without the file, on random histories.
 
 | # | What was taken back | Where |
 | --: | --- | --- |
-| 4 | A removed device's edit can show, with a warning, while the bundles that the removal names are missing | [K25](bug-k25-edits-before-the-kept-bundles-arrive.md) |
-| 7 | A "saved" edit can be unreadable if its key's sheets were left out and every holder is lost | [K23](bug-k23-epoch-acked-without-its-sheets.md) |
+| 4 | A removed device's edit can show, with a warning, while the bundles that the removal names are missing | [K25](bugs/k25-edits-before-the-kept-bundles-arrive.md) |
+| 7 | A "saved" edit can be unreadable if its key's sheets were left out and every holder is lost | [K23](bugs/k23-epoch-acked-without-its-sheets.md) |
 
 ## Kept as it was, on purpose
 

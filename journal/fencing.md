@@ -3,7 +3,7 @@
 ## The problem
 
 A rebooted replica distrusts its disk until both peers have answered, so one dead node plus one reboot stopped every partition that the two share
-([K15](bug-k15-reboot-beside-a-dead-node.md)). In a study of 0.3.0, not my own, 44 of 120 tablets got up to date after a node rebooted beside a dead zone.
+([K15](bugs/k15-reboot-beside-a-dead-node.md)). In a study of 0.3.0, not my own, 44 of 120 tablets got up to date after a node rebooted beside a dead zone.
 After a power cut from which 11 of 12 nodes returned, 23 did, and the only way out was `cluster lost --accept-data-loss`.
 
 Call the dead replica B, the rebooted one A, and the third C. If A may start from C alone, then A and B must never have acked anything behind C's back.

@@ -48,7 +48,7 @@ permanent.
 
 ## Revocations
 
-Any entry in the revocation list spoils every space's key, since a member [cannot know of every grant](bug-access-13-key-of-an-unknown-grantee.md). The first column is from a study of 0.3.0, and not my own.
+Any entry in the revocation list spoils every space's key, since a member [cannot know of every grant](bugs/access-13-key-of-an-unknown-grantee.md). The first column is from a study of 0.3.0, and not my own.
 The second is one run of its trial with 40,000 members, on a machine so busy that one key took 11 s of CPU where the study's took 7.
 
 | | 0.3.0 | Now | By which change |

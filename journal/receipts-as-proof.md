@@ -7,9 +7,9 @@ Version 0.3.0 filled both gaps with members' statements, and each counterexample
 
 | Bug | Why no statement could fix it |
 | --- | --- |
-| [thieves-4](bug-thieves-4-restore-holds-a-revoked-tablets-work.md) | Only a reader had the work. A reader who is believed can write with a stolen tablet. |
-| [dates-3](bug-dates-3-a-restore-undoes-a-revoked-admins-saved-grant.md) | Only a writer had the grant. A writer who is believed can make itself an admin. |
-| [wards-2](bug-wards-2-revoking-the-founder-at-sea-holds-saved-work.md) | The crew had the grant by file, and did not know that it was saved. |
+| [thieves-4](bugs/thieves-4-restore-holds-a-revoked-tablets-work.md) | Only a reader had the work. A reader who is believed can write with a stolen tablet. |
+| [dates-3](bugs/dates-3-a-restore-undoes-a-revoked-admins-saved-grant.md) | Only a writer had the grant. A writer who is believed can make itself an admin. |
+| [wards-2](bugs/wards-2-revoking-the-founder-at-sea-holds-saved-work.md) | The crew had the grant by file, and did not know that it was saved. |
 
 ## Options
 
@@ -77,4 +77,4 @@ It no longer writes the cursor that 0.3.0 kept for each space that had grown. No
 - **A stored statement of 0.3.0 counts only while its author can write.** Nobody repeats it any more. If that writer loses its role before an admin has settled the case, and no member has receipts, the work is held likewise.
 - Nothing shows when such a statement was made. So in a cluster that was ever restored, a hostile writer can still forge one, as it could in 0.3.0.
 - At sea, work that was saved only after it was handed over has no receipts aboard. It is held until a member syncs, since a thief's edit looks the same.
-- Revocations themselves have no receipts, so [keys-1](bug-keys-1-saved-revocation-comes-back-late.md) stays.
+- Revocations themselves have no receipts, so [keys-1](bugs/keys-1-saved-revocation-comes-back-late.md) stays.

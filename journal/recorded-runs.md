@@ -23,7 +23,7 @@ The tester of the core ran these, with the same recorder and a load of 60 to 300
 | Nodes | Faults | Acked edits | Complete syncs | What the checker reported |
 | --: | --- | --: | --: | --- |
 | 3 | 20 | 22,299 | 4,934 | 4 slow-link timeouts |
-| 5 | 21, with read errors on all nodes | 9,117 | 2,728 | 150 warnings or reports of loss, 26 late mends, 15 failed syncs and 2 timeouts. This led to [logbook-1](bug-logbook-1-read-errors-gave-up-a-photo.md). |
+| 5 | 21, with read errors on all nodes | 9,117 | 2,728 | 150 warnings or reports of loss, 26 late mends, 15 failed syncs and 2 timeouts. This led to [logbook-1](bugs/logbook-1-read-errors-gave-up-a-photo.md). |
 | 12 | 21 | 18,879 | 5,107 | 2 slow-link timeouts |
 | 3, with 186 syncs at one gateway | 4 | 16,053 | 2,673 | 90 timeouts of 20 s |
 | The same, with 180 | 9 | 21,172 | 3,923 | None of 90 s, and one of 20 s |
@@ -39,7 +39,7 @@ I repeated those runs in short, with fresh seeds.
 
 | Nodes | Faults | Acked edits | Complete syncs | What the checker reported |
 | --: | --- | --: | --: | --- |
-| 3, then 4 | 6 | | | No verdict. Its audit wipes every store but one, and the one left was no voter's, which now [takes `backup confirm`](bug-slipway-3-a-stale-survivor-vouches.md). |
+| 3, then 4 | 6 | | | No verdict. Its audit wipes every store but one, and the one left was no voter's, which now [takes `backup confirm`](bugs/slipway-3-a-stale-survivor-vouches.md). |
 | 5 | 11 | 4,609 | 1,655 | 1 slow-link timeout |
 | 12 | 5 | 5,070 | 1,725 | Nothing |
 | 3, with 180 syncs at one gateway | 8 | 19,193 | 3,971 | Nothing |

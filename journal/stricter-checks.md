@@ -54,11 +54,11 @@ Another model, which had written none of these checks, took up what was left, an
 | `RightsPropertyTest` | Said nothing of backdating after the recovery key's plain removal. | It ends no grant and raises no role, and whoever is out is suspended. Closings and citing removals also overrule records. 1,500 seeds pass. |
 | `Scene.revocation` | Only the revoker ever cited a revocation. | Another admin does too. The thief and its puppet are out, the citer is only suspended, and one grant ends that for good. |
 | `release/mixed-fleet` | Had no removal. | After a demotion and a revocation, an old tablet must erase, and another must use a key that the thief lacks. An old deputy's undone removal must keep its target out. With ac9f765e as the new release it fails at the erase. |
-| `P3`, in `chaos` | Passed over a read that warned of edits that may yet be held. | Since [checks-2](bug-checks-2-members-differ-during-a-demotion.md) was fixed, it is judged like any other. Three runs passed, seed 12 among them. A read that warns of a missing key, of damage or of a space that is behind is still passed over. |
+| `P3`, in `chaos` | Passed over a read that warned of edits that may yet be held. | Since [checks-2](bugs/checks-2-members-differ-during-a-demotion.md) was fixed, it is judged like any other. Three runs passed, seed 12 among them. A read that warns of a missing key, of damage or of a space that is behind is still passed over. |
 | The script of TABLETS-7 | Freed with 6 MB to spare, and accepted a refusal. | It accepts none. It also kills a download, reads, lists and exports with no byte left, and frees with 256 KiB. With no byte at all, freeing says that the disk is full. |
 | The script of rights-4 | Its control accepted a refusal. | It does not. |
 
-The two tests of rights cannot have their oldest assertions back. Those demanded the rules behind [rights-1](bug-rights-1-honest-removal-is-ignored.md) and [rights-2](bug-rights-2-thief-cites-a-revocation.md),
+The two tests of rights cannot have their oldest assertions back. Those demanded the rules behind [rights-1](bugs/rights-1-honest-removal-is-ignored.md) and [rights-2](bugs/rights-2-thief-cites-a-revocation.md),
 where a thief's records are the same as an honest admin's.
 
 ### The plants that were missed
@@ -95,4 +95,4 @@ A second reader found that this fits the rule, but that it does not try the choi
 - With `--moves`, `chaos` audits no first votes, as before.
 - A simulated tablet that was restored onto a failing disk crashed the run (seed 457), since its first use writes. The simulated app now survives that error, as it does any other failed write.
 
-The first pass also found [checks-1](bug-checks-1-up-to-date-with-an-unsaved-founding-record.md) and [checks-2](bug-checks-2-members-differ-during-a-demotion.md).
+The first pass also found [checks-1](bugs/checks-1-up-to-date-with-an-unsaved-founding-record.md) and [checks-2](bugs/checks-2-members-differ-during-a-demotion.md).

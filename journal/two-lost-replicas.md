@@ -3,7 +3,7 @@
 ## The problem
 
 0.3.0 asked only whether a restored node's *map* was current. Nobody asked whether its partition still had its *data*. Five bugs came from that, or from the exceptions that kept the operator out:
-[hull-5 and hull-6](bug-hull-5-two-restored-nodes-vote-unconfirmed.md), [slipway-5](bug-slipway-5-one-stale-voter-of-three-vouches.md), [keel-1](bug-keel-1-second-restore-trusts-one-stale-survivor.md) and the rest of [ops-13](bug-ops-13-unstarted-folders-vouch-for-a-backup.md).
+[hull-5 and hull-6](bugs/hull-5-two-restored-nodes-vote-unconfirmed.md), [slipway-5](bugs/slipway-5-one-stale-voter-of-three-vouches.md), [keel-1](bugs/keel-1-second-restore-trusts-one-stale-survivor.md) and the rest of [ops-13](bugs/ops-13-unstarted-folders-vouch-for-a-backup.md).
 
 ## Where the rule lives
 
@@ -48,7 +48,7 @@ That shut the whole cluster until an administrator synced. The two upgraded node
 
 ## Left
 
-Three replicas that all start from never-used copies of their folders are a new partition, as far as they can tell. Disks that are rolled back by other means carry no mark; see [K4](bug-k4-former-replicas-vouch.md).
+Three replicas that all start from never-used copies of their folders are a new partition, as far as they can tell. Disks that are rolled back by other means carry no mark; see [K4](bugs/k4-former-replicas-vouch.md).
 
 ## Tests
 

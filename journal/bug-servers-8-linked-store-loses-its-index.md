@@ -1,3 +1,0 @@
-# servers-8: a store behind a link voted after losing its index
-
-Status: fixed. It has the same cause, fix and test as [servers-6](bug-servers-6-fresh-or-linked-disk.md).
