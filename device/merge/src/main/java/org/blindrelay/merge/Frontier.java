@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -47,6 +48,18 @@ final class Frontier implements IntPredicate {
     return versions.stream().reduce(versions.get(0), Frontier::with);
   }
 
+  /** Tests whether all these versions have a change. */
+  static IntPredicate common(List<Frontier> versions) {
+    return change -> {
+      for (Frontier version : versions) {
+        if (!version.test(change)) {
+          return false;
+        }
+      }
+      return true;
+    };
+  }
+
   /** An order of lists of versions that is the same on every device. */
   static int compare(List<Frontier> some, List<Frontier> others) {
     Comparator<Frontier> byHead = (a, b) -> a.history.compare(a.heads[0], b.heads[0]);
@@ -88,6 +101,12 @@ final class Frontier implements IntPredicate {
 
   IntStream heads() {
     return Arrays.stream(heads);
+  }
+
+  void forEachHead(IntConsumer action) {
+    for (int head : heads) {
+      action.accept(head);
+    }
   }
 
   int size() {

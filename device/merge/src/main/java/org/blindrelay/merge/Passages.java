@@ -114,8 +114,7 @@ final class Passages {
   }
 
   private boolean hasStop(Range range, IntPredicate test) {
-    int found = transcript.findStop(range.from(), 1, merge, i -> i >= range.to() || test.test(i));
-    return found >= 0 && found < range.to();
+    return transcript.hasStop(range, merge, test);
   }
 
   private Set<String> sentences(Range passage) {

@@ -67,7 +67,7 @@ final class SentenceRule {
   }
 
   private boolean addsWholeSentences() {
-    IntPredicate common = edit -> sides.stream().allMatch(side -> side.test(edit));
+    IntPredicate common = Frontier.common(sides);
     if (runs.stream().anyMatch(run -> isErasedStop(run, common))) {
       return false; // Each side may be bringing that sentence back, in other words.
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.blindrelay.merge.Erasures.Piece;
 
 /**
@@ -25,6 +26,8 @@ final class Transcript {
 
   private final IntList codePoints;
   private final IntList starts = new IntList();
+  private final IntList stops = new IntList();
+  private final IntList runOfStop = new IntList();
   private final IntList lowestInserterOfBlock = new IntList();
 
   Transcript(Sequence sequence, IntList content, NavigableMap<Long, Piece> erased) {
@@ -50,6 +53,12 @@ final class Transcript {
   private void add(long id, String text, int[] erasers) {
     starts.add(size());
     codePoints.addCodePoints(text);
+    for (int i = starts.last(); i < size(); i++) {
+      if (Sentences.isStop(codePointAt(i))) {
+        stops.add(i);
+        runOfStop.add(runs.size());
+      }
+    }
     int block = runs.size() / BLOCK;
     if (block == lowestInserterOfBlock.size()) {
       lowestInserterOfBlock.add(Ids.node(id));
@@ -138,18 +147,44 @@ final class Transcript {
    * those that the version lacks. Returns its index, or -1.
    */
   int findStop(int from, int step, Frontier version, IntPredicate test) {
-    for (int r = skipLater(starts.floor(from), step, version);
-        r >= 0 && r < runs.size();
-        r = skipLater(r + step, step, version)) {
-      Run run = runs.get(r);
-      int first = step > 0 ? Math.max(run.from, from) : Math.min(run.to - 1, from);
-      for (int i = first; i >= run.from && i < run.to; i += step) {
-        if (Sentences.isStop(codePointAt(i)) && test.test(i)) {
-          return i;
-        }
+    for (int s = nearestStop(from, step); s >= 0 && s < stops.size(); ) {
+      int r = skipLater(runOfStop.get(s), step, version);
+      if (r < 0 || r >= runs.size()) {
+        break;
+      } else if (r != runOfStop.get(s)) {
+        s = nearestStop(step > 0 ? runs.get(r).from : runs.get(r).to - 1, step);
+      } else if (test.test(stops.get(s))) {
+        return stops.get(s);
+      } else {
+        s += step;
       }
     }
     return -1;
+  }
+
+  private int nearestStop(int from, int step) {
+    return step > 0 ? stops.floor(from - 1) + 1 : stops.floor(from);
+  }
+
+  /** Whether {@link #findStop} finds one within a range. */
+  boolean hasStop(Range range, Frontier version, IntPredicate test) {
+    int found = findStop(range.from(), 1, version, i -> i >= range.to() || test.test(i));
+    return found >= 0 && found < range.to();
+  }
+
+  /** A range, from the first to the last of a version's runs that pass a test. One there must. */
+  Range trim(Range range, Frontier version, Predicate<Run> test) {
+    return new Range(
+        Math.max(range.from(), findRun(range.from(), 1, version, test).from),
+        Math.min(range.to(), findRun(range.to() - 1, -1, version, test).to));
+  }
+
+  private Run findRun(int from, int step, Frontier version, Predicate<Run> test) {
+    int r = starts.floor(from);
+    while (!test.test(runs.get(r))) {
+      r = skipLater(r + step, step, version);
+    }
+    return runs.get(r);
   }
 
   /** Whether a character shows in a version, and ends a sentence there. */
