@@ -83,9 +83,14 @@ final class TextOrigins {
     }
     Predicate<Integer> isConcurrent =
         node -> !history.saw(node, write) && !history.saw(write, node);
-    int first = overwritten.stream().min(history::compare).orElse(write);
-    boolean replacedText = first != write && history.saw(write, first);
-    Predicate<Integer> typedInOldText = isConcurrent.and(typist -> history.saw(typist, first));
+    // The write may have replaced several rivals, and a typist need have had only one of them.
+    List<Integer> replaced = new ArrayList<>();
+    overwritten.stream()
+        .filter(old -> old != write && history.saw(write, old))
+        .forEachOrdered(old -> Removed.addUnlessItFollows(replaced, old, history));
+    boolean replacedText = !replaced.isEmpty();
+    Predicate<Integer> typedInOldText =
+        isConcurrent.and(typist -> replaced.stream().anyMatch(old -> history.saw(typist, old)));
     if (replacedText) {
       addErasedUnseen(write, typedInOldText);
     }

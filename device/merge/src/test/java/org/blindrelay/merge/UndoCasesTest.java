@@ -386,6 +386,24 @@ class UndoCasesTest extends TwoDevices {
         });
   }
 
+  // note-15
+  @Test
+  void aCorrectionOfARivalThatWasDecidedAgainstIsOfferedWhole() {
+    inEachOrder(
+        "{'t':'None.'}",
+        () -> {
+          a.edit(edit -> edit.set("/t", "So that the next overwrite is the later."));
+          a.edit(edit -> edit.set("/t", "Dent of 3 m."));
+          b.edit(edit -> edit.set("/t", "Keel"));
+          retype(b, "Keel bent.");
+          b.pull(a);
+          b.edit(edit -> edit.set("/t", "Keel bent."));
+          retype(b, "Keel bent. Rudder ok.");
+          a.edit(edit -> edit.splice("/t", 10, 0, "c"));
+          assertOffers("Keel bent. Rudder ok.", "Dent of 3 cm.");
+        });
+  }
+
   // note-12
   @Test
   void anErasureInARemovedRivalIsOfferedThoughTheOtherRivalIsTypedIn() {
