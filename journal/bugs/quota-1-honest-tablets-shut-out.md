@@ -34,3 +34,11 @@ more of the carrier's count to that bundle's author. That keeps the sum, and spa
 in every partition. A jump ahead gives at most one quota, and after a jump back the count goes on from the new time.
 
 **The totals of 0.3.0** have no date, and are not read. Every device starts with an empty bucket.
+
+## The trial of 25 voyages is marginal
+
+That trial divides the quota by 250, leaves the daily rate alone, and makes its voyages back to back. So each author adds 75 MB against a quota of 69, and the rest must come back while it runs.
+It passed on a busy machine. At 4e617059, on a quieter one, it failed twice. In the run that we read, the first 24 voyages took 46 s, and the last sync was slowed past the trial's limit of 20 s. The next sync was up to date.
+
+All eight authors reach their quota together, so the carrier pays for the whole crew at one device's rate. Letting it wait for each author's quota would be eight times as quick, and is not tried.
+That sync also sent 39 MB for 24, since refused parts go again.

@@ -306,7 +306,10 @@ public final class PeerSync implements Link.Listener {
     }
   }
 
-  /** They follow the text of all spaces. Those that the other device lacks are left for later. */
+  /**
+   * They follow the text of all spaces. Those that the other device lacks are left for later, as
+   * are those that it refuses, which it does once it learns of this device's removal.
+   */
   private void fetchAttachments(Runnable then) {
     host.afterDownload();
     AttachmentCache cache = host.outbox().cache();
@@ -322,7 +325,7 @@ public final class PeerSync implements Link.Listener {
 
           @Override
           public void failed(AttachmentDownload.Job job) {
-            if (job.isDamaged || job.denials == 0) {
+            if (job.isDamaged) {
               leftOut(
                   job.row.space(),
                   job.row.id(),

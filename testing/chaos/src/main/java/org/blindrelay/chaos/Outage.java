@@ -34,6 +34,11 @@ final class Outage {
     List<Integer> nodes = new ArrayList<>(faults.nodes());
     Collections.shuffle(nodes, random);
     int dead = nodes.remove(0);
+    // The first backups restart all voters, and those can decide no fence until they have met.
+    if (!await(ClusterStatus::votersCanRestart)) {
+      faults.noticeNoRecovery();
+      return;
+    }
     progress.accept("outage: node " + dead + " dies");
     Active death = faults.cutPower(Kind.KILL, List.of(dead));
     boolean served = rebootBeside(dead, nodes.get(0)) && cutPowerAndVouch(nodes);

@@ -37,6 +37,26 @@ class PhotoStoriesTest {
   }
 
   @Test
+  void aRemovalBetweenTheTextAndThePhotosIsNotReportedAsDamage() {
+    quay.attach(quay.admin, space, MEGABYTE);
+    quay.loses =
+        (from, frame) -> {
+          if (Quay.sends(quay.anna, from) && !frame.getGet().getParts().isEmpty()) {
+            quay.loses = (anyone, anything) -> false;
+            core(quay.admin).remove(space, quay.anna.name);
+          }
+          return false;
+        };
+
+    quay.meet(quay.anna, quay.admin);
+
+    assertThat(core(quay.admin).verifiedStore().access(space).rights().role(quay.anna.id)).isNull();
+    assertThat(quay.world.counts)
+        .containsEntry("peer sync done", 2L)
+        .doesNotContainKey("peer sync failed");
+  }
+
+  @Test
   void textWaitsForNoBacklogEitherWayAndThePhotosThenFillTheLink() {
     List.of(quay.anna, quay.ben).forEach(this::throttle);
     photograph("hull", 8, 3 * MEGABYTE);
