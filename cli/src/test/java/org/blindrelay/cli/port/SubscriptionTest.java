@@ -13,6 +13,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncListener;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 import org.junit.jupiter.api.Test;
 
@@ -21,11 +22,17 @@ class SubscriptionTest extends WithPort {
   private static final int PATIENCE_SECONDS = 25;
 
   private final Semaphore changesStored = new Semaphore(0);
+  private final Semaphore attachmentsDownloaded = new Semaphore(0);
   private final SyncListener listener =
       new SyncListener() {
         @Override
         public void stored(Item item) {
           changesStored.release(item.changeCount());
+        }
+
+        @Override
+        public void downloaded(AttachmentHeader header) {
+          attachmentsDownloaded.release();
         }
       };
 
@@ -76,6 +83,7 @@ class SubscriptionTest extends WithPort {
     written.attach("photo", new ByteArrayInputStream(new byte[200_000]));
     sync(author);
     awaitChange();
+    assertThat(attachmentsDownloaded.tryAcquire(PATIENCE_SECONDS, SECONDS)).isTrue();
     ByteArrayOutputStream photo = new ByteArrayOutputStream();
     reader.space("live").document("log").attachment("photo", photo);
     assertThat(photo.size()).isEqualTo(200_000);
