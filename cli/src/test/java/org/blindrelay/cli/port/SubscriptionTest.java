@@ -1,5 +1,6 @@
 package org.blindrelay.cli.port;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.cli.port.Port.sync;
@@ -82,8 +83,10 @@ class SubscriptionTest extends WithPort {
     }
     written.attach("photo", new ByteArrayInputStream(new byte[200_000]));
     sync(author);
+    long deadline = System.nanoTime() + SECONDS.toNanos(PATIENCE_SECONDS);
     awaitChange();
-    assertThat(attachmentsDownloaded.tryAcquire(PATIENCE_SECONDS, SECONDS)).isTrue();
+    assertThat(attachmentsDownloaded.tryAcquire(deadline - System.nanoTime(), NANOSECONDS))
+        .isTrue();
     ByteArrayOutputStream photo = new ByteArrayOutputStream();
     reader.space("live").document("log").attachment("photo", photo);
     assertThat(photo.size()).isEqualTo(200_000);
