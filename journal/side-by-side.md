@@ -150,3 +150,75 @@ Three alternating runs beside 96df573, in ms. Bold is more than a tenth worse, b
 
 The cold CPU came from [a compiler flag that has been put back](heap-in-a-storm.md#hot-methods-that-stayed-in-the-interpreter). With that, a cold download took 32 to 40 ms in another set of runs, which may still be
 worse than 96df573. One suspect is that a first read now asks all three replicas, and the gateway holds their answers until the last has come. That was not tested.
+
+## The summary of d9809d9
+
+The seeds were 28517 and 60433.
+
+The median and range of three runs at commit d9809d9, alternating with three of the last release,
+96df573, on a VM that ran nothing else (AMD EPYC, 32 cores, 126 GiB, Linux, Java 17.0.15). Its host was shared, and
+its speed varied. No run had a violation. The ratio divides the medians, and is bold where d9809d9's is worse.
+[The journal](side-by-side.md#at-d9809d9) has every run.
+
+d9809d9 precedes a fix to the launcher, which on some machines left a server's hottest methods uncompiled.
+Whether that slowed these runs is not known.
+
+### `port-dense.json`
+
+The devices had 28 cores, which were at most 42% busy.
+
+| | d9809d9 | 96df573 | Ratio |
+| --- | --: | --: | --: |
+| Returning device, to up to date: p50, ms | 105 (92–1,219) | 4,911 (3,736–5,115) | 0.02 |
+| p99 | 494 (451–3,527) | 13,769 (12,389–14,402) | 0.04 |
+| Maximum | 729 (721–4,549) | 14,790 (13,913–16,096) | 0.05 |
+| p99 of those that the kill caught | 574 (559–3,278) | 12,842 (12,546–13,221) | 0.04 |
+| Its second sync: p50, ms | 37 (31–1,285) | 15,290 (7,978–16,286) | 0.002 |
+| p99 | 248 (158–2,974) | 22,405 (15,477–23,413) | 0.01 |
+| Maximum | 383 (258–3,390) | 23,357 (18,437–24,054) | 0.02 |
+| Live edit, to its ack: p50, ms | 15 (14–50) | 58 (48–67) | 0.26 |
+| p99 | 171 (95–370) | 1,631 (1,100–4,051) | 0.10 |
+| Server CPU a device, ms | 34.5 (32.7–48.9) | 68.1 (64.5–68.7) | 0.51 |
+| Device process CPU a device, ms | 128 (124–179) | 276 (269–295) | 0.46 |
+| Frames that servers receive, a device | 49 (47–58) | 143 (128–144) | 0.35 |
+| Signed answers a device | 6.3 (6.0–7.4) | 15.8 (15.3–16.1) | 0.40 |
+| Largest server's peak memory, MB | 329 (323–694) | 567 (562–574) | 0.58 |
+
+Each of d9809d9's ranges ends at its second run, which was much slower than the other two. In that run,
+a server used more memory than in any of 96df573's.
+
+### `busy-small.json`
+
+The devices had 20 cores, which were 46 to 63% busy. Waiting for one took 0.4 to 1.6 s of a first sync at p99,
+and 0.9 to 2.4 s with 96df573, so the times are not the servers' alone.
+
+| | d9809d9 | 96df573 | Ratio |
+| --- | --: | --: | --: |
+| Returning device, to up to date: p50, ms | 1,173 (745–1,225) | 1,200 (989–3,779) | 0.98 |
+| p99 | 4,430 (1,996–5,418) | 4,207 (3,764–17,533) | **1.05** |
+| Maximum | 5,331 (2,872–6,659) | 5,263 (5,224–18,867) | **1.01** |
+| p99 of those that the pause caught | 1,338 (1,313–1,547) | 2,383 (2,276–2,809) | 0.56 |
+| p99 of those that the kill caught | 4,409 (2,845–6,033) | 5,261 (4,732–18,534) | 0.84 |
+| Its second sync: p50, ms | 514 (346–556) | 504 (450–2,193) | **1.02** |
+| p99 | 2,177 (755–2,868) | 1,557 (1,048–11,098) | **1.40** |
+| Maximum | 2,794 (1,018–4,438) | 2,227 (1,264–13,301) | **1.25** |
+| Live edit, to its ack: p50, ms | 111 (81–115) | 102 (90–233) | **1.09** |
+| p99 | 826 (372–1,039) | 583 (423–8,766) | **1.42** |
+| Server CPU a device, ms | 227 (187–234) | 244 (227–301) | 0.93 |
+| Device process CPU a device, ms | 675 (592–677) | 707 (666–842) | 0.95 |
+| Frames that servers receive, a device | 649 (610–660) | 1,800 (1,793–1,876) | 0.36 |
+| Signed answers a device | 61.8 (58.3–63.3) | 92.7 (90.4–112.4) | 0.67 |
+| Largest server's peak memory, MB | 300 (293–304) | 376 (374–376) | 0.80 |
+
+Frames, answers, memory and the wait of those that the pause caught are lower. All the other ranges overlap.
+
+### Its goals
+
+| Test | Goal | Result |
+| --- | --- | --- |
+| `port-dense.json` | Server CPU at most 0.45 of 96df573's, and ideally 0.3 | **Missed**, at 0.51. The best pair of runs gave 0.50. |
+| | Devices' CPU at most 0.8, and ideally 0.6 | Both met, at 0.46. The worst pair gave 0.66. |
+| | p99 of both syncs within 1 s | Met in two runs of three. **Missed** in the other, at 3.5 and 3.0 s. |
+| `busy-small.json` | Server CPU at most 0.35 of 96df573's, and ideally 0.2 | **Missed** by a wide margin, at 0.93. The best pair gave 0.78. |
+| | Live acks' p99 within 500 ms | **Missed** in two runs of three, at 826 and 1,039 ms |
+| `bench relay` | At most half the best peer's time and server CPU | See [relay-benchmark.md](../docs/relay-benchmark.md#figures) |

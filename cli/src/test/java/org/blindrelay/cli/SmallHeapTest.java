@@ -182,6 +182,22 @@ class SmallHeapTest extends WithPort {
   }
 
   @Test
+  void aLargeErasureIsUndone() {
+    Document notes = share("erased", "").document("notes");
+    notes.put("{\"t\":\"\"}");
+    IntStream.range(0, 8).forEach(i -> notes.edit(e -> e.splice("/t", 0, 0, "a ".repeat(60_000))));
+    Port.sync(port.admin);
+    String script =
+        """
+        blindrelay sync >&2
+        echo '[{"op":"splice","path":"/t","at":0,"delete":900000}]' |
+          blindrelay doc edit erased notes >&2 && blindrelay doc undo erased notes >&2 &&
+          blindrelay doc get erased notes | tr -cd a | wc -c
+        """;
+    assertThat(shell.ok(TABLET + script).strip()).isEqualTo("480000");
+  }
+
+  @Test
   void tooLargeAnInputIsRefusedAndLeavesNothing() throws IOException {
     Document notes = share("inputs", "").document("notes");
     notes.put("{\"t\":\"\"}");

@@ -159,6 +159,9 @@ class SizeLimitsTest {
 
     assertThat(lateLinks.stream().map(link -> link.other().program()).distinct())
         .hasSize(late.size());
+    assertThat(lateLinks)
+        .as("a few changes of line each")
+        .hasSizeLessThanOrEqualTo(3 * late.size());
     assertThat(lateLinks).allMatch(link -> link.bytesReceived() < 64 * KIB);
 
     quay.loses = (from, frame) -> false;
