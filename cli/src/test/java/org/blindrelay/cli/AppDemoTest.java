@@ -11,7 +11,6 @@ import org.blindrelay.app.Browser;
 import org.blindrelay.app.Caller;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 
 class AppDemoTest {
@@ -30,6 +29,7 @@ class AppDemoTest {
         String page = demo.awaitOutput("open.html").replaceAll("(?s).*Open ", "").strip();
         browser.resize(1560, 980);
         browser.driver.get(page);
+        prepareAtTheOffice(browser);
         play(browser);
         issueAReport(browser, Path.of(URI.create(page)).resolveSibling("org.json"));
         Caller tablet = new Caller(Path.of(URI.create(page)).resolveSibling("tablet-1"));
@@ -43,6 +43,35 @@ class AppDemoTest {
       assertThat(demo.await().err()).doesNotContain("Exception");
     }
     assertThat(dir.resolve("tmp")).isEmptyDirectory();
+  }
+
+  /** A second version of the thickness form, a second approver, and next year's surveys. */
+  private void prepareAtTheOffice(Browser browser) throws IOException {
+    Path example = Path.of(System.getProperty("blindrelay.root"), "example/forms/thickness.json");
+    Path form =
+        Files.writeString(
+            dir.resolve("form.json"),
+            Files.readString(example).replace("\"Gauge\"", "\"Ultrasonic gauge\""));
+    Path surveys =
+        Files.writeString(dir.resolve("due.csv"), "Job,Title,Vessel\nj1,Survey due,MV Aurora");
+    String link = browser.find("#office[href]").getDomAttribute("href");
+    browser.inAnotherWindow(
+        () -> {
+          browser.driver.get(link);
+          browser.press("Forms and approvers");
+          browser.choose(".schema", form);
+          browser.awaitText("dialog", "“Thickness measurement” is published");
+          browser.find("dialog input:not(:checked)").click();
+          browser.awaitText("dialog", "tablet-2 may sign reports off");
+          browser.press("Close");
+          browser.choose(".reports-csv", surveys);
+          browser.field("key").sendKeys("Job", Keys.ENTER);
+          browser.press("Import these reports");
+          browser.awaitText(".list", "Survey due");
+        });
+    on(browser, "tablet-2").press("Survey due");
+    browser.awaitText(".report", "Sign off");
+    browser.press("Reports");
   }
 
   private static void play(Browser browser) {
@@ -84,11 +113,12 @@ class AppDemoTest {
     on(browser, "tablet-1").press("Reports");
     browser.press("New report");
     browser.press("Thickness measurement");
+    browser.awaitText(".form", "Ultrasonic gauge");
     browser.field("/vessel").sendKeys("MV Aurora");
     Path readings =
         Files.writeString(
             dir.resolve("a.csv"), "Point;Measured (mm)\r\nFrame 12;11,5\r\nFrame 13;thin");
-    browser.driver.findElement(By.cssSelector(".csv")).sendKeys(readings.toString());
+    browser.choose(".csv", readings);
     browser.awaitText(
         "dialog", "1 row to add, 0 to change and 0 unchanged. 1 row will be left out.");
     browser.screenshot("demo-import");

@@ -27,6 +27,7 @@ import org.blindrelay.client.SyncState;
 import org.blindrelay.fleet.bench.Sandbox;
 import org.blindrelay.merge.Json;
 import org.blindrelay.server.LocalCluster;
+import org.jspecify.annotations.Nullable;
 
 /** Two tablets, each serving the real app, and a page that shows them beside the host's view. */
 public final class AppDemo implements AutoCloseable {
@@ -41,6 +42,7 @@ public final class AppDemo implements AutoCloseable {
   private final AppFolder folder = new AppFolder(dir);
   private final LocalServer server = new LocalServer(0, Credentials.newSecret());
   private final Map<String, App> apps = new LinkedHashMap<>();
+  private @Nullable App office;
 
   private AppDemo() throws IOException {}
 
@@ -82,11 +84,14 @@ public final class AppDemo implements AutoCloseable {
     }
     addTablet(space, APPROVER);
     addTablet(space, "tablet-2");
+    office = new App(sandbox.admin(), dir.resolve("office"), new App.Options(0, true, List.of()));
+    Map<String, String> officeLink = Map.of("link", office.server().link());
 
     LiveHostView host = new LiveHostView(sandbox, space.id(), dir.resolve("store-copy"));
     Routes routes = new Routes();
     routes.add("GET", "/v1/tablets", call -> tablets());
     routes.add("PUT", "/v1/tablets/{name}/online", this::setOnline);
+    routes.add("GET", "/v1/office", call -> officeLink);
     routes.add("GET", "/v1/host", call -> host.latest());
     routes.add(
         "POST", "/v1/host/search", call -> host.search(call.fields("text").requiredText("text")));
@@ -133,6 +138,9 @@ public final class AppDemo implements AutoCloseable {
     try (sandbox) {
       server.close();
       apps.values().forEach(App::close);
+      if (office != null) {
+        office.close();
+      }
     }
   }
 }

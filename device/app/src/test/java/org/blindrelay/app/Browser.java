@@ -118,6 +118,11 @@ public final class Browser implements AutoCloseable {
     return find("[name='" + pointer + "']");
   }
 
+  /** Gives a file to a hidden file input. */
+  public void choose(String css, Path file) {
+    eventually(() -> driver.findElement(By.cssSelector(css)).sendKeys(file.toString()));
+  }
+
   /** Clicks the button whose label has these words. */
   public void press(String words) {
     String path =

@@ -69,7 +69,7 @@ abstract class OpenSurvey {
 
   void addPhotos(List<Path> files) {
     String paths = String.join("\n", files.stream().map(Path::toString).toList());
-    browser.driver.findElement(By.cssSelector("[type=file]")).sendKeys(paths);
+    browser.driver.findElement(By.cssSelector(".report [type=file]")).sendKeys(paths);
   }
 
   /** Waits until the device has all that was done in the page. */

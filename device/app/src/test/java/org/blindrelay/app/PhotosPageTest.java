@@ -20,7 +20,7 @@ class PhotosPageTest extends OpenSurvey {
   void aPhotoIsStoredWithAPreviewAndSaysThatItIsNotSaved(@TempDir Path card) throws IOException {
     Path photo = Files.write(card.resolve("bow.png"), picture(1280));
 
-    browser.driver.findElement(By.cssSelector("[type=file]")).sendKeys(photo.toString());
+    browser.driver.findElement(By.cssSelector(".report [type=file]")).sendKeys(photo.toString());
 
     browser.awaitText(".photo", "Not saved yet");
     String name = ship.ours(SURVEY).attachments().get(0);

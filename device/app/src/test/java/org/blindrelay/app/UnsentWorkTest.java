@@ -194,7 +194,7 @@ class UnsentWorkTest extends OpenSurvey {
     ship.stop();
     browser.field("/notes").sendKeys(" Keel bent.");
     Path photo = Files.writeString(dir.resolve("Keel.png"), "Keel");
-    browser.driver.findElement(By.cssSelector("[type=file]")).sendKeys(photo.toString());
+    browser.driver.findElement(By.cssSelector(".report [type=file]")).sendKeys(photo.toString());
     eventually(() -> assertThat(drafts()).hasSize(2));
     browser.awaitText(".unsent-warning", "This browser keeps");
     assertThat(drafts()).noneMatch(record -> record.toString().contains("Keel"));

@@ -58,7 +58,7 @@ class WebAppTest extends OpenSurvey {
     browser.driver.switchTo().activeElement().sendKeys("Blistered coating");
     Path photo = dir.resolve("tank.png");
     ImageIO.write(new BufferedImage(40, 30, BufferedImage.TYPE_INT_RGB), "png", photo.toFile());
-    browser.driver.findElement(By.cssSelector("[type=file]")).sendKeys(photo.toString());
+    browser.driver.findElement(By.cssSelector(".report [type=file]")).sendKeys(photo.toString());
     assertThat(browser.find(".photo img").getDomProperty("naturalWidth")).isEqualTo("40");
     browser.awaitText(".state", "On this device only");
     browser.awaitText(".sync", "Working offline");

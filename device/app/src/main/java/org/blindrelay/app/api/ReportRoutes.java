@@ -36,6 +36,7 @@ final class ReportRoutes {
     all.add("GET", "/v1/built-in-form", call -> Form.builtIn());
     all.add("GET", SPACE + "/forms", call -> Map.of("forms", targets.space(call).forms().list()));
     all.add("POST", SPACE + "/forms", this::publish);
+    all.add("GET", SPACE + "/members", call -> Map.of("members", targets.space(call).members()));
     all.add("GET", SPACE + "/approvers", call -> approvers(targets.space(call)));
     all.add("PUT", SPACE + "/approvers/{device}", call -> change(call, Space::appointApprover));
     all.add("DELETE", SPACE + "/approvers/{device}", call -> change(call, Space::withdrawApprover));

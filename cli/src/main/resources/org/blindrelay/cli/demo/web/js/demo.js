@@ -46,8 +46,10 @@ function tablet({ name, link }) {
 async function poll() {
   const before = flips;
   const tablets = await call('GET', '/v1/tablets');
-  if (switches.size === 0)
+  if (switches.size === 0) {
+    document.querySelector('#office').href = (await call('GET', '/v1/office')).link;
     document.querySelector('main').append(...tablets.map(tablet), host.element);
+  }
   if (flips === before)
     tablets.forEach(({ name, online }) => (switches.get(name).checked = !online));
   host.update(await call('GET', '/v1/host'));

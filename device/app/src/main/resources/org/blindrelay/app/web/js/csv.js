@@ -1,16 +1,24 @@
-// A table's rows, from and to a spreadsheet. The device reads the file, first only for a preview.
-import { call, download } from './api.js';
+// Rows from and to a spreadsheet. The device reads the file, first only for a preview.
+import { call, download, path } from './api.js';
 import { button, count, fill, h, link, saveAs, sentence, sheet } from './dom.js';
+import { latestForms, loadForms } from './forms.js';
 import { wordsOf } from './layout.js';
 import { keys } from './patch.js';
 
+/** For a table of a report. */
 export function csvButtons(editor, list, pointer) {
   const target = (more) => `${editor.path('csv')}?${new URLSearchParams({ table: pointer, ...more })}`;
-  const onchange = () => {
-    showImport(editor, list, picker.files[0], target);
-    picker.value = '';
-  };
-  const picker = h('input.csv', { type: 'file', accept: '.csv,.tsv,.txt', hidden: true, onchange });
+  const picker = filePicker('csv', (file) => {
+    const key = h('select', {}, list.fields.map((each) => h('option', { value: each.key }, each.title)));
+    showImport(file, {
+      noun: 'row',
+      questions: { 'The column that tells the rows apart': key },
+      key,
+      target,
+      fields: () => list.fields,
+      onImported: () => editor.refresh(),
+    });
+  });
   const save = () =>
     download(target()).then(
       (bytes) => saveAs(`${list.key}.csv`, bytes),
@@ -21,37 +29,69 @@ export function csvButtons(editor, list, pointer) {
   return [button('add', 'Import CSV', () => picker.click()), link('Export CSV', save), picker];
 }
 
-function showImport(editor, list, file, target) {
-  const options = list.fields.map(({ key, title }) => h('option', { value: key }, title));
-  const key = h('select', { onchange: () => check() }, options);
+/** A button that makes a report of each row of a file, in the space that `space()` gives. */
+export function reportImporter(space, onImported) {
+  const picker = filePicker('reports-csv', async (file) => {
+    // If the app is out of reach, the preview says so.
+    await loadForms(space()).catch(() => {});
+    const [target, forms] = [path('spaces', space(), 'csv'), latestForms(space())];
+    const options = forms.map(({ id, title }) => h('option', { value: id }, title));
+    const form = h('select', { name: 'form' }, options, h('option', { value: '' }, 'None'));
+    const key = h('input', { name: 'key', placeholder: 'Type its heading, and press Enter' });
+    showImport(file, {
+      noun: 'report',
+      questions: { 'The form of new reports': form, 'The column that names each report': key },
+      key,
+      target: (more) => `${target}?${new URLSearchParams({ ...more, ...(form.value && { form: form.value }) })}`,
+      fields: () => forms.find(({ id }) => id === form.value)?.fields ?? [],
+      onImported,
+    });
+  });
+  return h('span', {}, button('link', 'Import reports', () => picker.click()), picker);
+}
+
+function filePicker(className, onFile) {
+  const onchange = () => {
+    onFile(picker.files[0]);
+    picker.value = '';
+  };
+  const picker = h(`input.${className}`, { type: 'file', accept: '.csv,.tsv,.txt', hidden: true, onchange });
+  return picker;
+}
+
+function showImport(file, { noun, questions, key, target, fields, onImported }) {
   const outcome = h('div.import', { role: 'status' });
   const fail = (error) => fill(outcome, h('p.problem', {}, sentence(error.message)));
-  const label = h('span', {}, 'The column that tells the rows apart');
-  const dialog = sheet(`Import ${file.name}`, h('label.field', {}, label, key), outcome);
+  const labels = Object.entries(questions).map(([words, control]) =>
+    h('label.field', {}, h('span', {}, words), control),
+  );
+  // A preview holds only for the answers that it was made with.
+  const answers = h('fieldset.form', { oninput: () => fill(outcome), onchange: () => check() }, labels);
+  const dialog = sheet(`Import ${file.name}`, answers, outcome);
 
   async function send(more, onResult) {
     fill(outcome, h('p.muted', {}, 'Reading the file…'));
-    key.disabled = true;
+    answers.disabled = true;
     await call('POST', target({ key: key.value, ...more }), file).then(onResult, fail);
-    key.disabled = false;
+    answers.disabled = false;
   }
   const finish = (result) => {
-    editor.refresh();
+    onImported();
     if (result.refused === 0) dialog.close();
     else fill(outcome, h('p', {}, 'The other rows were imported.'), refusals(result));
   };
-  const check = () =>
-    send({ check: 1 }, (result) => {
-      const { added, changed, unchanged, refused, preview } = result;
-      const tally = `${count(added, 'row')} to add, ${changed} to change and ${unchanged} unchanged.`;
-      fill(
-        outcome,
-        h('strong', {}, tally, refused > 0 && ` ${count(refused, 'row')} will be left out.`),
-        added + changed > 0 && button('primary', 'Import these rows', () => send({}, finish)),
-        refusals(result),
-        preview.map((difference) => h('p', {}, describe(difference, list))),
-      );
-    });
+  const preview = (result) => {
+    const { added, changed, unchanged, refused } = result;
+    const tally = `${count(added, noun)} to add, ${changed} to change and ${unchanged} unchanged.`;
+    fill(
+      outcome,
+      h('strong', {}, tally, refused > 0 && ` ${count(refused, 'row')} will be left out.`),
+      added + changed > 0 && button('primary', `Import these ${noun}s`, () => send({}, finish)),
+      refusals(result),
+      result.preview.map((difference) => h('p', {}, describe(difference, fields()))),
+    );
+  };
+  const check = () => key.value && !answers.disabled && send({ check: 1 }, preview);
   check();
 }
 
@@ -59,10 +99,10 @@ function refusals({ problems }) {
   return problems.map(({ line, message }) => h('p.problem', {}, `Line ${line}: ${message}.`));
 }
 
-function describe({ pointer, before, after }, list) {
-  const [row, column] = keys(pointer);
-  if (column === undefined) return `Add ${wordsOf(after, { ...list, kind: 'row' })}`;
-  const field = list.fields.find(({ key }) => key === column);
+function describe({ pointer, before, after }, fields) {
+  const [row, ...place] = keys(pointer);
+  if (place.length === 0) return `Add ${row}: ${wordsOf({ ...after, $form: undefined }, { kind: 'row', fields })}`;
+  const field = place.reduce((parent, step) => parent?.fields.find(({ key }) => key === step), { fields });
   const [from, to] = [before, after].map((value) => wordsOf(value ?? '', field));
-  return `${row}, ${field?.title ?? column}: ${from} → ${to}`;
+  return `${row}, ${field?.title ?? place.join(', ')}: ${from} → ${to}`;
 }

@@ -23,9 +23,14 @@ export async function loadForms(space) {
   latestBySpace.set(space, [...new Map(forms.map((form) => [form.name, form])).values()]);
 }
 
+/** The last version of each of a space's forms, as of the last {@link loadForms}. */
+export function latestForms(space) {
+  return latestBySpace.get(space) ?? [];
+}
+
 /** Calls back with the form for a new report. It asks only if the space has forms of its own. */
 export function chooseForm(space, onChoice) {
-  const own = latestBySpace.get(space) ?? [];
+  const own = latestForms(space);
   if (own.length === 0) return onChoice(builtIn);
   const option = (form) =>
     button('plain', form.title, () => {

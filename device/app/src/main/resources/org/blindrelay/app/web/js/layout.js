@@ -118,7 +118,8 @@ export function labelOf(pointer, report) {
 /** What the form calls a value of this field. */
 export function wordsOf(value, field) {
   if (typeof value === 'boolean') return value ? 'Yes' : 'No';
-  if (field?.kind === 'row' && isObject(value)) return rowInWords(value, field) || '(empty)';
+  if (['row', 'section'].includes(field?.kind) && isObject(value))
+    return rowInWords(value, field) || '(empty)';
   if (field?.kind === 'photos' && Array.isArray(value))
     return value.map((name) => captionOf(asText(name))).join(', ') || '(empty)';
   const text = asText(value);

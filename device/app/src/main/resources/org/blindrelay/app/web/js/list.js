@@ -1,8 +1,10 @@
 // The searchable list of a space's reports, newest first.
 
 import { call, path } from './api.js';
+import { reportImporter } from './csv.js';
 import { button, count, h, icon, keyed, redraw, saveAs, sentence } from './dom.js';
 import { asText, openFindings, titleOf } from './layout.js';
+import { openManagement } from './manage.js';
 import { exportFound, search as find } from './search.js';
 import { badge, isUnsaved } from './status.js';
 import { inOwnWords, withTab } from './warnings.js';
@@ -68,6 +70,8 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   );
   more.hidden = exporter.hidden = true;
   const adder = button('primary', 'New report', onNew, 'plus');
+  const importer = reportImporter(() => space, refresh);
+  const manager = button('link', 'Forms and approvers', () => openManagement(space));
   const element = h(
     'nav.list',
     { 'aria-label': 'Reports' },
@@ -75,7 +79,8 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     h('label.search', {}, icon('search'), search),
     scope,
     h('div.segments', { role: 'radiogroup', 'aria-label': 'Show' }, chips),
-    h('div.scroll', {}, list, footer, more, exporter),
+    h('div.scroll', {}, list, footer, more),
+    h('footer.actions', {}, exporter, importer, manager),
   );
 
   async function refresh() {
@@ -157,11 +162,12 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   }
 
   /** Shows a space, with one report marked as open. */
-  function select(newSpace, name, canWrite, hasOtherSpaces) {
+  function select(newSpace, name, { canWrite, isAdmin, hasOtherSpaces }) {
     scope.hidden = !hasOtherSpaces;
     const moved = newSpace !== space;
     [space, current] = [newSpace, name];
-    adder.hidden = !canWrite;
+    adder.hidden = importer.hidden = !canWrite;
+    manager.hidden = !isAdmin;
     if (moved) {
       rows = [];
       footer.textContent = 'Loading reports…';

@@ -57,6 +57,10 @@ function role() {
   return status?.spaces.find((each) => each.name === space)?.role;
 }
 
+function isAdmin() {
+  return role() === 'admin';
+}
+
 function canWrite() {
   return ['writer', 'admin'].includes(role());
 }
@@ -78,7 +82,7 @@ function open(name) {
   );
   const context = {
     onBack: () => open(null),
-    isAdmin: () => role() === 'admin',
+    isAdmin,
     canWrite,
     statusOf,
   };
@@ -124,7 +128,11 @@ function placeholder(text) {
 }
 
 function update() {
-  list.select(space, view?.editor.name, canWrite(), status?.spaces.length > 1);
+  list.select(space, view?.editor.name, {
+    canWrite: canWrite(),
+    isAdmin: isAdmin(),
+    hasOtherSpaces: status?.spaces.length > 1,
+  });
   unsent.update();
   view?.update();
   if (inTouch && isSilent) sync.showSilence();
