@@ -21,9 +21,10 @@ class FleetRunTest {
 
   @Test
   @Timeout(value = 8, unit = TimeUnit.MINUTES)
-  void theSmokeWorkloadPassesEveryCheck() {
-    FleetReport report =
-        FleetRun.run(Workloads.SMOKE, new FleetRun.Options(null, false, dir), System.err);
+  void theSmokeWorkloadPassesEveryCheck(@TempDir Path other) throws IOException {
+    String ashore = "'board': {'writers': 1, 'interval_s': 1}, 'desks': 1, 'idle_followers': 1";
+    Path workload = Files.writeString(other.resolve("smoke.json"), Workloads.smokeText(ashore));
+    FleetReport report = FleetRun.run(workload, new FleetRun.Options(null, false, dir), System.err);
 
     assertThat(report.violations()).as(report.summary()).isZero();
     JsonObject json = report.json();
@@ -32,6 +33,10 @@ class FleetRunTest {
     assertThat(count(json, "returning_second_sync")).isEqualTo(12);
     assertThat(count(json, "returning_core_wait")).isEqualTo(12);
     assertThat(count(json.getAsJsonObject("live"), "acked")).isPositive();
+    assertThat(count(json.getAsJsonObject("board"), "acked")).isPositive();
+    assertThat(count(json.getAsJsonObject("board"), "stored_on_follower")).isPositive();
+    assertThat(count(json.getAsJsonObject("desks"), "lag")).isPositive();
+    assertThat(json.getAsJsonObject("desks").get("never_stored_on_follower").getAsInt()).isZero();
     assertThat(json.getAsJsonArray("faults")).hasSize(4);
     JsonArray completions = json.getAsJsonObject("throughput").getAsJsonArray("first_syncs");
     assertThat(completions.asList().stream().mapToInt(JsonElement::getAsInt).sum()).isEqualTo(12);

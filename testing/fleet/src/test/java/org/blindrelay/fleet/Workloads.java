@@ -17,10 +17,14 @@ public final class Workloads {
 
   /** The smoke workload with some keys replaced. Single quotes stand for double ones. */
   public static Workload smokeWith(String members) {
+    return Workload.parse(smokeText(members));
+  }
+
+  static String smokeText(String members) {
     try {
       JsonObject json = Json.parseObject(Files.readString(SMOKE));
       json.asMap().putAll(Json.parseObject("{" + members.replace('\'', '"') + "}").asMap());
-      return Workload.parse(json.toString());
+      return json.toString();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

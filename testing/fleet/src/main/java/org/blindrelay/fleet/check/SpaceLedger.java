@@ -90,6 +90,13 @@ public final class SpaceLedger {
     return firstAcks.getOrDefault(attachment.id(), Chain.NEVER);
   }
 
+  /** Whether a member wrote any of the history, or made an edit since, sealed or not. */
+  boolean hasWritten(Member member) {
+    return preloaded.bundles().containsKey(member.device.device())
+        || !member.chain.bundles().isEmpty()
+        || member.log.verifiedStore().stream().anyMatch(holding -> holding.edits() > 0);
+  }
+
   Holding preloaded() {
     return preloaded;
   }

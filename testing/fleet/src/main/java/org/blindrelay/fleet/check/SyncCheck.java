@@ -73,14 +73,16 @@ final class SyncCheck {
             .flatMap(one -> one.log().attachments().stream())
             .filter(one -> one.bundle() >= 0)
             .toList();
+    // All of a fleet may follow one space, in which few write.
+    List<Member> authors = members.stream().filter(ledger::hasWritten).toList();
     for (Member member : members) {
       List<Sync> syncs = member.device().syncs();
       for (Sync sync : syncs) {
         if (sync.failure() == null) {
           String claim =
               name(member.device(), sync) + " said \"up to date\" in space " + ledger.space();
-          checkDownloaded(ledger, member, sync, claim);
-          checkUploaded(ledger, member, sync, claim);
+          checkDownloaded(ledger, authors, member, sync, claim);
+          checkUploaded(ledger, authors, member, sync, claim);
           checkAttachments(ledger, attachments, member, sync, claim);
         }
       }
@@ -92,7 +94,8 @@ final class SyncCheck {
     }
   }
 
-  private void checkDownloaded(SpaceLedger ledger, Member member, Sync sync, String claim) {
+  private void checkDownloaded(
+      SpaceLedger ledger, List<Member> authors, Member member, Sync sync, String claim) {
     int device = member.device().device();
     int mark = sync.mark() + 1;
     for (int author : ledger.preloaded().bundles().keySet()) {
@@ -102,7 +105,7 @@ final class SyncCheck {
       }
     }
     long digest = ledger.preloaded().digest();
-    for (Member author : ledger.members()) {
+    for (Member author : authors) {
       int held =
           Math.min(
               ledger.held(device, mark, author.device().device()), author.chain().bundles().size());
@@ -142,10 +145,11 @@ final class SyncCheck {
    * A device owes acks for its own edits, and for what it took from shipmates at sea. What it got
    * from the cluster is on two replicas already, even if its author has yet to hear so.
    */
-  private void checkUploaded(SpaceLedger ledger, Member member, Sync sync, String claim) {
+  private void checkUploaded(
+      SpaceLedger ledger, List<Member> authors, Member member, Sync sync, String claim) {
     int device = member.device().device();
     int ashore = member.device().syncs().get(0).mark();
-    for (Member author : ledger.members()) {
+    for (Member author : authors) {
       int number = author.device().device();
       int owed =
           number == device

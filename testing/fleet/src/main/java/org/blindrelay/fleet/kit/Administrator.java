@@ -34,11 +34,12 @@ public record Administrator(Core core) {
     return Core.request(new MemoryEngine(), new SecureRandom(), BUNDLE_LIMIT, Names.device(device));
   }
 
-  /** Founds a space, in which the devices of these names write. */
-  public Hash found(int space, List<String> writers) {
+  /** Founds a space, in which the devices of these names write or read. */
+  public Hash found(int space, List<String> writers, List<String> readers) {
     Hash id = core.createSpace(Names.space(space));
     Map<String, Role> roles = new LinkedHashMap<>();
     writers.forEach(name -> roles.put(name, Role.WRITER));
+    readers.forEach(name -> roles.put(name, Role.READER));
     if (!roles.isEmpty()) {
       core.grant(id, roles);
     }

@@ -104,8 +104,16 @@ public final class Enrolment {
   }
 
   private Roster.Space found(int space) {
-    List<Integer> writers = new ArrayList<>(fleet.followers(space));
-    Hash id = administrator.found(space, writers.stream().map(Names::device).toList());
+    List<Integer> writers = new ArrayList<>();
+    List<String> readers = new ArrayList<>();
+    for (int device : fleet.followers(space)) {
+      if (fleet.writes(device, space)) {
+        writers.add(device);
+      } else {
+        readers.add(Names.device(device));
+      }
+    }
+    Hash id = administrator.found(space, writers.stream().map(Names::device).toList(), readers);
     writers.add(Fleet.ADMINISTRATOR);
     Map<Integer, String> grants = new HashMap<>();
     for (int writer : writers) {

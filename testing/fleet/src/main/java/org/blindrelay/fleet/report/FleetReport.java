@@ -53,7 +53,7 @@ public final class FleetReport {
     json.add("returning_link_alone", LinkAlone.of(fleet, devices(fleet, records, Role.RETURNING)));
     json.add("new", fresh.upToDate());
     addSteps("new", fresh);
-    json.add("live", LiveResults.of(fleet, records));
+    LiveResults.addTo(json, fleet, records);
     json.add("server_starts", servers.starts(WorkerRecord.Start::answering));
     json.add("server_starts_to_voting", servers.starts(WorkerRecord.Start::voting));
     json.add("servers", servers.each());

@@ -11,7 +11,7 @@ import org.blindrelay.fleet.record.SpaceRecord;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.workload.Fleet;
 
-/** How long live edits took, from when each was due: to its ack, and to each live follower. */
+/** How long edits made online took, from when each was due: to its ack, and to each follower. */
 final class LiveResults {
   private final Samples acked = new Samples();
   private final Samples stored = new Samples();
@@ -19,40 +19,75 @@ final class LiveResults {
 
   private LiveResults() {}
 
-  static JsonObject of(Fleet fleet, List<WorkerRecord> records) {
-    LiveResults results = new LiveResults();
+  /** Adds {@code live}, {@code board} and {@code desks} to a report. */
+  static void addTo(JsonObject report, Fleet fleet, List<WorkerRecord> records) {
+    LiveResults live = new LiveResults();
+    LiveResults board = new LiveResults();
+    LiveResults desks = new LiveResults();
+    Samples lag = new Samples();
     SpaceLedger.forEach(
         records,
-        ledger ->
-            results.add(
-                ledger,
-                ledger.members().stream()
-                    .filter(member -> fleet.role(member.device().device()) == Fleet.Role.LIVE)
-                    .toList()));
+        ledger -> {
+          List<Member> authors =
+              ledger.members().stream().filter(one -> !one.log().editsDue().isEmpty()).toList();
+          LiveResults results = ledger.space() == fleet.board() ? board : live;
+          authors.forEach(author -> results.addAcks(ledger, author));
+          for (Member member : ledger.members()) {
+            Fleet.Role role = fleet.role(member.device().device());
+            if (role == Fleet.Role.DESK) {
+              desks.addDeliveries(authors, member);
+              addLag(lag, ledger, member);
+            } else if (role.staysOnline()) {
+              results.addDeliveries(authors, member);
+            }
+          }
+        });
+    report.add("live", live.json());
+    report.add("board", board.json());
+    JsonObject ofDesks = desks.json();
+    ofDesks.remove("acked");
+    ofDesks.add("lag", lag.times());
+    report.add("desks", ofDesks);
+  }
+
+  private JsonObject json() {
     JsonObject json = new JsonObject();
-    json.add("acked", results.acked.times());
-    json.add("stored_on_follower", results.stored.times());
-    json.addProperty("never_stored_on_follower", results.neverStored);
+    json.add("acked", acked.times());
+    json.add("stored_on_follower", stored.times());
+    json.addProperty("never_stored_on_follower", neverStored);
     return json;
   }
 
-  private void add(SpaceLedger ledger, List<Member> live) {
-    for (Member member : live) {
-      Chain chain = member.chain();
+  /** From the first ack of each of the run's bundles, those from sea too, until a desk had it. */
+  private static void addLag(Samples lag, SpaceLedger ledger, Member desk) {
+    for (Member author : ledger.members()) {
+      Chain chain = author.chain();
       for (int bundle = 0; bundle < chain.bundles().size(); bundle++) {
-        long at =
-            photosOf(member, bundle)
-                .mapToLong(ledger::ackedAt)
-                .reduce(chain.ackedAt(bundle), Math::max);
-        if (at != Chain.NEVER) {
-          editsDue(member, bundle).forEach(due -> acked.add(at - due));
+        Long at = desk.stored().get(chain.bundles().get(bundle).bundle());
+        if (at != null && chain.ackedAt(bundle) != Chain.NEVER) {
+          lag.add(Math.max(0, at - chain.ackedAt(bundle)));
         }
       }
-
-      live.stream()
-          .filter(author -> author.device().device() != member.device().device())
-          .forEach(author -> addDeliveries(author, member.stored()));
     }
+  }
+
+  private void addAcks(SpaceLedger ledger, Member member) {
+    Chain chain = member.chain();
+    for (int bundle = 0; bundle < chain.bundles().size(); bundle++) {
+      long at =
+          photosOf(member, bundle)
+              .mapToLong(ledger::ackedAt)
+              .reduce(chain.ackedAt(bundle), Math::max);
+      if (at != Chain.NEVER) {
+        editsDue(member, bundle).forEach(due -> acked.add(at - due));
+      }
+    }
+  }
+
+  private void addDeliveries(List<Member> authors, Member follower) {
+    authors.stream()
+        .filter(author -> author.device().device() != follower.device().device())
+        .forEach(author -> addDeliveries(author, follower.stored()));
   }
 
   private void addDeliveries(Member author, Map<Long, Long> received) {

@@ -44,7 +44,10 @@ final class Editor {
   /** Makes the next edit, and returns the log of the space that it went to. */
   SpaceLog edit() {
     if (leftInBurst == 0) {
-      EditStream.Burst burst = stream.burst(tablet.number(), total - made);
+      EditStream.Burst burst =
+          tablet.role() == Fleet.Role.POSTER
+              ? stream.burstIn(fleet.board(), total - made)
+              : stream.burst(tablet.number(), total - made);
       space = burst.space();
       document = burst.document();
       leftInBurst = burst.length();

@@ -39,7 +39,7 @@ final class Storm {
     this.fleet = fleet;
     this.settings = fleet.workload().storm();
     this.violations = violations;
-    this.live = tablets.stream().filter(tablet -> tablet.role() == Fleet.Role.LIVE).toList();
+    this.live = tablets.stream().filter(tablet -> tablet.role().staysOnline()).toList();
     for (Tablet tablet : tablets) {
       if (fleet.arrives(tablet.number())) {
         arrivals.add(new Arrival(tablet, Workload.nanos(fleet.arrivalSeconds(tablet.number()))));
@@ -54,13 +54,21 @@ final class Storm {
         live,
         tablet -> {
           tablet.openOnLink();
-          if (settings.liveInBackground()) {
+          if (isInBackground(tablet)) {
             tablet.syncInBackground();
           } else {
             tablet.subscribe();
           }
           tablet.sync(Purpose.ONLINE, Clock.now());
         });
+  }
+
+  private boolean isInBackground(Tablet tablet) {
+    return settings.liveInBackground() || !edits(tablet);
+  }
+
+  private static boolean edits(Tablet tablet) {
+    return tablet.role() == Fleet.Role.LIVE || tablet.role() == Fleet.Role.POSTER;
   }
 
   void disconnectLiveDevices() {
@@ -89,7 +97,7 @@ final class Storm {
     Workload workload = fleet.workload();
     tablet.network().begin(workload.drops(), workload.draws("drops", tablet.number()));
     Tablets.guard(tablet, violations, part);
-    if (tablet.role() != Fleet.Role.LIVE) {
+    if (!tablet.role().staysOnline()) {
       tablet.close();
     }
     tablet.account(THREADS.getCurrentThreadCpuTime() - cpu);
@@ -113,8 +121,12 @@ final class Storm {
   private void stayLive(Tablet tablet, long zero) {
     Draws draws = fleet.workload().draws("live", tablet.number());
     Editor editor = new Editor(fleet, tablet, draws, Long.MAX_VALUE);
-    double at = draws.exponential(settings.liveIntervalSeconds());
-    while (at < settings.windowSeconds()) {
+    double interval =
+        tablet.role() == Fleet.Role.POSTER
+            ? fleet.workload().ashore().postIntervalSeconds()
+            : settings.liveIntervalSeconds();
+    double at = draws.exponential(interval);
+    while (edits(tablet) && at < settings.windowSeconds()) {
       long due = zero + Workload.nanos(at);
       Clock.sleepUntil(due);
       tablet.mark(); // The edit depends on what has been pushed since the last sync.
@@ -123,12 +135,14 @@ final class Storm {
       if (!settings.liveInBackground()) {
         tablet.sync(Purpose.LIVE, due);
       }
-      at += draws.exponential(settings.liveIntervalSeconds());
+      at += draws.exponential(interval);
     }
-    if (settings.liveInBackground()) { // One claim of "up to date" has all its edits checked.
+    if (isInBackground(tablet)) {
       long end = zero + Workload.nanos(settings.windowSeconds());
       Clock.sleepUntil(end);
-      tablet.sync(Purpose.LIVE, end);
+      if (tablet.role() != Fleet.Role.FOLLOWER) { // One claim of "up to date" has it all checked.
+        tablet.sync(Purpose.LIVE, end);
+      }
     }
   }
 }

@@ -108,7 +108,7 @@ final class Tablets implements AutoCloseable {
   void prepareLiveDevices() {
     forEachShip(
         "syncing the live devices of",
-        t -> t.role() == Role.LIVE,
+        t -> t.role().staysOnline(),
         crew -> crew.forEach(Tablets::catchUp));
   }
 

@@ -44,11 +44,14 @@ public final class EditStream {
 
   /** Draws a device's next burst, cut short to the edits that it has left. */
   public Burst burst(int device, long left) {
-    List<Integer> follows = fleet.follows(device);
+    List<Integer> follows = fleet.drawn(device);
     boolean shared = draws.uniform() < settings.sharedShare();
-    int space = follows.get(shared ? 1 + draws.below(follows.size() - 1) : 0);
-    int document = fleet.documentWeights().draw(draws, fleet.documents(space));
-    return burstIn(space, document, left);
+    return burstIn(follows.get(shared ? 1 + draws.below(follows.size() - 1) : 0), left);
+  }
+
+  /** Draws the document and the length of a burst whose space is given. */
+  public Burst burstIn(int space, long left) {
+    return burstIn(space, fleet.documentWeights().draw(draws, fleet.documents(space)), left);
   }
 
   /** Draws only the length of a burst whose document is given. */

@@ -13,9 +13,9 @@ import org.blindrelay.fleet.workload.Workload.Storm;
  * Who is who in a workload: each device's ship, role, spaces and arrival time. Immutable, and the
  * same on every machine.
  *
- * <p>Spaces are numbered home spaces first, so a ship and its home space share a number. Devices
- * are numbered crews first, then the workload's new devices, then one witness for each sampled
- * ship.
+ * <p>Spaces are numbered home spaces first, so a ship and its home space share a number. The board
+ * is last. Devices are numbered crews first, then the workload's new devices, then one witness for
+ * each sampled ship.
  */
 public final class Fleet {
   /** Stands for the administrator wherever a device's number is expected. */
@@ -29,11 +29,21 @@ public final class Fleet {
     /** Edits and syncs at sea, but never arrives. */
     LOST,
     LIVE,
+    /** Stays online, and writes to the board. */
+    POSTER,
+    /** Stays online, and reads every space. */
+    DESK,
+    /** Stays online, and makes no edit. */
+    FOLLOWER,
     /** Appears only as an author in the history. */
     IDLE,
     NEW,
     /** The new device that joins a sampled ship for the final comparison. */
-    WITNESS
+    WITNESS;
+
+    public boolean staysOnline() {
+      return this == LIVE || this == POSTER || this == DESK || this == FOLLOWER;
+    }
   }
 
   private final Workload workload;
@@ -42,6 +52,7 @@ public final class Fleet {
   private final Weights documentWeights;
   private final List<Integer> sampledShips;
   private final Set<Integer> sampledSpaces = new LinkedHashSet<>();
+  private final List<List<Integer>> drawn = new ArrayList<>();
   private final List<List<Integer>> follows = new ArrayList<>();
   private final List<List<Integer>> followers = new ArrayList<>();
 
@@ -58,10 +69,11 @@ public final class Fleet {
     }
     Weights shared = Weights.skewed(population.sharedSpaces(), population.spaceSkew());
     for (int device = 0; device < devices(); device++) {
-      follows.add(
+      drawn.add(
           device < population.devices()
               ? drawFollows(device, shared)
-              : follows(ship(device) * population.crewSize()));
+              : drawn(ship(device) * population.crewSize()));
+      follows.add(withUndrawn(device));
       for (int space : follows(device)) {
         followers.get(space).add(device);
       }
@@ -78,6 +90,21 @@ public final class Fleet {
       spaces.add(population.ships() + shared.draw(draws));
     }
     return List.copyOf(spaces);
+  }
+
+  private List<Integer> withUndrawn(int device) {
+    Set<Integer> spaces = new LinkedHashSet<>(drawn(device));
+    if (role(device) == Role.DESK) {
+      IntStream.range(0, spaces()).forEach(spaces::add);
+    } else if (population.hasBoard()) {
+      spaces.add(board());
+    }
+    return List.copyOf(spaces);
+  }
+
+  /** The board's number, or one that no space has. */
+  public int board() {
+    return population.ships() + population.sharedSpaces();
   }
 
   public Workload workload() {
@@ -128,12 +155,36 @@ public final class Fleet {
       return device % population.crewSize() < arriving ? Role.RETURNING : Role.LOST;
     }
     if (device < population.devices()) {
-      return device < returning + workload.storm().liveDevices() ? Role.LIVE : Role.IDLE;
+      return roleAshore(device - returning);
     }
     return device < firstWitness() ? Role.NEW : Role.WITNESS;
   }
 
+  private Role roleAshore(int place) {
+    int posters = workload.storm().liveDevices();
+    int desks = posters + workload.ashore().posters();
+    int followers = desks + workload.ashore().desks();
+    if (place < desks) {
+      return place < posters ? Role.LIVE : Role.POSTER;
+    } else if (place < followers) {
+      return Role.DESK;
+    }
+    return place < followers + workload.ashore().idleFollowers() ? Role.FOLLOWER : Role.IDLE;
+  }
+
   /** A device's home space, then its shared spaces as drawn. */
+  List<Integer> drawn(int device) {
+    return drawn.get(device);
+  }
+
+  /** Whether a device that follows a space may do more than read it. */
+  public boolean writes(int device, int space) {
+    return space == board() ? role(device) == Role.POSTER : drawn(device).contains(space);
+  }
+
+  /**
+   * A device's home space, its shared spaces as drawn, and then those that it has without a draw.
+   */
   public List<Integer> follows(int device) {
     return follows.get(device);
   }

@@ -20,6 +20,7 @@ public record Workload(
     Edits edits,
     Voyage voyage,
     Storm storm,
+    Ashore ashore,
     @Nullable Link link,
     @Nullable Drops drops,
     List<Fault> faults,
@@ -27,13 +28,18 @@ public record Workload(
 
   /** Who there is, and what they follow. */
   public record Population(
-      int devices, int crewSize, int sharedSpaces, int sharedFollows, double spaceSkew) {
+      int devices,
+      int crewSize,
+      int sharedSpaces,
+      int sharedFollows,
+      double spaceSkew,
+      boolean hasBoard) {
     public int ships() {
       return devices / crewSize;
     }
 
     public int spaces() {
-      return ships() + sharedSpaces;
+      return ships() + sharedSpaces + (hasBoard ? 1 : 0);
     }
   }
 
@@ -67,6 +73,9 @@ public record Workload(
       int liveDevices,
       double liveIntervalSeconds,
       boolean liveInBackground) {}
+
+  /** Who stays online besides the live devices, in the order of their numbers. */
+  public record Ashore(int posters, double postIntervalSeconds, int desks, int idleFollowers) {}
 
   /** A throttled link. */
   public record Link(double upMbit, double downMbit, double roundTripMillis, boolean perShip) {}
@@ -126,6 +135,7 @@ public record Workload(
         edits,
         voyage,
         storm,
+        ashore,
         link,
         drops,
         noFaults ? List.of() : faults,

@@ -4,6 +4,7 @@ import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.blindrelay.fleet.workload.Workload.Ashore;
 import org.blindrelay.fleet.workload.Workload.Drops;
 import org.blindrelay.fleet.workload.Workload.Edits;
 import org.blindrelay.fleet.workload.Workload.Fault;
@@ -45,7 +46,8 @@ final class WorkloadParser {
        "backlog_changes": [2000, 2000], "peer_syncs": 2, "lost_per_ship": 0,
        "arrival": {"window_s": 3600, "curve": [1, 2, 3, 2, 1], "crew_spread_s": 300},
        "resync_s": 600, "new_devices": 100, "live": {"devices": 400, "interval_s": 5},
-       "live_sync": "whole", "link": null, "drops": null, "faults": [], "deadline_s": 120}
+       "live_sync": "whole", "board": null, "desks": 0, "idle_followers": 0,
+       "link": null, "drops": null, "faults": [], "deadline_s": 120}
       """;
 
   private WorkloadParser() {}
@@ -67,6 +69,7 @@ final class WorkloadParser {
         history.changes() > history.documents()
             || (history.longDocuments() > 0 && history.longChanges() > 0)
             || (history.shoreChanges() > 0 && voyage.devices() < population.devices());
+    Storm storm = storm(file, population, voyage);
     return new Workload(
         file.get("seed").whole(Long.MIN_VALUE, Long.MAX_VALUE),
         servers,
@@ -75,7 +78,8 @@ final class WorkloadParser {
         history,
         edits(file, preloadsEdits),
         voyage,
-        storm(file, population, voyage),
+        storm,
+        ashore(file, population.devices() - voyage.devices() - storm.liveDevices()),
         link(file.get("link")),
         drops(file.get("drops")),
         faults(file.get("faults"), servers),
@@ -92,7 +96,8 @@ final class WorkloadParser {
         .require(
             Weights.skewed(spaces, skew).tail(follows - 1) >= MIN_FOLLOW_CHANCE,
             "small enough to draw " + follows + " distinct shared spaces");
-    return new Population(devices, crewSize, spaces, follows, skew);
+    return new Population(
+        devices, crewSize, spaces, follows, skew, !file.get("board").json().isJsonNull());
   }
 
   private static int crews(Setting devices, int crewSize, int min, int max) {
@@ -162,6 +167,19 @@ final class WorkloadParser {
         live.get("devices").count(0, population.devices() - voyage.devices()),
         live.get("interval_s").positive(),
         liveSync.is("background"));
+  }
+
+  private static Ashore ashore(Setting file, int devices) {
+    Setting board = file.get("board");
+    boolean hasBoard = !board.json().isJsonNull();
+    int posters =
+        hasBoard ? board.object("writers", "interval_s").get("writers").count(1, devices) : 0;
+    int desks = file.get("desks").count(0, devices - posters);
+    return new Ashore(
+        posters,
+        hasBoard ? board.get("interval_s").positive() : 0,
+        desks,
+        file.get("idle_followers").count(0, devices - posters - desks));
   }
 
   private static @Nullable Link link(Setting link) {

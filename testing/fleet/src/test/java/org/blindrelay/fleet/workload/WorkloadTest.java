@@ -53,6 +53,8 @@ class WorkloadTest {
           'live': {'devices': 1}                            | lacks "interval_s"
           'live': null                                      | "live" must be an object
           'live': {'devices': 9, 'interval_s': 1}           | "live.devices" must be a whole number from 0 to 8
+          'board': {'writers': 5, 'interval_s': 1}          | "board.writers" must be a whole number from 1 to 4
+          'desks': 3, 'idle_followers': 2                   | "idle_followers" must be a whole number from 0 to 1
           'servers': 2                                      | "servers" must be a whole number from 3
           'servers': '3'                                    | "servers" must be a whole number
           'servers': 3.5                                    | "servers" must be a whole number

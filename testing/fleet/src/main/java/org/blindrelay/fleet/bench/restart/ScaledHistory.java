@@ -117,7 +117,7 @@ final class ScaledHistory {
           writers.add(guest.getKey());
         }
       }
-      spaces.add(administrator.found(space, writers));
+      spaces.add(administrator.found(space, writers, List.of()));
     }
   }
 
