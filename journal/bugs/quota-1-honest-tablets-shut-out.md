@@ -35,10 +35,25 @@ in every partition. A jump ahead gives at most one quota, and after a jump back 
 
 **The totals of 0.3.0** have no date, and are not read. Every device starts with an empty bucket.
 
-## The trial of 25 voyages is marginal
+## The trial of 25 voyages was marginal
 
 That trial divides the quota by 250, leaves the daily rate alone, and makes its voyages back to back. So each author adds 75 MB against a quota of 69, and the rest must come back while it runs.
 It passed on a busy machine. At 4e617059, on a quieter one, it failed twice. In the run that we read, the first 24 voyages took 46 s, and the last sync was slowed past the trial's limit of 20 s. The next sync was up to date.
 
-All eight authors reach their quota together, so the carrier pays for the whole crew at one device's rate. Letting it wait for each author's quota would be eight times as quick, and is not tried.
+All eight authors reach their quota together, so the carrier pays for the whole crew at one device's rate.
 That sync also sent 39 MB for 24, since refused parts go again.
+
+The cause is that parts arrive before their header, so a replica did not know whose they were. The carrier needed room for each photo in transit, and kept the charge if the author had none.
+
+| Change | Gain by itself, in `QuotaStoriesTest` |
+| --- | --- |
+| A `Put` shows the signed headers of the parts that it carries. Once the carrier has used half its quota, such a part is charged to its author, or waits for that quota. | A carrier at its own quota saves a shipmate's 1.8 MB in 1.2 s, against 9.0 s. |
+| After a refusal for a quota, the next round's window starts at one 64 KiB frame, and is an eighth of what has been answered. | 20 MB against a quota of 2 MB take 26.7 MB, against 54.1. The first refusal still costs up to two windows. |
+
+With both the trial passes. Its 25th voyage took 8.9 s and sent 29.6 MB. The bound is now one photo's 15 s, plus a retry of up to 4.5 s, however fast the machine is.
+
+On paper only:
+
+- Charging the author for every part would replace passing on, but would cost each replica a signature check for every carried frame. Below half its quota a carrier pays as before, and no header is read.
+- Falling back on the carrier when the author has no room would let the crew's photos take the room that the carrier's own photo needs, which doubles the wait.
+- A device need not skip to another author's photo after a refusal. While it waits for the first author, the others' quotas come back too.

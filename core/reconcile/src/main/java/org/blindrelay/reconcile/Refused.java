@@ -13,20 +13,26 @@ public final class Refused extends BlindrelayException {
   private final Refusal.Reason reason;
   private final String detail;
   private final int retryAfterMillis;
+  private final boolean atQuota;
 
   public Refused(Refusal.Reason reason, String detail) {
-    this(reason, detail, 0);
+    this(reason, detail, 0, false);
   }
 
-  private Refused(Refusal.Reason reason, String detail, int retryAfterMillis) {
+  private Refused(Refusal.Reason reason, String detail, int retryAfterMillis, boolean atQuota) {
     super(detail);
+    this.atQuota = atQuota;
     this.reason = reason;
     this.detail = detail;
     this.retryAfterMillis = retryAfterMillis;
   }
 
   public static Refused busy(String detail, int retryAfterMillis) {
-    return new Refused(Refusal.Reason.BUSY, detail, retryAfterMillis);
+    return new Refused(Refusal.Reason.BUSY, detail, retryAfterMillis, false);
+  }
+
+  public static Refused slowedByQuota(String detail, int retryAfterMillis) {
+    return new Refused(Refusal.Reason.BUSY, detail, retryAfterMillis, true);
   }
 
   public static Refused wrongEpoch() {
@@ -42,8 +48,8 @@ public final class Refused extends BlindrelayException {
   }
 
   public Frame.Builder frame() {
-    return retryAfterMillis > 0
-        ? Wire.busy(detail, retryAfterMillis)
-        : Wire.refusal(reason, detail);
+    Frame.Builder frame =
+        retryAfterMillis > 0 ? Wire.busy(detail, retryAfterMillis) : Wire.refusal(reason, detail);
+    return frame.setRefusal(frame.getRefusal().toBuilder().setAtQuota(atQuota));
   }
 }

@@ -77,6 +77,11 @@ public final class PartUses {
     space.writeSound(batch.delete(INDEX, key(Row.USE, part)), part, space.isDamaged(part));
   }
 
+  /** Deletes one attachment's parts for good, wherever they are kept. */
+  public void destroy(List<Hash> parts) {
+    parts.forEach(this::drop);
+  }
+
   private byte[] key(Row row, Hash part) {
     return space.key(row).id(part).toBytes();
   }

@@ -39,6 +39,7 @@ final class Pacing {
   private int lateRounds;
   private boolean lastRoundWasPastCap;
   private int stalls;
+  private boolean atQuota;
 
   /** One that cannot stand would only hold up writers, and use up the device's allowance. */
   int leaseMillis(Round round, int spaces) {
@@ -125,6 +126,11 @@ final class Pacing {
     return doubled(MIN_STALL_MILLIS + bytesInFlight / SLOWEST_LINK_BYTES_PER_MILLI, stalls);
   }
 
+  /** Whether a quota slowed the last round that failed. */
+  boolean isAtQuota() {
+    return atQuota;
+  }
+
   boolean hasStalled() {
     return stalls > 0;
   }
@@ -135,6 +141,7 @@ final class Pacing {
 
   /** Counts a round that failed, and returns the pause before the next. */
   long backOffMillis(Round failed) {
+    atQuota = failed.metQuota;
     if (failed.retryAfterMillis > 0 && isPastCap(failed) && !lastRoundWasPastCap) {
       lastRoundWasPastCap = true;
       return 0; // A token lease needs no wait for the allowance.

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Statement;
@@ -43,6 +45,7 @@ final class PutPlan {
   private final Set<Hash> behindAttachments = new HashSet<>();
   private final Set<Hash> awaited = new HashSet<>();
   private final Set<Hash> arrived = new HashSet<>();
+  private final Map<Hash, ByteString> carried = new HashMap<>();
   private List<Job> heldBack = new ArrayList<>();
 
   private boolean skipped;
@@ -66,6 +69,12 @@ final class PutPlan {
   void add(Item item, List<Hash> parts) {
     heldBack.add(
         new Job(new Step(item.id(), false, item instanceof Statement), item.needs(), parts));
+  }
+
+  /** The frames that bring these parts are to show whose they are. */
+  void carry(AttachmentHeader header, List<Hash> parts) {
+    ByteString encoded = Wire.bytes(header.encoded());
+    parts.forEach(part -> carried.put(part, encoded));
   }
 
   /** Whether frames are to be small, and larger bodies cut into fragments. */
@@ -171,6 +180,11 @@ final class PutPlan {
       hasRecord |= step.isRecord;
       byte[] body = step.isPart ? stored.part(step.id) : stored.body(step.id);
       skipped |= body == null;
+      ByteString header = carried.get(step.id);
+      if (header != null && !put.getPartsOfList().contains(header)) {
+        put.addPartsOf(header);
+        bytes += header.size();
+      }
       if (body != null && fragmenting && body.length > Fragments.BYTES) {
         if (any || !putFragment(put, step, body)) {
           steps.addFirst(step);

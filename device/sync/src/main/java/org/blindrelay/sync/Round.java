@@ -64,6 +64,7 @@ final class Round {
   boolean yieldsWhenFull;
 
   long retryAfterMillis;
+  boolean metQuota;
 
   private final Loop loop;
   private final Connector connector;
@@ -200,6 +201,7 @@ final class Round {
 
   String refused(int node, Refusal refusal) {
     retryAfterMillis = Math.max(retryAfterMillis, refusal.getRetryAfterMs());
+    metQuota |= refusal.getAtQuota();
     return "node " + node + ": " + Wire.detail(refusal);
   }
 

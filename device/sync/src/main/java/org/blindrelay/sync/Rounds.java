@@ -67,7 +67,8 @@ final class Rounds implements Connector.Events {
   }
 
   Upload.Manner manner(Round round, boolean queries) {
-    return new Upload.Manner(pacing.receiptWaitMillis(round), queries, !droppedSinceAnswer);
+    return new Upload.Manner(
+        pacing.receiptWaitMillis(round), queries, !droppedSinceAnswer, pacing.isAtQuota());
   }
 
   /** Ends the running round, and begins another. */

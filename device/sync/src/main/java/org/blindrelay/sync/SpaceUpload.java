@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.access.Chunks;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -123,7 +124,7 @@ final class SpaceUpload {
         new PutPlan(
             verifiedStore,
             space,
-            upload.isFast() ? PutPlan.LARGE_FRAME_BYTES : PutPlan.SMALL_FRAME_BYTES);
+            upload.sendsLargeFrames() ? PutPlan.LARGE_FRAME_BYTES : PutPlan.SMALL_FRAME_BYTES);
     // Access records need only each other, and one of them may be what lets this device upload.
     for (Entry entry : round.host.outbox().inOrderOfUpload(entries)) {
       unacked.put(entry.id(), entry);
@@ -198,6 +199,10 @@ final class SpaceUpload {
       if (item != null) {
         List<Hash> parts = verifiedStore.reachableParts(item);
         parts.removeIf(part -> !(everything || lacked.contains(part)) || !plannedParts.add(part));
+        if (item instanceof AttachmentHeader header
+            && !header.author().equals(round.host.signer().publicKey())) {
+          plan.carry(header, parts);
+        }
         plan.add(item, parts);
       } else if (lacking) {
         refusals.add(

@@ -51,8 +51,9 @@ final class Upload {
    *
    * @param queries whether one replica's word on what is missing will do
    * @param linkHolds whether this sync has yet to lose a link
+   * @param atQuota whether the last round was slowed by a quota
    */
-  record Manner(long receiptWaitMillis, boolean queries, boolean linkHolds) {}
+  record Manner(long receiptWaitMillis, boolean queries, boolean linkHolds, boolean atQuota) {}
 
   final Round round;
   final Acks acks;
@@ -67,6 +68,7 @@ final class Upload {
   private int batchesLeft = Integer.MAX_VALUE;
   private int inboxesLeft;
   private long bytesInFlight;
+  private long bytesAnswered;
   private int queueBytes;
   private boolean polling;
   private boolean allAcked = true;
@@ -102,6 +104,10 @@ final class Upload {
 
   boolean isFast() {
     return manner.linkHolds && round.roundTripMillis < FAST_ROUND_TRIP_MILLIS;
+  }
+
+  boolean sendsLargeFrames() {
+    return isFast() && !manner.atQuota;
   }
 
   /** Whether to leave to shipmates what they are sending. On a fast link that saves no time. */
@@ -191,13 +197,23 @@ final class Upload {
 
   /** {@code step} sends one frame, and says whether there was one. */
   private void send(Predicate<SpaceUpload> step) {
-    int window = round.linksAreShort() ? SHORT_LINK_WINDOW_BYTES : WINDOW_BYTES;
+    long window = windowBytes();
     for (SpaceUpload space : new ArrayList<>(active)) {
       boolean more = true;
       while (more && bytesInFlight < window && linkHasRoom()) {
         more = step.test(space);
       }
     }
+  }
+
+  /**
+   * All that is in flight when a quota runs out is sent again, so there the window opens slowly.
+   */
+  private long windowBytes() {
+    if (round.linksAreShort()) {
+      return SHORT_LINK_WINDOW_BYTES;
+    }
+    return manner.atQuota ? Math.min(WINDOW_BYTES, 1 + bytesAnswered / 8) : WINDOW_BYTES;
   }
 
   /** If not, it looks again soon: a link does not say when it has drained. */
@@ -223,6 +239,7 @@ final class Upload {
   void inFlight(long bytes) {
     bytesInFlight += bytes;
     if (bytes < 0) {
+      bytesAnswered -= bytes;
       pumpSoon();
     }
   }

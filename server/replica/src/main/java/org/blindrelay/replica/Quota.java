@@ -1,7 +1,10 @@
 package org.blindrelay.replica;
 
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
@@ -59,10 +62,16 @@ public final class Quota {
   private final Store store;
   private final PublicKey device;
   private final QuotaPolicy policy;
+  private final String who;
   private @Nullable Level level;
   private boolean isFirstThisMinute;
 
   public Quota(Store store, PublicKey device, QuotaPolicy policy) {
+    this(store, device, policy, "this device");
+  }
+
+  private Quota(Store store, PublicKey device, QuotaPolicy policy, String who) {
+    this.who = who;
     this.store = store;
     this.device = device;
     this.policy = policy;
@@ -75,6 +84,24 @@ public final class Quota {
     }
     storing.run();
     level = level().plus(cost(bytes));
+  }
+
+  /**
+   * Stores a part, and tells {@code storing} who pays for it. A carrier lends its shipmates only
+   * the first half of its quota. After that a part waits for its author's own, so that a crew's
+   * quotas come back side by side, and the carrier keeps room for its own work.
+   *
+   * @param author who has signed for the part, if that can be shown. It is seldom asked.
+   */
+  void chargePart(int bytes, Supplier<Optional<PublicKey>> author, Consumer<PublicKey> storing) {
+    PublicKey payer = room() > policy.bytes() / 2.0 ? device : author.get().orElse(device);
+    if (payer.equals(device)) {
+      charge(bytes, () -> storing.accept(payer));
+    } else {
+      Quota authors = new Quota(store, payer, policy, "the author of a carried attachment");
+      authors.charge(bytes, () -> storing.accept(payer));
+      authors.save();
+    }
   }
 
   /**
@@ -150,12 +177,13 @@ public final class Quota {
     String words =
         String.format(
             Locale.ROOT,
-            "this device is over its quota of %,d bytes, of which %,.0f come back each hour; its"
+            "%s is over its quota of %,d bytes, of which %,.0f come back each hour; its"
                 + " work is kept, so sync again later, or ask the operator to raise the quota",
+            who,
             policy.bytes(),
             policy.regainedIn(TimeUnit.HOURS.toMillis(1)));
     return cost <= policy.bytes() && cost <= policy.regainedIn(RETRY_MILLIS)
-        ? Refused.busy(words, RETRY_MILLIS)
+        ? Refused.slowedByQuota(words, RETRY_MILLIS)
         : new Refused(Refusal.Reason.OVER_QUOTA, words);
   }
 }

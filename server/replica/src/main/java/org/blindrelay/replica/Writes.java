@@ -52,6 +52,7 @@ final class Writes {
   private final PublicKey uploader;
   private final Put put;
   private final Quota quota;
+  private final PartAuthors authors;
   private final Gaps gaps;
   private final Set<Hash> withoutParts;
   private final Consumer<Frame.Builder> reply;
@@ -71,6 +72,7 @@ final class Writes {
     this.uploader = uploader;
     this.put = put;
     this.quota = new Quota(verifiedStore.store(), uploader, replica.shard.host.config().quota());
+    this.authors = new PartAuthors(verifiedStore, space, put.getPartsOfList());
     this.gaps = new Gaps(verifiedStore, space);
     this.withoutParts = new HashSet<>(Wire.hashes(put.getWithoutParts()));
     this.reply = reply;
@@ -300,7 +302,9 @@ final class Writes {
   private void takePart(Part part) {
     if (!space.holdsPart(part.id())) {
       require(isOrWasMember());
-      store(part.encoded(), () -> space.addPart(part, uploader));
+      requireRoom();
+      quota.chargePart(
+          part.encoded().length, () -> authors.of(part.id()), payer -> space.addPart(part, payer));
     }
     replica.shard.reservations.arrived(space.id(), part.id(), part.encoded().length);
   }
@@ -333,8 +337,9 @@ final class Writes {
       replica.pullNow(space.id());
       return;
     }
-    store(
-        item.encoded(),
+    requireRoom();
+    quota.charge(
+        item.encoded().length,
         () -> {
           giveUpParts(item);
           if (lacksParts) {
@@ -376,11 +381,10 @@ final class Writes {
     }
   }
 
-  private void store(byte[] body, Runnable storing) {
+  private void requireRoom() {
     if (!replica.shard.disk.hasRoom()) {
       throw diskFull();
     }
-    quota.charge(body.length, storing);
   }
 
   private static Refused diskFull() {

@@ -74,7 +74,10 @@ final class Server implements Durability.Replica {
             node(),
             world.nodeKeys.get(node()),
             organization(),
-            QuotaPolicy.defaults(() -> world.scheduler.now() / MILLI),
+            new QuotaPolicy(
+                world.quotaBytes,
+                QuotaPolicy.DEFAULT_BYTES_PER_DAY,
+                () -> world.scheduler.now() / MILLI),
             world.bufferBytes);
   }
 

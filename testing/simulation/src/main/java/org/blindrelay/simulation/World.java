@@ -18,6 +18,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Signer;
 import org.blindrelay.host.NodeConfig;
+import org.blindrelay.host.QuotaPolicy;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Durability;
@@ -72,6 +73,8 @@ final class World {
 
   /** What a server that is configured from now on may keep for its devices' links. */
   long bufferBytes = NodeConfig.DEFAULT_BUFFER_BYTES;
+
+  long quotaBytes = QuotaPolicy.DEFAULT_BYTES;
 
   /** When every server last went back to a backup. */
   long rolledBackAt = -1;
