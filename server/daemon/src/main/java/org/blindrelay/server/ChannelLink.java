@@ -357,7 +357,10 @@ final class ChannelLink extends FramedLink {
   @Override
   protected void delivered(@Nullable Frame frame, int weight) {
     if (frame != null && !frame.getDevice().isEmpty()) {
-      reactor.heardFrom(frame.getDevice().byteAt(0));
+      reactor.roundLength.heardFrom(frame.getDevice().byteAt(0));
+    }
+    if (stranger) {
+      reactor.roundLength.shookHands(System.nanoTime() - firstSentNanos);
     }
     stranger = false;
     unpacedBytes += weight;

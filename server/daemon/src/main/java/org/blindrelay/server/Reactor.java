@@ -22,13 +22,10 @@ import org.blindrelay.reconcile.Loop;
  * The loop that reads a node's sockets and rings its timers. It has the {@link Workers} go in
  * rounds: read every socket, let the loops handle that, start one fsync, and write each link once.
  *
- * <p>Waking up, an fsync and a small packet each cost far more than a frame does. So while the node
- * serves many devices, a round lasts {@link #ROUND_NANOS}, and they share those costs. Otherwise it
- * waits for nothing. See journal/rounds.md.
+ * <p>Waking up, an fsync and a small packet each cost far more than a frame does. So a round may
+ * wait out its {@link RoundLength}, for devices to share those costs. See journal/rounds.md.
  */
 final class Reactor implements Loop {
-  private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
   /** For how long the loops may hold up a step, on a quiet node or in a round that is late. */
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -47,10 +44,12 @@ final class Reactor implements Loop {
 
   final ByteBuffer decrypted = ByteBuffer.allocateDirect(READ_BYTES);
 
+  /** The links tell it what they hear, on this loop. */
+  final RoundLength roundLength = new RoundLength();
+
   private final Selector selector;
   private final Workers workers;
   private final Alarms alarms;
-  private final RecentDevices devices = new RecentDevices();
   private final Queue<Runnable> writers = new ConcurrentLinkedQueue<>();
   private final Queue<DiskTask> diskTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -162,13 +161,6 @@ final class Reactor implements Loop {
     greetings.add(step);
   }
 
-  /**
-   * A request has been read from the device that {@link RecentDevices#add this number} stands for.
-   */
-  void heardFrom(int device) {
-    devices.add(device);
-  }
-
   /** A socket has more than one round reads, so the next round follows at once. */
   void readAgainSoon() {
     moreToRead = true;
@@ -180,7 +172,7 @@ final class Reactor implements Loop {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    roundEndNanos = System.nanoTime() + (devices.areMany(nowMillis()) ? ROUND_NANOS : 0);
+    roundEndNanos = System.nanoTime() + roundLength.nanos(nowMillis());
     moreToRead = false;
     for (int i = 0; i < ready.size(); i++) {
       if (ready.get(i).isValid()) {

@@ -3,6 +3,7 @@ package org.blindrelay.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.server.Heard.await;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReactorTest {
+  private static final Duration NEAR = Duration.ofNanos(100_000);
+  private static final Duration FAR = Duration.ofMillis(600);
+
   private final CompletableFuture<Object> done = new CompletableFuture<>();
   private final List<Reactor> started = new ArrayList<>();
 
@@ -124,7 +128,7 @@ class ReactorTest {
   @ValueSource(ints = {1, 4})
   void aBusyNodeSyncsAndWritesOnceInEachRound(int cores) throws Exception {
     Reactor reactor = start(cores);
-    hearForEver(reactor, RecentDevices.MANY);
+    hearForEver(reactor, RoundLength.MANY_DEVICES, FAR);
     ThreadLoop disk = new ThreadLoop("disk");
     try {
       assertThat(millisForChain(reactor::write, 20)).isGreaterThan(150);
@@ -137,14 +141,21 @@ class ReactorTest {
   @Test
   void aFewDevicesWaitForNoRoundHoweverMuchTheyAsk() throws Exception {
     Reactor reactor = start(1);
-    hearForEver(reactor, RecentDevices.MANY - 1);
+    hearForEver(reactor, RoundLength.MANY_DEVICES - 1, FAR);
+    assertThat(millisForChain(reactor::write, 1000)).isLessThan(5000);
+  }
+
+  @Test
+  void manyNearDevicesWaitForNoLongRound() throws Exception {
+    Reactor reactor = start(1);
+    hearForEver(reactor, RoundLength.MANY_DEVICES, NEAR);
     assertThat(millisForChain(reactor::write, 1000)).isLessThan(5000);
   }
 
   @Test
   void aDiskThatHangsHoldsUpNoRound() throws Exception {
     Reactor reactor = start(1);
-    hearForEver(reactor, RecentDevices.MANY);
+    hearForEver(reactor, RoundLength.MANY_DEVICES, FAR);
     ThreadLoop disk = new ThreadLoop("disk");
     reactor.inRounds(disk).execute(done::join);
     passThroughEverything(reactor);
@@ -154,17 +165,36 @@ class ReactorTest {
 
   @Test
   void aNodeIsQuietAgainSoonAfterItsDevicesHaveGone() {
-    RecentDevices devices = new RecentDevices();
-    IntStream.range(0, RecentDevices.MANY).forEach(devices::add);
-    assertThat(devices.areMany(RecentDevices.WINDOW_MILLIS)).isTrue();
-    assertThat(devices.areMany(2 * RecentDevices.WINDOW_MILLIS)).isFalse();
+    RoundLength length = new RoundLength();
+    hear(length, RoundLength.MANY_DEVICES, FAR);
+    assertThat(length.nanos(RoundLength.WINDOW_MILLIS)).isEqualTo(RoundLength.MAX_NANOS);
+    assertThat(length.nanos(2 * RoundLength.WINDOW_MILLIS)).isZero();
   }
 
-  private static void hearForEver(Reactor reactor, int devices) {
+  @Test
+  void roundsFollowMostDevicesAndNotAFewOthers() {
+    RoundLength length = new RoundLength();
+    hear(length, RoundLength.MANY_DEVICES, NEAR);
+    IntStream.range(0, 3).forEach(unused -> length.shookHands(FAR.toNanos()));
+    assertThat(length.nanos(0)).isLessThan(NEAR.toNanos());
+
+    hear(length, RoundLength.MANY_DEVICES, FAR);
+    IntStream.range(0, 3).forEach(unused -> length.shookHands(NEAR.toNanos()));
+    assertThat(length.nanos(0)).isEqualTo(RoundLength.MAX_NANOS);
+  }
+
+  private static void hear(RoundLength length, int devices, Duration roundTrip) {
+    IntStream.range(0, devices).forEach(length::heardFrom);
+    for (int i = 0; i < RoundLength.HANDSHAKES; i++) {
+      length.shookHands(roundTrip.toNanos());
+    }
+  }
+
+  private static void hearForEver(Reactor reactor, int devices, Duration roundTrip) {
     reactor.execute(
         () -> {
-          IntStream.range(0, devices).forEach(reactor::heardFrom);
-          hearForEver(reactor, devices);
+          hear(reactor.roundLength, devices, roundTrip);
+          hearForEver(reactor, devices, roundTrip);
         });
   }
 

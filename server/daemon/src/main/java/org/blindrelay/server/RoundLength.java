@@ -1,0 +1,55 @@
+package org.blindrelay.server;
+
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How long a node's rounds last: a small share of what its devices wait for a round trip anyway.
+ * Near devices are therefore not delayed, and far ones hardly notice. A node that is full is slow
+ * to shake hands, so its devices count as far.
+ *
+ * <p>A few devices have nobody to share a packet or an fsync with, and wait for nothing. The rate
+ * of frames would not show that, since one device can send many.
+ */
+final class RoundLength {
+  static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  static final int WINDOW_MILLIS = 200;
+  static final int MANY_DEVICES = 8;
+  static final int HANDSHAKES = 15;
+
+  /** A request waits half a round at each of three hops, which makes a quarter of a round trip. */
+  private static final int ROUNDS_PER_TRIP = 6;
+
+  private final long[] tripNanos = new long[HANDSHAKES];
+  private int oldestTrip;
+  private long nanos;
+
+  /** A bit for each device, by its key, in this window and in the one before. */
+  private long current;
+
+  private long previous;
+  private long window;
+
+  /** Takes any number that is the same for one device, and evenly spread over all. */
+  void heardFrom(int device) {
+    current |= 1L << (device & (Long.SIZE - 1));
+  }
+
+  void shookHands(long roundTripNanos) {
+    tripNanos[oldestTrip] = roundTripNanos;
+    oldestTrip = (oldestTrip + 1) % HANDSHAKES;
+    long[] sorted = tripNanos.clone();
+    Arrays.sort(sorted);
+    nanos = Math.min(MAX_NANOS, sorted[HANDSHAKES / 2] / ROUNDS_PER_TRIP);
+  }
+
+  long nanos(long nowMillis) {
+    long now = Math.floorDiv(nowMillis, WINDOW_MILLIS);
+    if (now != window) {
+      previous = now == window + 1 ? current : 0;
+      current = 0;
+      window = now;
+    }
+    return Long.bitCount(current | previous) >= MANY_DEVICES ? nanos : 0;
+  }
+}
