@@ -20,7 +20,7 @@ Each doubt was settled by writing the stricter check and running it.
 | `fleet`, the check of photos | Nothing showed that it could fail. | `RunCheckTest` feeds it two false records. |
 
 The product passes all of these but one seed. **AtSea's 5092531 was not the judge's mistake.** Its conflict offers `w1 w2w8`, which no screen ever showed. That is note-14,
-and the seed belongs in `AtSeaTest` again once it is fixed. The stricter judges passed 10,000 fresh AtSea stories from 9,000,000, and 5,000 of Figures from 79,000,000. The runs of 100,000 were not repeated.
+which has [since been fixed](bugs/note-14-a-conflict-offers-a-mix.md), and the seed is in `AtSeaTest` again. The stricter judges passed 10,000 fresh AtSea stories from 9,000,000, and 5,000 of Figures from 79,000,000. The runs of 100,000 were not repeated.
 
 Two first attempts were too strict. Excusing only choice 0 fails 6011342, where the chosen mix had been on its author's screen. Counting copies as the user who saw most of them did fails 72029445,
 where each copy's note really was erased.

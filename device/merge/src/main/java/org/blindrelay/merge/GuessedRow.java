@@ -2,6 +2,7 @@ package org.blindrelay.merge;
 
 import com.google.gson.JsonElement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +23,10 @@ final class GuessedRow {
     this.history = history;
   }
 
-  /** The item as each of them had it, by their changes. None if one of those is what shows. */
+  /**
+   * The item as each of them had it, by their changes. None if one of those is what shows, and so
+   * is each that was chosen.
+   */
   Map<Integer, JsonElement> versions(Path item, JsonElement shown, List<Step> steps) {
     Map<Integer, JsonElement> versions = new LinkedHashMap<>();
     Set<List<Step>> known = new HashSet<>();
@@ -36,9 +40,13 @@ final class GuessedRow {
         break;
       }
     }
-    return versions.values().stream().allMatch(each -> !Json.equal(each, shown))
-        ? versions
-        : Map.of();
+    Map<Integer, JsonElement> overruled = new HashMap<>(versions);
+    overruled.values().removeIf(version -> Json.equal(version, shown));
+    boolean dropsChoice =
+        steps.stream()
+            .filter(step -> GuessMark.isChoiceAt(step.operation(), item.length))
+            .anyMatch(choice -> overruled.containsKey(choice.node()));
+    return dropsChoice || overruled.size() == versions.size() ? versions : Map.of();
   }
 
   /** The guesses and edits that crossed, unless someone who had both has settled that. */

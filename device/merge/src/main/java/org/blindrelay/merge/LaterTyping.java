@@ -62,7 +62,7 @@ final class LaterTyping {
     waiting.removeIf(sentence -> had.contains(text(present, sentence).trim()));
     StringBuilder text = new StringBuilder();
     boolean followsNew = false;
-    for (Range own : sentences(wording)) {
+    for (Range own : transcript.sentences(wording)) {
       int start =
           IntStream.range(own.from(), own.to())
               .filter(i -> wording.get(i) && !isBlank(i))
@@ -118,7 +118,7 @@ final class LaterTyping {
   /** The sentences that show and have no old letter, and the new empty lines. */
   private Deque<Range> newSentences(BitSet old) {
     Deque<Range> found = new ArrayDeque<>();
-    for (Range sentence : sentences(present)) {
+    for (Range sentence : transcript.sentences(present)) {
       int[] letters =
           IntStream.range(sentence.from(), sentence.to())
               .filter(i -> present.get(i) && !isBlank(i) && !isStop(i))
@@ -130,17 +130,6 @@ final class LaterTyping {
       }
     }
     return found;
-  }
-
-  private List<Range> sentences(BitSet shown) {
-    int[] indexes = shown.stream().toArray();
-    BitSet ends = Sentences.ends(IntStream.of(indexes).map(transcript::codePointAt).toArray());
-    List<Range> sentences = new ArrayList<>();
-    for (int first = 0, last; first < indexes.length; first = last + 1) {
-      last = ends.nextSetBit(first) < 0 ? indexes.length - 1 : ends.nextSetBit(first);
-      sentences.add(new Range(indexes[first], indexes[last] + 1));
-    }
-    return sentences;
   }
 
   /** With the stop before it, if the text so far lacks one. */

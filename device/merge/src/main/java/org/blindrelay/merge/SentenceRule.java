@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * Judges a passage in which concurrent edits meet. It is in conflict unless the merge reads as
- * every author who changed it left it, and as at least one saw it. The exception is that different
- * whole sentences merge quietly.
+ * every author who changed or chose it left it, and as at least one saw it. The exception is that
+ * different whole sentences merge quietly.
  */
 final class SentenceRule {
   /** Of more authors than this, each is taken to have changed the passage. */
@@ -54,7 +54,7 @@ final class SentenceRule {
       String own = text(side);
       if (own.equals(merged)) {
         wasSeen = true;
-      } else if (hasChanged(side, own)) {
+      } else if (hasChanged(side, own) || hasChosen(side)) {
         return false;
       }
     }
@@ -66,13 +66,28 @@ final class SentenceRule {
         || sides.stream().anyMatch(other -> !own.equals(text(side.and(other))));
   }
 
+  /** Whether it settled a conflict here, unknown to another side. It may have kept what showed. */
+  private boolean hasChosen(Frontier side) {
+    IntPredicate common = Frontier.common(sides);
+    return runs.stream()
+        .filter(transcript::marksChoice)
+        .anyMatch(mark -> side.test(mark.inserter()) && !common.test(mark.inserter()));
+  }
+
+  private boolean keepsChosenSentences() {
+    return sides.stream()
+        .filter(this::hasChosen)
+        .allMatch(side -> count(merged).keySet().containsAll(Sentences.in(text(side))));
+  }
+
   private boolean addsWholeSentences() {
     IntPredicate common = Frontier.common(sides);
     if (runs.stream().anyMatch(run -> isErasedStop(run, common))) {
       return false; // Each side may be bringing that sentence back, in other words.
     }
     return !isOneSentenceThatTwoChanged(common)
-        && combinesWholeSentences(text(common), sides.stream().map(this::text), merged);
+        && combinesWholeSentences(text(common), sides.stream().map(this::text), merged)
+        && keepsChosenSentences();
   }
 
   /**

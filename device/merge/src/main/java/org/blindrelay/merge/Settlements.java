@@ -85,13 +85,30 @@ final class Settlements {
     wordings.remove(transcript.text(runs, dispute.merge()));
     Set<Integer> splices = new HashSet<>();
     runs.forEach(run -> run.forEachSplice(splices::add));
-    return wordings.contains(transcript.text(runs, present))
+    String now = transcript.text(runs, present);
+    return (wordings.contains(now) && dropsNoWording(dispute, runs, splices, now))
         || splices.stream()
             .filter(dispute::isSeenBy)
             .sorted(history::compare)
             .limit(MAX_REPAIRS)
             .map(splice -> transcript.text(runs, Frontier.of(splice, history)))
             .anyMatch(wordings::contains);
+  }
+
+  /**
+   * A merge can come to read as one side by chance, as when a third author's undo arrives. That
+   * repairs it only if each other side has been edited here since, by someone who had it.
+   */
+  private boolean dropsNoWording(
+      Dispute dispute, List<Run> runs, Set<Integer> splices, String now) {
+    Frontier merge = dispute.merge();
+    int[] later = splices.stream().mapToInt(Integer::intValue).filter(merge.negate()).toArray();
+    return dispute.sides().stream()
+        .limit(Clash.MAX_SIDES)
+        .allMatch(
+            side ->
+                IntStream.of(later).anyMatch(side::isSeenBy)
+                    || transcript.text(runs, side).equals(now));
   }
 
   private boolean isBlank(Run run) {

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Clash} as the user meets it: whole texts to choose from, and the edit that chooses. */
 final class TextConflict {
+  /** So that a choice always fits in one change. */
+  private static final int MAX_MARKED_SENTENCES = 1024;
+
   /** What shows comes first. */
   final List<Wording> wordings;
 
@@ -53,15 +56,39 @@ final class TextConflict {
   }
 
   void choose(Wording wording, Editor editor, Location text) {
-    clash.disputes.stream()
-        .mapToInt(Dispute::from)
-        .distinct()
-        .forEachOrdered(first -> editor.touch(text, transcript.idAt(first)));
+    BitSet marked = inEachSentence();
+    clash.disputes.forEach(dispute -> marked.set(dispute.from()));
+    marked.stream().forEachOrdered(index -> editor.touch(text, transcript.idAt(index)));
     String shown = wordings.get(0).text();
     if (!shown.equals(wording.text())) {
       int[] old = shown.codePoints().toArray();
       WordDiff.fromEnd(shown, wording.text()).forEach(splice -> write(splice, old, editor, text));
     }
+  }
+
+  /**
+   * A disputed character in each sentence that shows. The next merge judges those one by one, and
+   * must find the choice in all of them.
+   */
+  private BitSet inEachSentence() {
+    BitSet disputed = new BitSet();
+    for (Dispute dispute : clash.disputes) {
+      disputed.or(transcript.shown(dispute.from(), dispute.to(), dispute.merge()));
+    }
+    BitSet shown = transcript.shown(clash.from(), clash.to(), change -> true);
+    disputed.and(shown);
+    BitSet marked = new BitSet();
+    transcript.sentences(shown).stream()
+        .limit(MAX_MARKED_SENTENCES)
+        .forEach(
+            sentence -> {
+              // A mark goes after its character, so one on the stop would be in the next sentence.
+              int last = disputed.previousSetBit(sentence.to() - 2);
+              if (last >= sentence.from()) {
+                marked.set(last);
+              }
+            });
+    return marked;
   }
 
   /** Making 89 into 9 only erases the 8, so that two devices which choose alike agree. */

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.blindrelay.merge.Erasures.Piece;
 
 /**
@@ -109,6 +110,11 @@ final class Transcript {
     return runs.subList(starts.floor(from), starts.floor(to - 1) + 1);
   }
 
+  /** Whether a run holds a space that {@link Editor#touch} typed and erased. */
+  boolean marksChoice(Run run) {
+    return run.isErasedByItsTypist() && text(run.from, run.to).indexOf(' ') >= 0;
+  }
+
   /** All the characters of a range. */
   String text(int from, int to) {
     return codePoints.codePoints(from, to - from);
@@ -118,6 +124,18 @@ final class Transcript {
     StringBuilder text = new StringBuilder();
     indexes.stream().forEachOrdered(index -> text.appendCodePoint(codePointAt(index)));
     return text.toString();
+  }
+
+  /** The sentences that these characters make, each from its first index to after its last. */
+  List<Range> sentences(BitSet shown) {
+    int[] indexes = shown.stream().toArray();
+    BitSet ends = Sentences.ends(IntStream.of(indexes).map(this::codePointAt).toArray());
+    List<Range> sentences = new ArrayList<>();
+    for (int first = 0, last; first < indexes.length; first = last + 1) {
+      last = ends.nextSetBit(first) < 0 ? indexes.length - 1 : ends.nextSetBit(first);
+      sentences.add(new Range(indexes[first], indexes[last] + 1));
+    }
+    return sentences;
   }
 
   /** How some runs read in a version. */

@@ -151,7 +151,12 @@ final class AtSeaStory implements Stories.Story {
     if (undo != null) {
       top.act.stands = !top.act.stands;
       to.get(device).push(new Done(top.act, undo));
-      ledger.restore(words(ChangeSummary.operations(device.log.get(undo).plaintext())));
+      // A word that replaces another is typed without its space.
+      ledger.restore(
+          ChangeSummary.operations(device.log.get(undo).plaintext()).stream()
+              .flatMap(operation -> words(operation.value().text() + " ").stream())
+              .filter(words(device.json())::contains)
+              .toList());
     }
     tell(
         device,

@@ -16,7 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  * -Datsea.first=SEED} choose them.
  */
 class AtSeaTest {
-  private static final int[] ONCE_FAILED = {5045512, 5045781, 5059068, 6011342};
+  private static final int[] ONCE_FAILED = {
+    5045512, 5045781, 5059068, 5092531, 6011342, 31077382, 33020599
+  };
 
   @ParameterizedTest
   @ValueSource(strings = {"id", "number"})

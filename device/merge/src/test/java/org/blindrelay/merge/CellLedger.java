@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import org.blindrelay.format.Hash;
 
 /**
@@ -36,6 +37,9 @@ final class CellLedger {
     final Map<String, List<String>> was = new TreeMap<>();
     final Set<String> doubledRows = new TreeSet<>();
     private final Set<Hash> past = new TreeSet<>();
+
+    /** The sentences that its author then saw with no conflict. */
+    private final Map<String, List<String>> calm = new TreeMap<>();
 
     private Act(Hash change, Kind kind) {
       this.change = change;
@@ -88,6 +92,16 @@ final class CellLedger {
     return last.size() == 1 && last.get(0).kind == Kind.EDIT;
   }
 
+  /** Checks what an act left on its author's device, and remembers that if it passes. */
+  void checkAfter(Act act, Device author, CellView view) {
+    check(author, view);
+    for (String cell : view.shown.names()) {
+      if (cell.contains("/note/") && !view.isDisputed(cell)) {
+        act.calm.put(cell, view.shown.get(cell));
+      }
+    }
+  }
+
   void check(Device device, CellView view) {
     List<Act> known = knownTo(device);
     Set<String> cells = new TreeSet<>(view.shown.names());
@@ -103,18 +117,34 @@ final class CellLedger {
         checkUndisputed(cell, shown, writes);
       }
       for (Act write : last(writes)) {
-        List<String> lacking = new ArrayList<>(owed(cell, write, writes));
-        lacking.removeIf(value -> view.offers(cell, value));
-        // Where a rival started may have been a merge, which no act wrote.
-        for (Act rival : last(writes)) {
-          if (rival != write && !lacking.isEmpty()) {
-            List<Hash> shared = write.past.stream().filter(rival.past::contains).toList();
-            lacking.removeAll(view.of(Device.replay(device.upTo(shared))).get(cell));
-          }
-        }
-        require(lacking.isEmpty(), "lost", cell);
+        List<Act> rivals = last(writes).stream().filter(rival -> rival != write).toList();
+        BiPredicate<Act, List<String>> isKept =
+            (act, values) -> isKept(cell, values, act, rivals, device, view);
+        // An author who had the write, and edited on in a view that passed, is owed that view.
+        require(
+            isKept.test(write, owed(cell, write, writes))
+                || known.stream()
+                    .filter(later -> later != write && later.saw(write))
+                    .filter(later -> later.calm.containsKey(cell))
+                    .anyMatch(later -> isKept.test(later, later.calm.get(cell))),
+            "lost",
+            cell);
       }
     }
+  }
+
+  private static boolean isKept(
+      String cell, List<String> values, Act act, List<Act> rivals, Device device, CellView view) {
+    List<String> lacking = new ArrayList<>(values);
+    lacking.removeIf(value -> view.offers(cell, value));
+    // Where a rival started may have been a merge, which no act wrote.
+    for (Act rival : rivals) {
+      if (!lacking.isEmpty() && !act.saw(rival)) {
+        List<Hash> shared = act.past.stream().filter(rival.past::contains).toList();
+        lacking.removeAll(view.of(Device.replay(device.upTo(shared))).get(cell));
+      }
+    }
+    return lacking.isEmpty();
   }
 
   static void require(boolean holds, String kind, String cell) {

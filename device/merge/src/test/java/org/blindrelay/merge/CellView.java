@@ -58,9 +58,13 @@ final class CellView {
     return offered;
   }
 
-  /** A fragment is a cell only until a sentence is typed before it. */
+  /**
+   * A fragment is a cell only until a sentence is typed before it, and gets a stop from one after.
+   */
   boolean offers(String name, String value) {
-    return offered(name).contains(value) || (Cells.isFragment(name) && shown.embeds(name, value));
+    return offered(name).contains(value)
+        || (name.contains("/note/") && !value.endsWith(".") && offered(name).contains(value + "."))
+        || (Cells.isFragment(name) && shown.embeds(name, value));
   }
 
   /** A conflict elsewhere, even in the same note, does not count. */

@@ -20,7 +20,7 @@ import org.blindrelay.merge.CellLedger.Kind;
 
 /**
  * Two or three people edit a report apart, sync, undo, redo, go back, choose, and reopen it from
- * snapshots. The {@link CellLedger} judges it after every sync and undo.
+ * snapshots. The {@link CellLedger} judges it after every sync and act.
  */
 final class FigureStory implements Stories.Story {
   /** After a place: an act overwrites only what it takes out of sight there. */
@@ -72,7 +72,6 @@ final class FigureStory implements Stories.Story {
     for (int choices = 0; !last.conflicts().isEmpty(); choices++) {
       require(choices < MAX_CHOICES, "unsettled", "");
       choose(last, random);
-      ledger.check(last, view(last));
     }
   }
 
@@ -130,8 +129,8 @@ final class FigureStory implements Stories.Story {
           Kind.EDIT,
           overwritten(device, edit),
           List.of(),
-          each -> each.patch(Json.parse(patch)));
-      tell(device, edit.step());
+          each -> each.patch(Json.parse(patch)),
+          edit.step());
     }
   }
 
@@ -164,8 +163,13 @@ final class FigureStory implements Stories.Story {
     List<Act> known = ledger.knownTo(device);
     Act version = known.get(random.nextBoolean() ? 0 : random.nextInt(known.size()));
     Document then = Device.replay(device.upTo(List.of(version.change)));
-    act(device, Kind.PICK, WHATEVER_IT_HIDES, List.of(), Rollback.confirmed(then));
-    tell(device, "goes back to act " + ledger.acts.indexOf(version));
+    act(
+        device,
+        Kind.PICK,
+        WHATEVER_IT_HIDES,
+        List.of(),
+        Rollback.confirmed(then),
+        "goes back to act " + ledger.acts.indexOf(version));
   }
 
   private void choose(Device device, Random random) {
@@ -178,8 +182,8 @@ final class FigureStory implements Stories.Story {
     boolean writesWhole = conflict.kind() != Conflict.Kind.TEXT && conflict.index() < 0;
     String place = writesWhole ? cellAt(conflict.pointer(), device) : null;
     Resolution edit = new Resolution(conflict.id(), choice, device.log.values()::forEach);
-    act(device, Kind.PICK, place, List.of(conflict), edit);
-    tell(device, "chooses " + conflict.values().get(choice).value() + " at " + conflict.pointer());
+    String what = "chooses " + conflict.values().get(choice).value() + " at " + conflict.pointer();
+    act(device, Kind.PICK, place, List.of(conflict), edit, what);
   }
 
   private String cellAt(String pointer, Device device) {
@@ -196,7 +200,12 @@ final class FigureStory implements Stories.Story {
    * place.
    */
   private void act(
-      Device device, Kind kind, String place, List<Conflict> settled, Consumer<Transaction> edit) {
+      Device device,
+      Kind kind,
+      String place,
+      List<Conflict> settled,
+      Consumer<Transaction> edit,
+      String what) {
     CellView before = view(device);
     CellView choice = new CellView(device.document, settled, rowKey);
     Act act = ledger.add(device, device.commit(null, edit), kind);
@@ -226,6 +235,8 @@ final class FigureStory implements Stories.Story {
     }
     done.get(device).push(act);
     undone.get(device).clear();
+    tell(device, what);
+    ledger.checkAfter(act, device, after);
   }
 
   /**
@@ -293,7 +304,7 @@ final class FigureStory implements Stories.Story {
           "undo took others' work",
           cell);
     }
-    ledger.check(device, after);
+    ledger.checkAfter(undo, device, after);
   }
 
   private CellView view(Device device) {

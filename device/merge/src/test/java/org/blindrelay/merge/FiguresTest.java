@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,7 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FiguresTest {
   private static final int[] ONCE_FAILED = {
     71016715, 71020946, 71055066, 71087109, 72008564, 72029445, 72035628, 72047571, 72052883,
-    72072138, 72085679, 73059624, 73066434, 74073889
+    72072138, 72085679, 73059624, 73066434, 74073889, 91057005, 91068313, 91075594, 91083284,
+    91083633, 93008431
   };
 
   @ParameterizedTest
@@ -53,6 +55,23 @@ class FiguresTest {
 
     assertThatThrownBy(() -> ledger.check(crew.get(0), new CellView(wrong, List.of(), "id")))
         .hasMessage(fault + ": /note/Sa");
+  }
+
+  @Test
+  void aLaterViewStandsForASentenceOnlyIfItIsOffered() {
+    List<Device> crew = Device.sharing(2, "{'tanks':[]}");
+    CellLedger ledger = new CellLedger();
+    Device author = crew.get(0);
+    write(author, "Sa 3/4.", ledger);
+    Device.syncAll(crew);
+    write(author, "Sa 1/4.", ledger);
+    CellLedger.Act later = ledger.add(author, author.edit(edit -> {}).id(), CellLedger.Kind.EDIT);
+    ledger.checkAfter(later, author, new CellView(author.document, List.of(), "id"));
+    write(crew.get(1), "Sa 3/8.", ledger);
+    author.pull(crew.get(1));
+
+    CellView onlyRival = new CellView(crew.get(1).document, List.of(), "id");
+    assertThatThrownBy(() -> ledger.check(author, onlyRival)).hasMessage("lost: /note/Sa");
   }
 
   private static void write(Device device, String sentence, CellLedger ledger) {

@@ -22,6 +22,18 @@ class OverwrittenTextTest extends TwoTypists {
     assertThat(b.conflicts()).isEmpty();
   }
 
+  // note-14
+  @ParameterizedTest
+  @ValueSource(strings = {"/l/0/t", "/l/0"})
+  void whatARemovalTookIsNotOfferedAsAMixThatNobodySaw(String removed) {
+    start("{'l':[{'id':1,'t':'Gap 3/4'}]}");
+    a.edit(edit -> edit.splice("/l/0/t", 4, 1, "1"));
+    b.edit(edit -> edit.splice("/l/0/t", 6, 1, "8"));
+    b.edit(edit -> edit.remove(removed));
+    merged();
+    assertThat(a.view()).contains("Gap 1/4").doesNotContain("Gap 1/8", "Gap 3/8");
+  }
+
   @Test
   void anErasureIsOfferedWhenOnlyAnEqualStringOutlivesTheRemoval() {
     start("{}");

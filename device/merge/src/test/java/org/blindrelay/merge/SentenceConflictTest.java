@@ -246,6 +246,20 @@ class SentenceConflictTest extends TwoTypists {
   }
 
   @Test
+  void anUndoByOneWhoLackedTheConflictDropsNoThirdAuthorsCorrection() {
+    List<Device> crew = Device.sharing(3, "{'t':'Bow 1. Due 03-15. Gap 3/4.'}");
+    a = crew.get(0);
+    Change erasure = crew.get(1).edit(edit -> edit.splice("/t", 7, 11, ""));
+    change(crew.get(2), "Bow 1. Due 0-15. Gap 3/4.", Style.SPLICE);
+    change(a, "Bow 1. Due 03-15. Gap 3/8.", Style.SPLICE);
+    crew.forEach(a::pull);
+    a.edit(edit -> edit.splice("/t", 4, 1, "7"));
+    crew.get(1).undo(erasure);
+    a.pull(crew.get(1));
+    assertThat(a.view()).contains("Due 0-15.");
+  }
+
+  @Test
   void splittingTheSentenceSettlesNothingButErasingItDoes() {
     diverge("Gap 3/4 in.", "Gap 1/4 in.", "Gap 3/4 cm.", Style.SPLICE);
     change(a, "Gap 1/4.\ncm.", Style.SPLICE);
