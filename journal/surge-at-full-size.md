@@ -6,3 +6,24 @@
 What is its p99 on the new data path, and where does a warm node with four cores spend its time? The one-core nodes of `port-dense.json` cannot say, since they never warm up.
 
 The workload fixes 12 servers of 4 cores. The devices need about 620 × 0.27 = 170 cores at the peak, and get 48 machines of 8.
+
+## The first run: a line in front of idle servers
+
+One run of 9ef06453 with seed 48117, as written, had no violation. The earlier figures are from other machines.
+
+| | d9809d9, two runs | 9ef06453 |
+| --- | --: | --: |
+| Up to date, p50 / p99 / maximum, s | 0.5 / 3.1 / 7.3; 1.7 / 7.2 / 10.4 | 0.5 / 3.6 / 6.9 |
+| Second sync, p99, s | 2.4; 6.6 | 3.6 |
+| Live acks, p99, ms | 512; 1,049 | 217 |
+| A node's CPU for each device, ms | 51; 57 | 39 |
+| The servers' idle time around the peak | 11 to 30% | 25 to 43% |
+
+The nodes were cheaper and the wait was no better. At the peak a node used 1.45 of its four cores, live edits were quick, and each device was sent on 1.6 times. So devices stood in line for no reason.
+
+From second 30 on, each of the eleven gateways finished about 93 syncs a second. Above six places a gateway added one place at each look, every 5 ms. But a timer fires once a round, and a round took 10 ms and an fsync.
+`port-busy.json` needs only 55 a second, and a node of one core is full before it reaches that cap, so no other run had shown it.
+
+A look now counts the time that has passed, and adds a place for each of the node's cores. Refilling every freed place at once was rejected by argument: a sync frees its place at each round trip, so each would let in five more.
+
+Two profiles were taken and lost, being too large to fetch. Seconds 20 to 24 had a second tail, of up to 6.9 s. Its five slowest devices were on two machines, and two took over a second to return after they had completed, so we take it for those machines' stall.

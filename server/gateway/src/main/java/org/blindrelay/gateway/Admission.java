@@ -25,8 +25,11 @@ final class Admission {
 
   static final int MAX_WAITING = 4096;
 
-  /** A line fills the further places one at each look, since a backlog takes time to show. */
+  /** A line fills a further place a shard in this time, since a backlog takes time to show. */
   static final int LOOK_EVERY_MILLIS = 5;
+
+  /** A look is late by up to a round. One that is later still has found the node stalled. */
+  static final int MAX_LOOKS_AT_ONCE = 4;
 
   /** A device in line. */
   interface Waiter {
@@ -36,6 +39,7 @@ final class Admission {
   private record Ticket(long sinceMillis, long number, Waiter waiter) {}
 
   private final Loop loop;
+  private final int shards;
   private final BooleanSupplier keepsUp;
   private final Map<Waiter, Ticket> tickets = new HashMap<>();
   private final NavigableSet<Ticket> line =
@@ -46,8 +50,9 @@ final class Admission {
   private boolean admitting;
   private boolean lookDue;
 
-  Admission(Loop loop, BooleanSupplier keepsUp) {
+  Admission(Loop loop, int shards, BooleanSupplier keepsUp) {
     this.loop = loop;
+    this.shards = shards;
     this.keepsUp = keepsUp;
   }
 
@@ -59,7 +64,7 @@ final class Admission {
     Ticket ticket = new Ticket(loop.nowMillis() - waitedMillis, ++lastNumber, waiter);
     tickets.put(waiter, ticket);
     line.add(ticket);
-    advance(line.size() == 1);
+    advance(line.size() == 1 ? 1 : 0);
     return true;
   }
 
@@ -78,21 +83,22 @@ final class Admission {
   /** A sync has begun, or ceased, to wait for replicas. */
   void setBusy(boolean now) {
     busy += now ? 1 : -1;
-    advance(false);
+    advance(0);
   }
 
-  private void look() {
+  private void look(long since) {
     lookDue = false;
-    advance(true);
+    long looks = Math.min((loop.nowMillis() - since) / LOOK_EVERY_MILLIS, MAX_LOOKS_AT_ONCE);
+    advance((int) looks * shards);
   }
 
-  private void advance(boolean mayAddPlace) {
+  private void advance(int morePlaces) {
     if (admitting || line.isEmpty()) {
       return;
     }
     int places = MIN_PLACES;
-    if (mayAddPlace && busy >= MIN_PLACES && busy < MAX_PLACES && keepsUp.getAsBoolean()) {
-      places = busy + 1;
+    if (morePlaces > 0 && busy >= MIN_PLACES && busy < MAX_PLACES && keepsUp.getAsBoolean()) {
+      places = Math.min(busy + morePlaces, MAX_PLACES);
     }
     admitting = true;
     while (!line.isEmpty() && busy < places) {
@@ -103,7 +109,8 @@ final class Admission {
     admitting = false;
     if (!line.isEmpty() && !lookDue) {
       lookDue = true;
-      loop.after(LOOK_EVERY_MILLIS, this::look);
+      long since = loop.nowMillis();
+      loop.after(LOOK_EVERY_MILLIS, () -> look(since));
     }
   }
 }

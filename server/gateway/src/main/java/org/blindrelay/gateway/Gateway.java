@@ -75,7 +75,7 @@ public final class Gateway {
     this.verifier = verifier;
     this.loop = environment.gateway();
     this.events = environment.events();
-    this.admission = new Admission(loop, this::keepsUp);
+    this.admission = new Admission(loop, environment.shards().size(), this::keepsUp);
     this.room =
         new ByteBudget(
             loop, self, config.bufferBytes(), maps::current, nodes::isSuspect, this::spares);

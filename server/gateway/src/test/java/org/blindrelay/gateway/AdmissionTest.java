@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.ManualLoop;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
   private final ManualLoop loop = new ManualLoop();
   private boolean keepsUp = true;
-  private final Admission admission = new Admission(loop, () -> keepsUp);
+  private final Admission admission = new Admission(loop, 1, () -> keepsUp);
   private final List<Integer> admitted = new ArrayList<>();
 
   private Admission.Waiter waiter(int number) {
@@ -79,6 +80,42 @@ class AdmissionTest {
 
     loop.advance(1000);
     assertThat(admitted).hasSize(Admission.MAX_PLACES);
+  }
+
+  @Test
+  void placesFillByTheNodesSizeEvenIfItsTimersWaitForRounds() {
+    Loop inRounds =
+        new Loop() {
+          @Override
+          public void execute(Runnable task) {
+            loop.execute(task);
+          }
+
+          @Override
+          public Timer after(long delayMillis, Runnable task) {
+            return loop.after(3 * Admission.LOOK_EVERY_MILLIS, task);
+          }
+
+          @Override
+          public long nowMillis() {
+            return loop.nowMillis();
+          }
+        };
+    Admission late = new Admission(inRounds, 4, () -> keepsUp);
+    keepsUp = false;
+    for (int number = 0; number < 100; number++) {
+      int mine = number;
+      late.join(
+          () -> {
+            admitted.add(mine);
+            late.setBusy(true);
+          },
+          0);
+    }
+    keepsUp = true;
+
+    loop.advance(12 * Admission.LOOK_EVERY_MILLIS);
+    assertThat(admitted).hasSize(Admission.MIN_PLACES + 12 * 4);
   }
 
   @Test
