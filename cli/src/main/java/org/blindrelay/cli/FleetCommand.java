@@ -132,6 +132,26 @@ final class FleetCommand {
     return results.publish(() -> FleetRun.run(subject.workload, options, PROGRESS));
   }
 
+  @Command(description = "Replay real outboxes cheaply, to fill the servers. Checks no promise.")
+  void replay(
+      @Mixin Subject subject,
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "D",
+              description = "A new folder for the set-up, or that of an earlier replay.")
+          Path dir,
+      @Option(
+              names = "--speed",
+              defaultValue = "100",
+              paramLabel = "PERCENT",
+              converter = Converters.Positive.class,
+              description = "How fast devices come, against the workload. Default: 100.")
+          int speed) {
+    Object figures = FleetRun.replay(subject.workload, subject.seed, dir, speed / 100.0, PROGRESS);
+    Output.print(List.of(Report.toJson(figures)));
+  }
+
   @Command(description = "Make the kit that every machine of a larger run needs a copy of.")
   void prepare(
       @Mixin Subject subject,

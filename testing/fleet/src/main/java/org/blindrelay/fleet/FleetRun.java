@@ -1,5 +1,6 @@
 package org.blindrelay.fleet;
 
+import com.google.gson.JsonObject;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.kit.Enrolment;
 import org.blindrelay.fleet.kit.Kit;
 import org.blindrelay.fleet.record.WorkerRecord;
+import org.blindrelay.fleet.replay.Replay;
 import org.blindrelay.fleet.report.FleetReport;
 import org.blindrelay.fleet.run.Share;
 import org.blindrelay.fleet.run.Worker;
@@ -59,6 +61,28 @@ public final class FleetRun {
     record.write(dir.resolve(RECORD_FILE));
     progress.say("checking the record");
     return new FleetReport(order, List.of(record));
+  }
+
+  /**
+   * Replays a workload's storm, without its faults.
+   *
+   * @param dir keeps the set-up for later replays of the same workload and seed
+   */
+  public static JsonObject replay(
+      Path workload, @Nullable Long seed, Path dir, double speed, PrintStream out) {
+    Kit.Order order = Kit.Order.of(workload, seed, true);
+    Progress progress = new Progress(out);
+    if (!Replay.isPrepared(dir)) {
+      List<ClusterLayout.Host> hosts = loopback(order.fleet().workload().servers());
+      Kit kit = Enrolment.prepare(empty(dir).resolve("kit"), order, hosts, progress);
+      Worker.setUp(kit, dir, progress);
+      Replay.prepare(kit, dir);
+    }
+    Kit kit = Kit.open(dir.resolve("kit"));
+    if (!kit.order().equals(order)) {
+      throw new BlindrelayException(dir + " holds another workload or seed; name a new directory");
+    }
+    return Replay.run(kit, dir, speed, progress);
   }
 
   /** Free addresses on this machine. */

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.blindrelay.fleet.host.Folders;
 import org.blindrelay.fleet.report.FleetReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,6 +48,24 @@ class FleetRunTest {
     }
     assertThat(json.get("confinement").toString())
         .contains(json.get("confined_as_written").getAsBoolean() ? "of its own" : "not confined");
+  }
+
+  @Test
+  @Timeout(value = 4, unit = TimeUnit.MINUTES)
+  void aReplayUploadsEveryOutboxAndLeavesItsSetUpAsItWas() {
+    JsonObject json = FleetRun.replay(Workloads.SMOKE, null, dir, 4, System.err);
+
+    assertThat(count(json, "returning")).isEqualTo(12);
+    assertThat(count(json, "returning_second_sync")).isEqualTo(12);
+    assertThat(count(json, "live_acked")).isPositive();
+    JsonObject each = json.getAsJsonObject("per_device");
+    // A device has changes in its home space at least, and each needs two receipts.
+    assertThat(each.get("receipted_items").getAsDouble()).isGreaterThan(2);
+    assertThat(each.get("cpu_ms").getAsDouble()).isPositive();
+    assertThat(Folders.size(dir.resolve("cluster").toFile()))
+        .isLessThan(Folders.size(dir.resolve("replayed").toFile()));
+    assertThatThrownBy(() -> FleetRun.replay(Workloads.SMOKE, 2L, dir, 4, System.err))
+        .hasMessageContaining("holds another workload or seed");
   }
 
   @Test

@@ -13,4 +13,14 @@ public final class Line {
     down = new Pacer(link.downMbit());
     roundTripNanos = Workload.nanos(link.roundTripMillis() / 1000);
   }
+
+  /** Queues bytes from a device, and returns the {@code nanoTime} at which they will have left. */
+  public long sent(int bytes) {
+    return up.reserve(bytes, System.nanoTime());
+  }
+
+  /** The same for bytes to a device, with the whole round trip. */
+  public long received(int bytes) {
+    return down.reserve(bytes, System.nanoTime()) + roundTripNanos;
+  }
 }

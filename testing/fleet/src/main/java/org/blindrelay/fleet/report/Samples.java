@@ -5,17 +5,17 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /** Collects measurements, to be summarized once. Percentiles are by nearest rank. */
-final class Samples {
+public final class Samples {
   private static final double NANOS_PER_MILLI = 1e6;
 
   private final LongStream.Builder values = LongStream.builder();
 
-  void add(long value) {
+  public void add(long value) {
     values.add(value);
   }
 
   /** Summarizes nanoseconds as milliseconds. */
-  JsonObject times() {
+  public JsonObject times() {
     return summary("_ms", NANOS_PER_MILLI);
   }
 
@@ -27,7 +27,7 @@ final class Samples {
     return rounded(nanos / NANOS_PER_MILLI);
   }
 
-  static double rounded(double value) {
+  public static double rounded(double value) {
     return Math.round(value * 100) / 100.0;
   }
 

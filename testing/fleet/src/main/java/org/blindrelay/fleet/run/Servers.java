@@ -25,7 +25,7 @@ import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.SlowDisk;
 
 /** This worker's server processes from the restart before time 0 on, and what they use. */
-final class Servers implements AutoCloseable {
+public final class Servers implements AutoCloseable {
   private static final int MEMORY_MIB_PER_CORE = 4096;
   static final Duration START_LIMIT = Duration.ofMinutes(30);
 
@@ -51,7 +51,7 @@ final class Servers implements AutoCloseable {
   private final LocalCluster cluster;
   private final Map<Integer, State> states = new TreeMap<>();
 
-  Servers(Path dir, Workload workload, List<Integer> own, Cores cores) {
+  public Servers(Path dir, Workload workload, List<Integer> own, Cores cores) {
     LocalCluster.Options options =
         LocalCluster.Options.defaults()
             .withOwned(true)
@@ -76,7 +76,7 @@ final class Servers implements AutoCloseable {
     return workload.faults().stream().anyMatch(fault -> fault.kind() == kind);
   }
 
-  LocalCluster cluster() {
+  public LocalCluster cluster() {
     return cluster;
   }
 
@@ -88,7 +88,7 @@ final class Servers implements AutoCloseable {
     return states.containsKey(node);
   }
 
-  void startAll(String reason) {
+  public void startAll(String reason) {
     Tasks.allAtOnce(states.keySet(), node -> start(node, reason));
   }
 

@@ -22,13 +22,12 @@ import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.kit.Kit;
 import org.blindrelay.fleet.net.DeviceNetwork;
-import org.blindrelay.fleet.net.Line;
+import org.blindrelay.fleet.net.Lines;
 import org.blindrelay.fleet.net.Traffic;
 import org.blindrelay.fleet.record.DeviceRecord;
 import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Fleet.Role;
-import org.blindrelay.fleet.workload.Workload;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.PublicKey;
 
@@ -46,17 +45,11 @@ final class Tablets implements AutoCloseable {
     this.kit = kit;
     this.fleet = kit.fleet();
     this.progress = progress;
-    Workload.Link link = fleet.workload().link();
-    Map<Integer, Line> lines = new HashMap<>();
+    Lines lines = new Lines(fleet, fleet.workload().link());
     for (int device = 0; device < fleet.devices(); device++) {
-      int ship = fleet.ship(device);
-      if (share.has(ship) && fleet.role(device) != Role.IDLE) {
-        Line line =
-            link == null
-                ? null
-                : lines.computeIfAbsent(link.perShip() ? ship : device, unused -> new Line(link));
+      if (share.has(fleet.ship(device)) && fleet.role(device) != Role.IDLE) {
         Path home = dir.resolve(String.valueOf(device));
-        all.add(new Tablet(kit, device, home, new DeviceNetwork(traffic, line)));
+        all.add(new Tablet(kit, device, home, new DeviceNetwork(traffic, lines.of(device))));
       }
     }
   }

@@ -24,6 +24,7 @@ import org.blindrelay.fleet.record.DeviceRecord;
 import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.record.WorkerRecord.Machine;
+import org.blindrelay.fleet.team.Solo;
 import org.blindrelay.fleet.team.Team;
 import org.blindrelay.fleet.workload.Workload;
 import org.blindrelay.format.ClusterMap;
@@ -110,6 +111,15 @@ public final class Worker {
         worker.setUp();
       }
       return worker.measure();
+    }
+  }
+
+  /** Leaves the stores of a whole fleet as they are before time 0, with every process stopped. */
+  public static void setUp(Kit kit, Path dir, Progress progress) {
+    Job job = new Job(Share.ALL, Share.ALL, dir, null, false);
+    Worker worker = new Worker(kit, job, new Solo(), progress);
+    try (Tablets unused = worker.tablets) {
+      worker.setUp();
     }
   }
 
