@@ -27,3 +27,7 @@ From second 30 on, each of the eleven gateways finished about 93 syncs a second.
 A look now counts the time that has passed, and adds a place for each of the node's cores. Refilling every freed place at once was rejected by argument: a sync frees its place at each round trip, so each would let in five more.
 
 Two profiles were taken and lost, being too large to fetch. Seconds 20 to 24 had a second tail, of up to 6.9 s. Its five slowest devices were on two machines, and two took over a second to return after they had completed, so we take it for those machines' stall.
+
+## The second question
+
+With that cap gone, and rounds that follow the devices' round trip, what is the limit next? `rehearsals/short-history.json` has the same storm, and saves nine minutes of building history.
