@@ -31,3 +31,18 @@ Two profiles were taken and lost, being too large to fetch. Seconds 20 to 24 had
 ## The second question
 
 With that cap gone, and rounds that follow the devices' round trip, what is the limit next? `rehearsals/short-history.json` has the same storm, and saves nine minutes of building history.
+
+One run of 8c966e23, with the same seed and on other machines, had no violation. It has both changes and a shorter history, so it does not show what each gained.
+
+| | 9ef06453, `port-surge.json` | 8c966e23, `short-history.json` |
+| --- | --: | --: |
+| Up to date, p50 / p99 / maximum, ms | 524 / 3,642 / 6,930 | 145 / 827 / 1,998 |
+| Second sync, p99, ms | 3,557 | 433 |
+| Live acks, p50 / p99, ms | 56 / 217 | 22 / 151 |
+| Times that a device was sent on | 1.57 | 0.03 |
+| A node's CPU for each device, ms; its fsyncs | 39; 2.8 | 37; 5.3 |
+| The servers' idle time around the peak | 25 to 43% | 19 to 43% |
+
+The line is gone, at about the same use of the machines. The worst seconds were 24 to 26, before the kill. In them two nodes began to be profiled, and the hypervisor took 21 and 31% of two others, so we cannot say which it was.
+
+A warm node's profile is flat. Of its samples, TLS in BoringSSL has 13%, SHA-256 7%, reading and writing sockets 6%, files and fsyncs 6%, and copying 5%. Code from the quick compiler has 26%, and its calls through interfaces another 4%.
