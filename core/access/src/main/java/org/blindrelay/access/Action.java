@@ -1,9 +1,12 @@
 package org.blindrelay.access;
 
 import java.util.List;
+import java.util.SortedSet;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
 import org.jspecify.annotations.Nullable;
 
 /** What an access record does. Fields named "sealed" are ciphertext that only members can open. */
@@ -196,6 +199,44 @@ public sealed interface Action {
   record Proof(
       PublicKey device, Hash decision, List<Hash> bundles, List<Hash> records, byte[] receipts)
       implements Testifies {}
+
+  /**
+   * Asks the recovery key to erase documents. By itself it changes nothing.
+   *
+   * @param withdraws if not empty, it takes the documents out of these requests instead
+   */
+  record RequestErasure(SortedSet<Topic> documents, List<Hash> withdraws) implements Action {}
+
+  /**
+   * Erases documents for good. Only the recovery key signs one. It needs only the founding record,
+   * so a store can fetch it ahead of any item that it has emptied, and no other record undoes it.
+   *
+   * @param requests those that it answers, for its documents
+   * @param items what goes, in order of id
+   */
+  record Erase(SortedSet<Topic> documents, List<Hash> requests, List<Erased> items)
+      implements Action {
+    @Override
+    public Role requires() {
+      return Role.READER;
+    }
+  }
+
+  /**
+   * What an erasure takes from one item.
+   *
+   * @param changes a bundle's digest for the erasure's documents, or zero for a whole header
+   * @param parts the top parts that go: all of a header's, or some of a bundle's from before 0.4.0
+   */
+  record Erased(Hash item, Hash changes, List<Hash> parts) {
+    public static Erased header(Item header) {
+      return new Erased(header.id(), Hash.ZERO, header.parts());
+    }
+
+    public boolean isHeader() {
+      return changes.equals(Hash.ZERO);
+    }
+  }
 
   /** Gives effect to held bundles, and to {@linkplain AdmittedRecords undercut records}. */
   record Admit(List<Hash> bundles) implements Action {}

@@ -4,15 +4,20 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.blindrelay.access.Action.Add;
 import org.blindrelay.access.Action.Admit;
 import org.blindrelay.access.Action.Dating;
+import org.blindrelay.access.Action.Erase;
+import org.blindrelay.access.Action.Erased;
 import org.blindrelay.access.Action.Found;
 import org.blindrelay.access.Action.Note;
 import org.blindrelay.access.Action.Proof;
 import org.blindrelay.access.Action.Remove;
 import org.blindrelay.access.Action.Repair;
 import org.blindrelay.access.Action.Request;
+import org.blindrelay.access.Action.RequestErasure;
 import org.blindrelay.access.Action.Rotate;
 import org.blindrelay.access.Action.Upgrade;
 import org.blindrelay.access.Action.Witness;
@@ -23,6 +28,7 @@ import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.NewerFormatException;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
 
 /** An action's one encoding: a tag, then its fields in order. */
 final class ActionCodec {
@@ -45,6 +51,8 @@ final class ActionCodec {
 
   private static final int FOUND = 32;
   private static final int UPGRADE = 33;
+  private static final int REQUEST_ERASURE = 34;
+  private static final int ERASE = 35;
 
   private ActionCodec() {}
 
@@ -74,6 +82,11 @@ final class ActionCodec {
       out.u8(NOTE).ids(note.epochs()).bytes(note.sealedEntries());
     } else if (action instanceof Upgrade upgrade) {
       out.u8(upgradeTag(upgrade.version()));
+    } else if (action instanceof RequestErasure request) {
+      out.u8(REQUEST_ERASURE).ids(request.documents()).ids(request.withdraws());
+    } else if (action instanceof Erase erase) {
+      out.u8(ERASE).ids(erase.documents()).ids(erase.requests()).varint(erase.items().size());
+      erase.items().forEach(each -> out.id(each.item()).id(each.changes()).ids(each.parts()));
     } else if (action instanceof Dating dating) {
       out.u8(DATING).id(dating.device()).id(dating.decision()).varint(dating.cutoffs().size());
       dating.cutoffs().forEach(out::bytes);
@@ -107,8 +120,34 @@ final class ActionCodec {
       case WITNESS ->
           new Witness(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.varint(1) == 1);
       case PROOF -> new Proof(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.bytes());
+      case REQUEST_ERASURE -> new RequestErasure(documents(in), in.hashes());
+      case ERASE -> new Erase(documents(in), in.hashes(), erased(in));
       default -> throw new NewerFormatException("an access record");
     };
+  }
+
+  private static SortedSet<Topic> documents(Decoder in) {
+    SortedSet<Topic> documents = new TreeSet<>();
+    Topic last = Topic.ACCESS;
+    for (int left = in.count(); left > 0; left--) {
+      Topic next = in.topic();
+      check(last.compareTo(next) < 0, "documents are not in order");
+      documents.add(next);
+      last = next;
+    }
+    return documents;
+  }
+
+  private static List<Erased> erased(Decoder in) {
+    List<Erased> items = new ArrayList<>();
+    Hash last = Hash.ZERO;
+    for (int left = in.count(); left > 0; left--) {
+      Erased next = new Erased(in.hash(), in.hash(), in.sortedHashes());
+      check(last.compareTo(next.item()) < 0, "erased items are not in order");
+      items.add(next);
+      last = next.item();
+    }
+    return items;
   }
 
   private static int foundingTag(FormatVersion version) {

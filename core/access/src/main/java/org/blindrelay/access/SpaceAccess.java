@@ -21,6 +21,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
+import org.blindrelay.format.Tombstone;
 import org.blindrelay.format.Verifier;
 
 /**
@@ -42,6 +43,7 @@ public final class SpaceAccess {
   private final Map<PublicKey, List<AccessRecord>> testimony = new HashMap<>();
   private final Map<ByteBuffer, List<AccessRecord>> notes = new HashMap<>();
 
+  private final ErasureIndex erasures = new ErasureIndex();
   private Object stamp = new Object();
 
   public SpaceAccess(Organization organization, Hash space) {
@@ -56,6 +58,9 @@ public final class SpaceAccess {
    */
   public void check(Item item, Verifier verifier) {
     require(item.space().equals(space), "an item belongs to another space");
+    require(
+        item.erasures().isEmpty() || erasures.accountsFor(item),
+        "an item lacks something that no erasure lists");
     if (item instanceof Bundle bundle) {
       ChangeContext context = bundle.context();
       requireGrant(context.grant(), context.author(), Role.WRITER);
@@ -68,7 +73,7 @@ public final class SpaceAccess {
       require(
           snapshot.needs().stream().anyMatch(id -> gives(id, snapshot.author(), Role.WRITER)),
           "a snapshot does not name a record that lets its author write");
-    } else {
+    } else if (!(item instanceof Tombstone)) {
       throw new FormatException("a notice belongs in an inbox");
     }
   }
@@ -95,6 +100,10 @@ public final class SpaceAccess {
         !(action instanceof Action.Remove remove && remove.device().equals(recovery))
             && record.indexOf(recovery) < 0,
         "the recovery key's role cannot be changed");
+    require(
+        !(action instanceof Action.Erase)
+            || (record.author().equals(recovery) && record.needs().equals(List.of(space))),
+        "only the recovery key can erase");
     if (action instanceof Action.Remove remove && remove.citesRevocation()) {
       RevocationEntry entry = new RevocationEntry(organization, remove.revocation());
       entry.verify(organization, verifier);
@@ -123,6 +132,7 @@ public final class SpaceAccess {
       AccessRecord record = new AccessRecord(statement);
       graph.add(record);
       rights.add(record);
+      erasures.add(record);
       stamp = new Object();
       if (record.action() instanceof Action.StartsEpoch) {
         epochs.add(record);
@@ -195,6 +205,10 @@ public final class SpaceAccess {
 
   public Rights rights() {
     return rights;
+  }
+
+  public ErasureIndex erasures() {
+    return erasures;
   }
 
   /**

@@ -1,8 +1,14 @@
 package org.blindrelay.format;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +21,7 @@ public final class Bundle implements Item {
   private final byte[] encoded;
   private final Hash id;
   final boolean signedHere;
+  private final @Nullable Redaction redaction;
   private volatile @Nullable List<Change> changes;
 
   Bundle(
@@ -35,6 +42,21 @@ public final class Bundle implements Item {
     this.encoded = encoded;
     this.id = id;
     this.signedHere = signedHere;
+    this.redaction = null;
+  }
+
+  /** One that has lost some of its changes or parts. */
+  Bundle(BundleHeader header, byte[] changeIds, byte[] encoded, Hash id, Redaction redaction) {
+    Bundle rest = redaction.rest();
+    this.header = header;
+    this.changeIds = changeIds;
+    this.documents = rest == null ? List.of() : rest.documents;
+    this.sampled = rest == null ? List.of() : rest.sampled;
+    this.encoded = encoded;
+    this.id = id;
+    this.signedHere = false;
+    this.redaction = redaction;
+    this.changes = redaction.remaining();
   }
 
   /** Reads one document's changes from a stored bundle, without hashing the others. */
@@ -43,13 +65,18 @@ public final class Bundle implements Item {
       byte[] encoded,
       Topic document,
       BiFunction<BundleHeader, List<Change>, T> result) {
+    if (Redaction.marks(encoded)) {
+      Bundle bundle = Redaction.decode(space, encoded);
+      return result.apply(bundle.header, bundle.changesOf(document));
+    }
     BundleParser parser = new BundleParser(space, encoded, null);
     return result.apply(parser.header, parser.changesOf(document));
   }
 
   /** Whether a stored item is a bundle, without parsing it. */
   public static boolean isBundle(byte[] encoded) {
-    return encoded.length > 0 && FormatVersion.ofBundleKind(encoded[0]) != null;
+    return encoded.length > 0
+        && (FormatVersion.ofBundleKind(encoded[0]) != null || Redaction.marks(encoded));
   }
 
   public BundleHeader header() {
@@ -60,7 +87,7 @@ public final class Bundle implements Item {
     return header.context();
   }
 
-  /** Makes the changes at the first call. Storing and relaying a bundle have no need of them. */
+  /** The changes that are not erased, made at the first call. Storing and relaying need none. */
   public List<Change> changes() {
     List<Change> made = changes;
     if (made == null) {
@@ -72,6 +99,10 @@ public final class Bundle implements Item {
 
   /** Makes one document's changes, in a pass over the whole bundle. */
   public List<Change> changesOf(Topic document) {
+    if (redaction != null) {
+      Bundle rest = redaction.rest();
+      return rest == null ? List.of() : rest.changesOf(document);
+    }
     return new BundleParser(space(), encoded, changeIds).changesOf(document);
   }
 
@@ -86,9 +117,58 @@ public final class Bundle implements Item {
     List<List<Hash>> paths = MerkleTree.paths(changeIds);
     List<SignedChange> signed = new ArrayList<>();
     for (int i = 0; i < changeCount(); i++) {
-      signed.add(new SignedChange(changes().get(i), header, i, paths.get(i), signature));
+      if (!isErased(i)) {
+        Change change = changes().get(signed.size());
+        signed.add(new SignedChange(change, header, i, paths.get(i), signature));
+      }
     }
     return signed;
+  }
+
+  boolean isErased(int place) {
+    return redaction != null && redaction.changes().containsKey(place);
+  }
+
+  List<Redaction.Leaf> leaves() {
+    return redaction != null
+        ? redaction.leaves()
+        : changes().stream().map(Redaction::leafOf).collect(toList());
+  }
+
+  /** How an erasure names the changes to some documents. It is the same once they are erased. */
+  public Hash digestOf(Set<Topic> erased) {
+    Encoder out = Domain.ERASED_CHANGES.begin();
+    for (Redaction.Leaf leaf : leaves()) {
+      if (erased.contains(leaf.document())) {
+        out.id(leaf.document()).id(leaf.id());
+      }
+    }
+    return out.hash();
+  }
+
+  /** The documents of which it has only the ids of some changes. */
+  public Set<Topic> erasedDocuments() {
+    return redaction == null
+        ? Set.of()
+        : redaction.changes().values().stream().map(Redaction.Leaf::document).collect(toSet());
+  }
+
+  /** The parts that its header names, and that it no longer has. */
+  public List<Hash> erasedParts() {
+    return redaction == null ? List.of() : redaction.parts();
+  }
+
+  /**
+   * The same bundle without the changes to some documents, and without some parts. Throws {@link
+   * FormatException} if the ids of those changes would not fit in an item.
+   */
+  public Bundle without(Collection<Hash> erasures, Set<Topic> erased, Collection<Hash> parts) {
+    return (Bundle) Item.parseStored(space(), Redaction.encode(this, erasures, erased, parts));
+  }
+
+  @Override
+  public List<Hash> erasures() {
+    return redaction == null ? List.of() : redaction.erasures();
   }
 
   @Override
@@ -118,7 +198,12 @@ public final class Bundle implements Item {
 
   @Override
   public List<Hash> parts() {
-    return header.parts();
+    if (redaction == null) {
+      return header.parts();
+    }
+    List<Hash> left = new ArrayList<>(header.parts());
+    left.removeAll(new HashSet<>(redaction.parts()));
+    return left;
   }
 
   @Override

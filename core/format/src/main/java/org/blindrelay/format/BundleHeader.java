@@ -24,7 +24,9 @@ public record BundleHeader(
 
   /** Reads just the header of a bundle that was verified before storing. */
   public static BundleHeader ofStored(Hash space, byte[] encoded) {
-    return decode(space, new Decoder(encoded));
+    Decoder in = new Decoder(encoded);
+    in.skip(Redaction.marks(encoded) ? 1 : 0);
+    return decode(space, in);
   }
 
   static BundleHeader decode(Hash space, Decoder in) {

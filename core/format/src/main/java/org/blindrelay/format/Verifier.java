@@ -38,7 +38,7 @@ public final class Verifier {
 
   /**
    * Throws {@link FormatException} if the item is not signed by its author. This costs nothing for
-   * the very object that signing returned, nor for a notice, which has no author.
+   * the very object that signing returned, nor for a notice or a tombstone, which have no author.
    */
   public Verified verify(Item item) {
     if (item instanceof Bundle bundle && !bundle.signedHere) {

@@ -38,6 +38,7 @@ final class Fetcher {
   static final int GET_BYTES = 512 * 1024;
   private static final int MIN_WEIGHT = 256;
   private static final int PARTS_PER_GET = 8;
+  private static final int ERASURES_PER_GET = ItemBatch.MAX_BYTES / Item.MAX_BYTES - 1;
 
   /** Later items' parts are looked up only while fewer than this wait to be asked for. */
   private static final int PARTS_AHEAD = 64;
@@ -54,6 +55,9 @@ final class Fetcher {
 
     private boolean settled;
     private boolean rechecked;
+
+    /** Whether it is an erasure that is fetched ahead of its place, and so was not listed. */
+    private boolean isEarly;
 
     /** Whether the source says that the item, which it cannot read, is an access record. */
     private boolean isRecord;
@@ -100,6 +104,7 @@ final class Fetcher {
   private final Deque<Want> unexamined = new ArrayDeque<>();
 
   private final Deque<Want> unaskedParts = new ArrayDeque<>();
+  private final Set<Hash> triedErasures = new HashSet<>();
   private final Set<Hash> triedParts = new HashSet<>();
   private final Set<Hash> awaitedParts = new HashSet<>();
 
@@ -381,6 +386,9 @@ final class Fetcher {
     if (want == null || !want.settled || want.partsToCome > 0 || awaitsAny(want.lacked)) {
       return false;
     }
+    if (lacksErasures(want) && askForErasures()) {
+      return false;
+    }
     List<Hash> missing = new ArrayList<>(queueParts(want));
     if (!Collections.disjoint(awaitedParts, missing)) {
       want.lacked = missing;
@@ -394,7 +402,7 @@ final class Fetcher {
         want.failure = String.valueOf(e.getMessage());
       }
     }
-    if (!want.failure.isEmpty() && !stored().holds(want.id)) {
+    if (!want.failure.isEmpty() && !want.isEarly && !stored().holds(want.id)) {
       check(
           !unknown.contains(want.id) || stored().knows(want.id),
           "the source no longer has what it listed");
@@ -405,8 +413,38 @@ final class Fetcher {
     }
     want.verified = null;
     askedBytes -= asked.remove().weight;
-    itemsDone++;
+    itemsDone += want.isEarly ? 0 : 1;
     return true;
+  }
+
+  private boolean lacksErasures(Want want) {
+    return want.verified != null && !verifiedStore.missingErasures(want.verified.item()).isEmpty();
+  }
+
+  /**
+   * Puts first in line the erasures that waiting items name, which follow those in the source's
+   * log. Returns whether there are any that it has not tried.
+   */
+  private boolean askForErasures() {
+    List<Want> batch = new ArrayList<>();
+    for (Want want : asked) {
+      Verified here = want.verified;
+      for (Hash id : here == null ? List.<Hash>of() : verifiedStore.missingErasures(here.item())) {
+        if (batch.size() < ERASURES_PER_GET && triedErasures.add(id)) {
+          batch.add(Want.item(id, MIN_WEIGHT));
+        }
+      }
+    }
+    for (Want erasure : batch) {
+      erasure.isEarly = true;
+      erasure.counted = true;
+      askedBytes += erasure.weight;
+      asked.addFirst(erasure);
+    }
+    if (!batch.isEmpty()) {
+      get(batch);
+    }
+    return !batch.isEmpty();
   }
 
   /** Drops settled parts from the list's end, so that each is looked at about once. */
@@ -429,7 +467,8 @@ final class Fetcher {
     List<Hash> holes = new ArrayList<>(item.needs());
     holes.removeIf(stored()::knows);
     check(
-        holes.isEmpty() || (item instanceof Bundle && holes.stream().allMatch(intake::excuses)),
+        (holes.isEmpty() || (item instanceof Bundle && holes.stream().allMatch(intake::excuses)))
+            && verifiedStore.missingErasures(item).isEmpty(),
         Intake.NEED_IS_ABSENT);
     if (intake.mayLackParts(item)) {
       missing.clear();

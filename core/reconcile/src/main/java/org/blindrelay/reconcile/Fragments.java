@@ -58,7 +58,7 @@ public final class Fragments<K> {
     int total = fragment.getTotal();
     check(
         total > BYTES
-            && total <= Item.MAX_BYTES
+            && total <= Item.MAX_REDACTED_BYTES
             && fragment.getOffset() >= 0
             && fragment.getOffset() <= total - fragment.getData().size(),
         "a fragment is malformed");

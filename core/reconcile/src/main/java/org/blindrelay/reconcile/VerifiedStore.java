@@ -43,6 +43,7 @@ public final class VerifiedStore {
   private final Verifier verifier;
   private final Map<Hash, Rights> rights = new LruMap<>(MAX_CACHED_SPACES);
   private final List<Consumer<Item>> observers = new ArrayList<>();
+  private final Eraser eraser;
   private long accessVersion;
 
   public VerifiedStore(Store store, Organization organization) {
@@ -53,6 +54,11 @@ public final class VerifiedStore {
     this.verifier = verifier;
     this.store = store;
     this.organization = organization;
+    this.eraser = new Eraser(this, store);
+  }
+
+  public Eraser eraser() {
+    return eraser;
   }
 
   public Store store() {
@@ -76,6 +82,7 @@ public final class VerifiedStore {
   public void reload() {
     store.reload();
     rights.clear();
+    eraser.reload();
     accessVersion++;
   }
 
@@ -207,6 +214,7 @@ public final class VerifiedStore {
     Item item = body == null ? null : parseOrNull(space.id(), body);
     Verified verified = item != null && item.id().equals(damage.id()) ? verifyOrNull(item) : null;
     if (verified != null) {
+      store.engine().write(eraser.unexamined(verified.item(), new Batch()));
       space.unmark(verified);
       tookOnTrust(verified.item());
     }
@@ -256,7 +264,7 @@ public final class VerifiedStore {
     Item item = verified.item();
     SpaceStore space = store.space(item.space());
     if (!space.holds(item.id()) && isAccessDamaged(item.space())) {
-      space.add(verified, alsoWrite);
+      space.add(verified, eraser.unexamined(item, alsoWrite));
       tookOnTrust(item);
     } else {
       admit(verified, alsoWrite);
@@ -281,6 +289,7 @@ public final class VerifiedStore {
       store.engine().write(alsoWrite);
       return;
     }
+    Verified stored = verified;
     if (item instanceof Notice) {
       accessVersion++;
       space.add(verified, alsoWrite);
@@ -290,7 +299,8 @@ public final class VerifiedStore {
       requireNoCache(
           space, item instanceof Bundle bundle ? bundle.header().earlierBundles() : item.needs());
       boolean mends = space.knows(item.id());
-      space.add(verified, alsoWrite);
+      stored = eraser.arriving(access, verified, alsoWrite);
+      space.add(stored, alsoWrite);
       if (item instanceof Statement record && record.isAccessRecord()) {
         accessVersion++;
         if (mends) {
@@ -300,7 +310,9 @@ public final class VerifiedStore {
         }
       }
     }
-    observers.forEach(observer -> observer.accept(item));
+    for (Consumer<Item> observer : observers) {
+      observer.accept(stored.item());
+    }
   }
 
   /** Devices do not relay caches, so what needed one might never be acked, nor work built on it. */
@@ -318,6 +330,17 @@ public final class VerifiedStore {
         missing.add(need);
       }
     }
+    missing.addAll(missingErasures(item));
+    return missing;
+  }
+
+  /** The erasures that an item names, and that are not here. They may follow it in any log. */
+  List<Hash> missingErasures(Item item) {
+    if (item.erasures().isEmpty()) {
+      return List.of();
+    }
+    List<Hash> missing = new ArrayList<>(item.erasures());
+    missing.removeIf(store.space(item.space())::holds);
     return missing;
   }
 

@@ -33,7 +33,7 @@ public record LogEntry(Hash id, Cursor after, int bytes, int partCount) {
     return new LogEntry(
         in.hash(),
         new Cursor(position, in.hash()),
-        in.varint(Item.MAX_BYTES),
+        in.varint(Item.MAX_REDACTED_BYTES),
         in.varint(Item.MAX_BYTES));
   }
 }

@@ -14,6 +14,8 @@ enum Row {
    * A space's id and the id of an item that a stored one needs, and that had not come before it.
    */
   AWAITED('A'),
+  /** A space's id, a step and an item's id, to the parts that the step is about, if any. */
+  ERASING('E'),
   /** The rest start with a space's number. A position, to a log entry; in BODIES, to the item. */
   LOG('L'),
   /** The position of an item that was moved in its log, to its body's key. */

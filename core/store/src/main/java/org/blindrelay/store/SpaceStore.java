@@ -313,6 +313,26 @@ public final class SpaceStore {
     writeBody(batch, bodyKey(position), item.encoded(), item.id(), mends);
   }
 
+  /**
+   * Puts what an erasure has left of a known item in its place. The log's ids do not change.
+   *
+   * @param unlisted the topics under which it is no longer to be found. Only a snapshot's can be.
+   */
+  public void replace(Verified verified, List<Topic> unlisted, Batch batch) {
+    Item item = verified.item();
+    long position = position(item.id());
+    Invariant.hold(position != 0 && !item.erasures().isEmpty(), "only an erasure replaces an item");
+    boolean mends = isDamaged(item.id());
+    Cursor after = entry(position).after();
+    LogEntry entry = new LogEntry(item.id(), after, item.encoded().length, item.parts().size());
+    batch.put(INDEX, logKey(position), entry.encode()).delete(INDEX, key(Row.CACHE, item.id()));
+    topics.remove(batch, unlisted, position);
+    putIdRow(batch, item.id(), position << 1);
+    tail.clear();
+    byte[] key = bodyKey(position);
+    writeSound(batch.delete(BODIES, key).put(BODIES, key, item.encoded()), item.id(), mends);
+  }
+
   /** The deletion tells the engine that a damaged copy's room can be given back. */
   private void writeBody(Batch batch, byte[] key, byte[] body, Hash object, boolean mends) {
     writeSound((mends ? batch.delete(BODIES, key) : batch).put(BODIES, key, body), object, mends);

@@ -109,7 +109,10 @@ public final class Store {
       int tag = (int) (in.fixed(3) & 0xff);
       if (tag == Row.META.tag || tag == Row.FEED.tag) {
         return null;
-      } else if (tag == Row.SPACE.tag || tag == Row.DAMAGED.tag || tag == Row.AWAITED.tag) {
+      } else if (tag == Row.SPACE.tag
+          || tag == Row.DAMAGED.tag
+          || tag == Row.AWAITED.tag
+          || tag == Row.ERASING.tag) {
         return in.hash();
       }
       return byNumber.get(in.varint(Integer.MAX_VALUE));

@@ -58,6 +58,14 @@ final class TopicIndex {
     }
   }
 
+  /** For topics that are never put off. */
+  void remove(Batch batch, List<Topic> topics, long position) {
+    for (Topic topic : topics) {
+      batch.delete(INDEX, key(topic.toBytes(), position));
+      cache.clear();
+    }
+  }
+
   List<Long> positions(Topic topic, long after, int limit) {
     List<Long> cached =
         putsOff || mayHaveUnsorted

@@ -20,6 +20,7 @@ final class Chores implements AutoCloseable {
   final UsageMeter usage;
   private final RocksEngine engine;
   private final CheckpointRequest request;
+  private final Purger purger;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread = new Thread(this::run, "chores");
   private long deleted;
@@ -30,6 +31,7 @@ final class Chores implements AutoCloseable {
   Chores(RocksEngine engine, NodeDirectory node, long capacityBytes) {
     this.usage = new UsageMeter(engine, node.data(), capacityBytes);
     this.engine = engine;
+    this.purger = new Purger(engine);
     this.request = new CheckpointRequest(node);
     thread.start();
   }
@@ -40,6 +42,7 @@ final class Chores implements AutoCloseable {
         try {
           request.serve(engine);
           usage.step();
+          purger.step();
           releaseRoom();
         } catch (BlindrelayException e) {
           Log.warn(String.valueOf(e.getMessage()));
@@ -56,7 +59,7 @@ final class Chores implements AutoCloseable {
       ticksToRelease = QUIET_TICKS;
     } else if (ticksToRelease > 0 && --ticksToRelease == 0) {
       Log.line("compacting the store, to free the room of deleted bodies");
-      engine.releaseRoom();
+      purger.releaseRoom();
       Log.line("compacted the store");
     }
   }

@@ -8,6 +8,7 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Engine.Table;
+import org.blindrelay.store.Purge;
 import org.blindrelay.store.Store;
 
 /**
@@ -82,7 +83,7 @@ final class Erasure {
       engine.write(batch);
       loop.after(PAUSE_MILLIS, () -> step(deleted.get(deleted.size() - 1).key()));
     } else {
-      engine.write(new Batch().delete(Table.PRIVATE, mark(partition)));
+      engine.write(Purge.LATER.request(new Batch()).delete(Table.PRIVATE, mark(partition)));
       loop.execute(done);
     }
   }

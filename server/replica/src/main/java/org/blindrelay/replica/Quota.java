@@ -114,7 +114,7 @@ public final class Quota {
         item instanceof Bundle bundle
             ? bundle.context().author()
             : ((AttachmentHeader) item).author();
-    if (author.equals(device) || item.parts().isEmpty()) {
+    if (author.equals(device)) {
       return;
     }
     PartUses uses = new PartUses(store, item.space());

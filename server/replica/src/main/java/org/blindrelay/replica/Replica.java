@@ -140,6 +140,7 @@ final class Replica {
     startup.advance();
     absentPeer.recoverRevocations();
     absentPeer.watch();
+    new ErasureSteps(this).start();
   }
 
   /** Call it in the turn in which the shard takes a newer map. */

@@ -312,6 +312,7 @@ final class Writes {
   private void takeItem(Item item, int index) {
     if (space.holds(item.id())) {
       noteArrival(item);
+      verifiedStore.eraser().cameAgain(item);
       if (!noteHeld(item.id())) {
         missingItems.add(item.id());
       }
@@ -347,7 +348,7 @@ final class Writes {
           }
           verifiedStore.admit(verified, new Batch());
         });
-    if (item.isContent() && !mends) {
+    if (item.isContent() && !item.parts().isEmpty() && !mends) {
       quota.passOn(verifiedStore, item);
     }
     noteArrival(item);

@@ -9,8 +9,10 @@ import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.replica.Quota;
+import org.blindrelay.store.Batch;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.PartUses.Use;
+import org.blindrelay.store.Purge;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 
@@ -142,6 +144,10 @@ final class SpaceScrub {
     }
     drop(part);
     events.measured(Measure.RECLAIMED_PARTS, 1);
+    if (!verifiedStore.access(space.id()).erasures().isEmpty()) {
+      // It may be of an erased attachment, whose upload broke off.
+      verifiedStore.store().engine().write(Purge.LATER.request(Batch.recomputable()));
+    }
     return true;
   }
 

@@ -14,7 +14,7 @@ import org.rocksdb.RocksDBException;
 /**
  * Gives back the room of deleted bodies that version 0.1 stored in RocksDB's blob files. Nearly
  * every such file holds some history, so none ever empties by itself. They are rewritten here
- * alone, and only once a tenth is dead.
+ * alone, and only once a tenth is dead, or after an erasure.
  */
 final class BlobSweep implements AutoCloseable {
   private static final double WORTHWHILE_SHARE = 0.1;
@@ -34,12 +34,16 @@ final class BlobSweep implements AutoCloseable {
     options.setCanceled(false); // Makes the flag, which a running compaction then watches.
   }
 
-  /** Each round rewrites the oldest files, as many as fit in half of the free room. */
-  void run(LongSupplier freeBytes) throws RocksDBException {
+  /**
+   * Each round rewrites the oldest files, as many as fit in half of the free room. Returns false if
+   * it had to stop short.
+   */
+  boolean run(LongSupplier freeBytes, boolean thorough) throws RocksDBException {
+    double deadShare = thorough ? 0 : WORTHWHILE_SHARE;
     try {
       // This copies only keys. A blob counts as dead once its key has met its deletion.
       db.compactRange(bodies, null, null, options);
-      for (int left = fileSizes().size(); left > 0 && isWorthwhile(); ) {
+      for (int left = fileSizes().size(); left > 0 && isDeadBeyond(deadShare); ) {
         List<Long> sizes = fileSizes();
         int count = 0;
         for (long room = freeBytes.getAsLong() / 2; count < sizes.size(); count++) {
@@ -49,23 +53,25 @@ final class BlobSweep implements AutoCloseable {
           }
         }
         if (count == 0) {
-          return;
+          return false;
         }
         // RocksDB takes a share of the files, and rounds it down.
         rewriteOldest(Math.min(1, (count + 0.5) / sizes.size()));
         left -= count;
       }
+      return true;
     } catch (RocksDBException e) {
       if (!options.canceled()) {
         throw e;
       }
+      return false;
     }
   }
 
-  private boolean isWorthwhile() throws RocksDBException {
+  private boolean isDeadBeyond(double share) throws RocksDBException {
     long all = db.getLongProperty(bodies, "rocksdb.live-blob-file-size");
     long dead = db.getLongProperty(bodies, "rocksdb.live-blob-file-garbage-size");
-    return dead > all * WORTHWHILE_SHARE;
+    return dead > all * share;
   }
 
   /** Oldest first. */

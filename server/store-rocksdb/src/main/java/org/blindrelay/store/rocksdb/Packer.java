@@ -53,10 +53,14 @@ final class Packer {
 
   /** Where each body is, by ordinal, going by a segment's frames. Throws if they are damaged. */
   List<Extent> framedBodies(Segment segment) throws IOException {
+    return framedBodies(segment, 0);
+  }
+
+  private List<Extent> framedBodies(Segment segment, int from) throws IOException {
     List<Extent> bodies = new ArrayList<>();
     try (DiskFile file = segments.open(segment.path(), READ)) {
       RangeReader source = new RangeReader(file);
-      for (int at = 0; at < source.size; ) {
+      for (int at = from; at < source.size; ) {
         Frame frame = Frame.read(source, at);
         if (frame.isBody()) {
           bodies.add(new Extent(frame.offset(), frame.length()));
@@ -83,21 +87,37 @@ final class Packer {
     return bodies;
   }
 
+  /** Whether any frame from an offset on holds a body. Throws if they are damaged. */
+  boolean hasBodyFrom(Segment segment, int offset) throws IOException {
+    return !framedBodies(segment, offset).isEmpty();
+  }
+
+  /** All that follows a packed segment's table. */
+  long packedBodyBytes(Segment segment) throws IOException {
+    try (DiskFile file = segments.open(segment.path(), READ)) {
+      ByteBuffer firstStart = ByteBuffer.allocate(Integer.BYTES);
+      file.read(firstStart, 0);
+      return file.size() - firstStart.getInt(0);
+    }
+  }
+
   static long packedBytes(List<Extent> bodies) {
     return tableBytes(bodies) + bodies.stream().mapToLong(Extent::length).sum();
   }
 
   /**
    * Replaces a segment with one of these bodies, unless it is cancelled, or room is short, or one
-   * is unreadable.
+   * is unreadable. Returns whether it did.
    */
-  void pack(Segment segment, List<Extent> bodies) throws IOException {
+  boolean pack(Segment segment, List<Extent> bodies) throws IOException {
     try (DiskFile file = segments.open(segment.path(), READ)) {
       if (packedBytes(bodies) <= freeBytes.getAsLong() / 2 && copy(new RangeReader(file), bodies)) {
         Segment packed = Segment.fresh(segments.folder, segment.number(), true);
         Files.move(partial, packed.path(), ATOMIC_MOVE);
         segments.put(packed);
+        return true;
       }
+      return false;
     } finally {
       Files.deleteIfExists(partial);
     }

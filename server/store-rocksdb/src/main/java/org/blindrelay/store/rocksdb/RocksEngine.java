@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
@@ -288,7 +289,17 @@ public final class RocksEngine implements Engine {
 
   /** Frees the room of deleted bodies, where it is much. This may rewrite all the others. */
   public void releaseRoom() {
-    attempt(() -> upkeep.releaseRoom(seal()));
+    attempt(() -> upkeep.releaseRoom(seal(), false));
+  }
+
+  /**
+   * Rewrites every file that holds a deleted body. Returns false if some had to stay, for want of
+   * room or since a wanted body in it cannot be read.
+   */
+  public boolean purge() {
+    AtomicBoolean complete = new AtomicBoolean();
+    attempt(() -> complete.set(upkeep.releaseRoom(seal(), true)));
+    return complete.get();
   }
 
   private int seal() {

@@ -354,10 +354,8 @@ final class RocksIndex implements Closeable {
     }
   }
 
-  void sweepBlobs(LongSupplier freeBytes) throws RocksDBException {
-    if (hasBlobs) {
-      sweep.run(freeBytes);
-    }
+  boolean sweepBlobs(LongSupplier freeBytes, boolean thorough) throws RocksDBException {
+    return !hasBlobs || sweep.run(freeBytes, thorough);
   }
 
   void stopSweeping() {

@@ -76,24 +76,36 @@ final class Upkeep implements Closeable {
     final BitSet ordinals = new BitSet();
     long bytes;
 
+    /** Where the last one ends, if the segment is not packed. */
+    int end;
+
     void add(BodyAddress body) {
+      end = Math.max(end, body.offset() + body.length());
       ordinals.set(body.ordinal());
       bytes += body.length();
     }
   }
 
-  /** Packs the segments before this one that are damaged or have much to gain, then blob files. */
-  synchronized void releaseRoom(int open) throws RocksDBException, IOException {
+  /**
+   * Packs the segments before this one that are damaged or have much to gain, then blob files.
+   *
+   * @param thorough whether any deleted body is reason enough
+   * @return false if it had to leave any such file as it was
+   */
+  synchronized boolean releaseRoom(int open, boolean thorough)
+      throws RocksDBException, IOException {
+    boolean complete = true;
     Map<Integer, Wanted> wanted = new HashMap<>();
     forEachBody(body -> wanted.computeIfAbsent(body.segment(), unused -> new Wanted()).add(body));
     index.flush(); // No crash may now bring back a body that the scan did not see.
     for (Segment segment : segments.between(0, open)) {
       Wanted kept = wanted.get(segment.number());
       if (stopped) {
-        return;
+        return false;
       } else if (kept == null) {
         segments.delete(segment);
       } else if (segments.isDamaged(segment)
+          || (thorough && mayHaveDeleted(segment, kept))
           || Packer.isWorthwhile(
               segment, kept.bytes + (long) Integer.BYTES * (kept.ordinals.length() + 1))) {
         List<Extent> bodies = locate(segment, kept.ordinals.length());
@@ -101,12 +113,23 @@ final class Upkeep implements Closeable {
           bodies.set(ordinal, kept.ordinals.get(ordinal) ? bodies.get(ordinal) : Extent.NONE);
         }
         // One that damage hides keeps its segment, until a sound copy has been stored elsewhere.
-        if (bodies.stream().mapToLong(Extent::length).sum() == kept.bytes) {
-          packer.pack(segment, bodies);
-        }
+        complete &=
+            bodies.stream().mapToLong(Extent::length).sum() == kept.bytes
+                && packer.pack(segment, bodies);
       }
     }
-    index.sweepBlobs(freeBytes);
+    return index.sweepBlobs(freeBytes, thorough) && complete && !stopped;
+  }
+
+  private boolean mayHaveDeleted(Segment segment, Wanted kept) {
+    try {
+      return segment.isPacked()
+          ? packer.packedBodyBytes(segment) != kept.bytes
+          : kept.ordinals.cardinality() < kept.ordinals.length()
+              || packer.hasBodyFrom(segment, kept.end);
+    } catch (IOException damaged) {
+      return true;
+    }
   }
 
   /** Where a segment's first bodies are. Asking the index costs a scan, so it comes last. */

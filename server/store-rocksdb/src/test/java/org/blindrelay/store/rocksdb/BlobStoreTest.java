@@ -176,6 +176,22 @@ class BlobStoreTest {
   }
 
   @Test
+  void aPurgeTakesASingleDeletedBodyOutOfTheBlobFiles() throws Exception {
+    putAsReleased(0, 100);
+    try (RocksEngine engine = RocksEngine.open(dir.resolve("data"))) {
+      deleteBodies(engine, IntStream.of(7));
+      engine.releaseRoom();
+      long before = Files.size(files(dir, ".blob").get(0));
+
+      assertThat(engine.purge()).isTrue();
+
+      assertThat(files(dir, ".blob")).hasSize(1);
+      assertThat(Files.size(files(dir, ".blob").get(0))).isLessThan(before - BODY_BYTES);
+      assertThat(bodies(engine)).hasSize(99);
+    }
+  }
+
+  @Test
   void aBlobFileThatIsGoneDamagesOnlyItsBodies() throws Exception {
     putAsReleased(0, 3);
     putAsReleased(3, 6);

@@ -1,5 +1,6 @@
 package org.blindrelay.store.rocksdb;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.BODIES;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
 import org.junit.jupiter.api.Test;
@@ -261,6 +263,53 @@ class RocksUpkeepTest {
       assertThat(peak.get()).isBetween(before, before + SEGMENT_BYTES / BODY_BYTES);
       assertThat(room("data")).isEqualTo(300);
       assertThat(bodies(engine)).hasSize(300);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 99})
+  void aPurgeTakesOutEvenOneDeletedBodyAndRewritesNothingElse(int deleted) throws IOException {
+    try (RocksEngine engine = RocksEngine.open(dir.resolve("data"))) {
+      for (int i = 0; i < 100; i++) {
+        engine.write(new Batch().put(BODIES, key(i), Arrays.copyOf(body(i), 32 * BODY_BYTES)));
+      }
+      // The second time, the segment is a packed one.
+      for (int number : List.of(deleted, 25)) {
+        deleteBodies(engine, IntStream.of(number));
+        engine.releaseRoom();
+        assertThat(isInAFile(body(number))).isTrue();
+
+        assertThat(engine.purge()).isTrue();
+        assertThat(isInAFile(body(number))).isFalse();
+      }
+      engine.write(new Batch().put(BODIES, key(100), new byte[32 * BODY_BYTES]));
+      engine.releaseRoom();
+      List<Path> files = files(dir.resolve("data").resolve(Segment.FOLDER), "");
+
+      assertThat(engine.purge()).isTrue();
+      assertThat(files).allMatch(Files::exists);
+      assertThat(engine.get(BODIES, key(26))).startsWith(body(26));
+    }
+  }
+
+  private boolean isInAFile(byte[] bytes) throws IOException {
+    for (Path file : files(dir.resolve("data").resolve(Segment.FOLDER), "")) {
+      if (Files.isRegularFile(file)
+          && Files.readString(file, ISO_8859_1).contains(new String(bytes, ISO_8859_1))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Test
+  void aPurgeSaysSoIfItHasNoRoom() {
+    try (RocksEngine engine = open()) {
+      put(engine, 0, 10);
+      deleteBodies(engine, IntStream.of(3));
+      disk.freeBytes = BODY_BYTES;
+
+      assertThat(engine.purge()).isFalse();
     }
   }
 

@@ -1,0 +1,182 @@
+package org.blindrelay.access;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Tombstone;
+import org.blindrelay.format.Topic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a space's erasures have destroyed, and what its admins have asked to have destroyed. The
+ * first only grows, and depends on no record but those that the recovery key has signed.
+ */
+public final class ErasureIndex {
+  /** That one erasure lists one item. */
+  private record Listing(Hash erasure, Set<Topic> documents, Action.Erased what) {
+    boolean fits(Bundle bundle) {
+      return what.changes().equals(bundle.digestOf(documents));
+    }
+  }
+
+  private final List<Hash> records = new ArrayList<>();
+  private final Set<Topic> erased = new HashSet<>();
+  private final Map<Hash, List<Listing>> listings = new HashMap<>();
+  private final Map<Hash, Set<Topic>> requests = new HashMap<>();
+
+  /** By request, the documents that were erased or withdrawn. The request may not be here. */
+  private final Map<Hash, Set<Topic>> answered = new HashMap<>();
+
+  ErasureIndex() {}
+
+  void add(AccessRecord record) {
+    if (record.action() instanceof Action.Erase erase) {
+      records.add(record.id());
+      erased.addAll(erase.documents());
+      answer(erase.requests(), erase.documents());
+      for (Action.Erased each : erase.items()) {
+        listings
+            .computeIfAbsent(each.item(), unused -> new ArrayList<>(1))
+            .add(new Listing(record.id(), erase.documents(), each));
+      }
+    } else if (record.action() instanceof Action.RequestErasure request) {
+      answer(request.withdraws(), request.documents());
+      if (request.withdraws().isEmpty()) {
+        requests.put(record.id(), request.documents());
+      }
+    }
+  }
+
+  private void answer(List<Hash> ids, Set<Topic> documents) {
+    ids.forEach(id -> answered.computeIfAbsent(id, unused -> new HashSet<>()).addAll(documents));
+  }
+
+  public boolean isEmpty() {
+    return records.isEmpty();
+  }
+
+  public boolean isErased(Topic document) {
+    return erased.contains(document);
+  }
+
+  /** The erasures, in order of arrival. */
+  public List<Hash> records() {
+    return Collections.unmodifiableList(records);
+  }
+
+  /** The documents that await the recovery key, each with the standing requests that name it. */
+  public SortedMap<Topic, SortedSet<Hash>> requested(Rights rights) {
+    SortedMap<Topic, SortedSet<Hash>> open = new TreeMap<>();
+    requests.forEach(
+        (id, documents) -> {
+          Set<Topic> closed = answered.getOrDefault(id, Set.of());
+          for (Topic document : rights.stands(id) ? documents : Set.<Topic>of()) {
+            if (!closed.contains(document)) {
+              open.computeIfAbsent(document, unused -> new TreeSet<>()).add(id);
+            }
+          }
+        });
+    return open;
+  }
+
+  public boolean lists(Hash item) {
+    return listings.containsKey(item);
+  }
+
+  /** Whether an erasure takes from this item all that it has of that document. */
+  public boolean lists(Hash item, Topic document) {
+    return of(item).stream()
+        .anyMatch(each -> each.what.isHeader() || each.documents.contains(document));
+  }
+
+  /** The top parts that an item has lost. */
+  public List<Hash> lostParts(Hash item) {
+    Set<Hash> parts = new LinkedHashSet<>();
+    of(item).forEach(each -> parts.addAll(each.what.parts()));
+    return new ArrayList<>(parts);
+  }
+
+  private List<Listing> of(Hash item) {
+    return listings.getOrDefault(item, List.of());
+  }
+
+  /** What stands for a header that is listed, or null. It takes no copy of the header. */
+  public @Nullable Tombstone tombstone(Hash space, Hash item) {
+    return of(item).stream()
+        .filter(each -> each.what.isHeader())
+        .map(each -> each.erasure)
+        .min(Comparator.naturalOrder())
+        .map(erasure -> new Tombstone(space, item, erasure))
+        .orElse(null);
+  }
+
+  /** The item without all that is listed of it, or null if it has nothing more to lose. */
+  public @Nullable Item redact(Item item) {
+    if (!lists(item.id())) {
+      return null;
+    } else if (item instanceof Bundle bundle) {
+      return redact(bundle);
+    }
+    boolean isHeader = item instanceof AttachmentHeader || item.isCache();
+    return isHeader ? tombstone(item.space(), item.id()) : null;
+  }
+
+  private @Nullable Bundle redact(Bundle bundle) {
+    Losses losses = lossesOf(bundle, erasure -> true);
+    if (Collections.disjoint(losses.documents, bundle.topics())
+        && Collections.disjoint(losses.parts, bundle.parts())) {
+      return null;
+    }
+    try {
+      return bundle.without(losses.erasures, losses.documents, losses.parts);
+    } catch (FormatException e) {
+      return null; // No honest device makes such a bundle. Its changes are never shown.
+    }
+  }
+
+  private record Losses(Set<Hash> erasures, Set<Topic> documents, Set<Hash> parts) {}
+
+  private Losses lossesOf(Bundle bundle, Predicate<Hash> counts) {
+    Losses losses = new Losses(new HashSet<>(), new HashSet<>(), new HashSet<>());
+    for (Listing listing : of(bundle.id())) {
+      if (counts.test(listing.erasure) && listing.fits(bundle)) {
+        losses.erasures.add(listing.erasure);
+        bundle.topics().stream().filter(listing.documents::contains).forEach(losses.documents::add);
+        bundle.erasedDocuments().stream()
+            .filter(listing.documents::contains)
+            .forEach(losses.documents::add);
+        losses.parts.addAll(listing.what.parts());
+      }
+    }
+    return losses;
+  }
+
+  /** Whether the erasures that an item names list all that it lacks. */
+  boolean accountsFor(Item item) {
+    Set<Hash> named = new HashSet<>(item.erasures());
+    if (item instanceof Bundle bundle) {
+      Losses losses = lossesOf(bundle, named::contains);
+      return losses.erasures.equals(named)
+          && losses.documents.containsAll(bundle.erasedDocuments())
+          && losses.parts.containsAll(bundle.erasedParts());
+    }
+    return of(item.id()).stream()
+        .anyMatch(each -> each.what.isHeader() && named.contains(each.erasure));
+  }
+}
