@@ -70,6 +70,7 @@ The [manual](../README.md#documentation) describes the present product. [bugs/](
 - [How a replica commits, and how it catches up](replica-threads-and-feed.md)
 - [A log that is torn, or has rotted](damaged-logs.md)
 - [Deleting from a grow-only store](reclaiming.md)
+- [Erasing a document from a set that only grows](erasure.md)
 - [Pacing the scrub, and where a backup runs](scrub-and-backup.md)
 - [Measuring a restart](restart.md)
 

@@ -31,6 +31,7 @@ final class Commands {
           new RosterCommand(home),
           new RecoveryCommand(home),
           new DocCommand(home),
+          new ErasureCommand(home),
           new ApproverCommand(home),
           new FormCommand(home),
           new CsvCommand(home),

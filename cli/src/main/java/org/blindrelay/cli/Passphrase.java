@@ -7,6 +7,7 @@ import org.blindrelay.format.BlindrelayException;
 /** Gets a passphrase from an environment variable, or asks for it on the terminal. */
 final class Passphrase {
   static final String VARIABLE = "BLINDRELAY_PASSPHRASE";
+  private static final String RECOVERY_VARIABLE = "BLINDRELAY_RECOVERY_PASSPHRASE";
 
   private Passphrase() {}
 
@@ -14,6 +15,12 @@ final class Passphrase {
   static char[] existing(Path home) {
     String given = System.getenv(VARIABLE);
     return given != null ? checked(given) : ask(VARIABLE, "Passphrase for " + home + ": ");
+  }
+
+  /** That of a recovery file. Where the device's is set and no other, that one is tried. */
+  static char[] ofRecoveryFile(Path file) {
+    String given = System.getenv().getOrDefault(RECOVERY_VARIABLE, System.getenv(VARIABLE));
+    return given != null ? checked(given) : ask(RECOVERY_VARIABLE, "Passphrase for " + file + ": ");
   }
 
   /** A passphrase to lock a device with. When typed, it must be typed twice. */

@@ -119,6 +119,38 @@ class GuidesTest {
   }
 
   @Test
+  void erasure() throws IOException {
+    shell.ok(Harbour.example());
+    List<String> blocks = blocksOf("erasure.md");
+    shell.ok(blocks.get(0) + "[ \"$(cat t1/* | wc -c)\" -gt 2000000 ]");
+
+    assertThat(shell.ok(blocks.get(1) + blocks.get(2)))
+        .containsPattern("aurora +medical-17 +2 +1 +0 +\\d+ +requested by admin")
+        .containsPattern("aurora +survey-2019 +1 +0 +0 +\\d+ +named here")
+        .containsPattern("aurora +\\(\\w+\\) +1 +0 +0 +\\d+ +came after its erasure");
+
+    assertThat(shell.ok("blindrelay --home t1 sync; blindrelay --home t1 doc list aurora").lines())
+        .contains("survey-2027")
+        .noneMatch(line -> line.contains("medical-17") || line.contains("survey-2019"));
+    shell.fails(1, "blindrelay --home t1 doc get aurora medical-17", "erased for good");
+    shell.fails(1, "blindrelay --home admin erasure request aurora nothing", "no document");
+    String confirm =
+        "blindrelay --home admin erasure confirm aurora --recovery admin-recovery-key.json";
+    shell.fails(2, confirm + " --yes", "name the documents");
+    shell.fails(1, confirm + " survey-2027 --code 0", "Nothing was erased");
+    shell.fails(
+        1, "BLINDRELAY_RECOVERY_PASSPHRASE=wrong " + confirm + " survey-2027 --yes", "is locked");
+    shell.ok("blindrelay --home t1 doc get aurora survey-2027");
+    // The scan had 2 MB, and nothing else here is large.
+    shell.ok(
+        """
+        small() { [ "$(cat "$@" | wc -c)" -lt 1000000 ]; }
+        small t1/* && small admin/*
+        for try in $(seq 600); do small c/node-*/data/segments/* && exit; sleep 0.2; done; exit 1
+        """);
+  }
+
+  @Test
   void people() throws IOException {
     shell.ok(Harbour.example());
     assertThat(shell.ok(commandsOf("people.md")))

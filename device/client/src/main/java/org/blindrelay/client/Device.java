@@ -294,6 +294,7 @@ public final class Device implements AutoCloseable {
     TimeLimit limit = new TimeLimit(syncOptions.timeout());
     Hash space = core.spaceId(spaceName);
     List<Hash> roots = core.documents().attachmentRoots(core, space, documentName, attachmentName);
+    Topic document = core.documents().topicOf(core, space, documentName);
     try {
       new Attachments(core, this::syncer, limit).fetch(space, roots);
     } catch (FormatException e) {
@@ -306,8 +307,9 @@ public final class Device implements AutoCloseable {
       String cause = (isUnsent ? "its author may not have sent it yet: " : "") + e.getMessage();
       throw new BlindrelayException(
           "could not download the attachment: " + cause + "; try again later", e);
+    } finally {
+      core.run(() -> core.workspace().afterFetch(space, document, roots));
     }
-    Topic document = core.documents().topicOf(core, space, documentName);
     core.run(() -> core.outbox().cache().fetched(space, document, roots));
   }
 

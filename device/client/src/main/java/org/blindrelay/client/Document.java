@@ -58,6 +58,9 @@ public interface Document {
   /** Whether it is deleted, so that {@link #restore} can bring it back. */
   boolean isDeleted();
 
+  /** Whether it was {@linkplain Erasures erased}. It can then never exist again. */
+  boolean isErased();
+
   /** Returns a copy of the value. Fails unless the document {@link #exists}. */
   JsonObject read();
 

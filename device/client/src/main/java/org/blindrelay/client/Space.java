@@ -76,6 +76,11 @@ public final class Space implements Searchable {
     return new StoredForms(core.documents(), core, id);
   }
 
+  /** Destroys documents for good. */
+  public Erasures erasures() {
+    return new Erasures(core, id);
+  }
+
   /** Imports and exports CSV. */
   public Spreadsheets spreadsheets() {
     return new Spreadsheets(core, this);

@@ -154,7 +154,9 @@ final class AttachmentDownload {
 
   private void askNextSource(Job job) {
     job.asked.clear();
-    if (cache.settle(job.row, false, events::arrived)) {
+    if (isErased(job)) {
+      host.verifiedStore().eraser().cameAgain(job.header);
+    } else if (cache.settle(job.row, false, events::arrived)) {
       if ((bytesSinceTrim += job.row.bytes()) > cache.slackBytes()) {
         bytesSinceTrim = 0;
         cache.trim();
@@ -162,6 +164,11 @@ final class AttachmentDownload {
     } else if (job.sources.isEmpty() || !want(job, job.header.parts())) {
       events.failed(job);
     }
+  }
+
+  /** Another sync may have brought an erasure since the job began. */
+  private boolean isErased(Job job) {
+    return host.verifiedStore().access(job.row.space()).erasures().lists(job.row.id());
   }
 
   /** Queues what is missing under some parts, and returns whether the job has any to wait for. */
@@ -215,7 +222,9 @@ final class AttachmentDownload {
   private void take(Want want, Objects.Body body) {
     Job job = want.job;
     Part part = decodeOrNull(body.getEncoded().toByteArray());
-    if (part != null && part.id().equals(want.part)) {
+    if (isErased(job)) {
+      job.isCutOff = true;
+    } else if (part != null && part.id().equals(want.part)) {
       SpaceStore stored = host.verifiedStore().store().space(job.row.space());
       if (!stored.holdsPart(want.part)) {
         room.take(part.encoded().length);

@@ -231,6 +231,28 @@ public final class AttachmentIndex {
     }
   }
 
+  /**
+   * For the write that erases a header, which may also be the one that brings it.
+   *
+   * @param was null if it cannot be read
+   */
+  public void erase(@Nullable Item was, Item now, Batch batch) {
+    List<Row> rows = new ArrayList<>();
+    if (was instanceof AttachmentHeader header) {
+      rows.add(rowOf(header, State.HELD, 0));
+    } else if (was == null) {
+      rows.addAll(scan(key(BY_DOCUMENT).id(now.space())));
+      rows.removeIf(row -> !row.id.equals(now.id()));
+    }
+    for (Row row : rows) {
+      batch.delete(PRIVATE, key(BY_DOCUMENT, row));
+      for (State state : State.values()) {
+        batch.delete(PRIVATE, key(state.tag, row));
+      }
+      reload();
+    }
+  }
+
   /** For the write that empties a space. Call {@link #reload} after it. */
   public void forget(Hash space, Batch batch) {
     batch.deleteAll(engine(), PRIVATE, key(BY_DOCUMENT).id(space).toBytes());

@@ -215,6 +215,7 @@ public final class FileIntake {
       }
       changes += item.changeCount();
     }
+    verifiedStore.eraser().cameAgain(item);
     if (wanted && item instanceof AttachmentHeader header) {
       AttachmentIndex.Row row = host.outbox().attachments().find(header);
       if (row != null) {

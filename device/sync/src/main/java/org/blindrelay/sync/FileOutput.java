@@ -209,6 +209,13 @@ public final class FileOutput {
         }
         List<Hash> parts = verifiedStore.reachableParts(item);
         parts.removeIf(part -> !stored(space).holdsPart(part) || !plannedParts.add(part));
+        for (Hash erasure : item.erasures()) {
+          long at = plannedParts.add(erasure) ? stored(space).position(erasure) : 0;
+          Item record = at == 0 ? null : verifiedStore.item(space, at);
+          if (record != null) {
+            plan.add(record, new ArrayList<>());
+          }
+        }
         plan.add(item, parts);
         changes += item.changeCount();
         attachmentCount += item.attachmentCount();

@@ -264,8 +264,8 @@ public final class Saved {
     }
   }
 
-  /** Call it when an item that was already stored has entered or left the outbox. */
-  void recount(Hash space) {
+  /** Call it when a stored item has entered or left the outbox, or has been redacted. */
+  public void recount(Hash space) {
     counted.remove(space);
   }
 

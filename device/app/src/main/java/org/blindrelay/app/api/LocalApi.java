@@ -49,6 +49,7 @@ public final class LocalApi implements AutoCloseable {
     new AttachmentBudgetRoutes(targets, sync).addTo(routes);
     new QueryRoutes(targets).addTo(routes);
     new PeopleRoutes(device).addTo(routes);
+    new ErasureRoutes(targets).addTo(routes.with(Load.HISTORY));
     new ReportRoutes(targets).addTo(routes);
     byte[] draftKey = device.core().identity().secrets().draftKey();
     routes.add("GET", "/v1/draft-key", call -> Map.of("key", draftKey));

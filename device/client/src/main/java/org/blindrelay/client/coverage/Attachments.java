@@ -4,14 +4,15 @@ import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.sync.Coverage;
 import org.blindrelay.sync.Coverage.Bare;
 import org.blindrelay.sync.SyncHost;
@@ -81,7 +82,7 @@ public final class Attachments {
   private void fetch(List<Bare> bundles, BooleanSupplier wanted, List<String> failures) {
     Hash space = bundles.get(0).space();
     List<Hash> roots = new ArrayList<>();
-    bundles.forEach(bare -> roots.addAll(host.transact(() -> roots(bare))));
+    bundles.forEach(bare -> host.transact(() -> roots(bare)).ifPresent(roots::addAll));
     try (PartFetch fetch = new PartFetch(host, syncers.get(), space, limit, this::count)) {
       fetch.fetch(roots, wanted);
       host.transact(() -> settle(bundles));
@@ -96,8 +97,9 @@ public final class Attachments {
 
   private boolean settle(List<Bare> bundles) {
     for (Bare bare : bundles) {
-      List<Hash> roots = roots(bare);
-      if (!roots.isEmpty() && host.verifiedStore().missingParts(bare.space(), roots).isEmpty()) {
+      Optional<List<Hash>> roots = roots(bare);
+      if (roots.isPresent()
+          && host.verifiedStore().missingParts(bare.space(), roots.get()).isEmpty()) {
         coverage.dropBare(bare);
       }
     }
@@ -105,8 +107,8 @@ public final class Attachments {
   }
 
   /** Empty while the bundle is damaged. */
-  private List<Hash> roots(Bare bare) {
+  private Optional<List<Hash>> roots(Bare bare) {
     byte[] body = host.verifiedStore().store().space(bare.space()).body(bare.bundle());
-    return body == null ? List.of() : BundleHeader.ofStored(bare.space(), body).parts();
+    return Optional.ofNullable(body).map(stored -> Item.parseStored(bare.space(), stored).parts());
   }
 }

@@ -35,7 +35,9 @@ final class AttachmentStore {
   }
 
   static Predicate<Hash> shownBy(LoadedDocument document) {
-    if (!document.hasReadAll()
+    if (document.source.isErased()) {
+      return content -> false;
+    } else if (!document.hasReadAll()
         || document.merged().mayBeSigned()
         || document.source.isAccessDamaged()
         || !HeldWork.of(document.source).isEmpty()) {

@@ -193,6 +193,7 @@ final class Committer {
   }
 
   private Edit encrypt(Draft draft, ChangeContext context, LoadedDocument document) {
+    document.source.requireNotErased();
     DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
     Address address = document.source.address;
     return clock.stamp(

@@ -219,7 +219,7 @@ final class DocumentFetch {
   private void keep(DocumentSource source, Preview preview) {
     host.transact(
         () -> {
-          if (preview.awaited().stream().allMatch(source.store()::holds)) {
+          if (source.isErased() || preview.awaited().stream().allMatch(source.store()::holds)) {
             documents.previews.drop(source.address);
           } else if (preview.snapshot() != null && !source.unsealed().isEmpty()) {
             throw new NeedsSync("the document was edited here meanwhile");

@@ -9,6 +9,7 @@ import java.util.function.BiPredicate;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.internal.Keyring;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
@@ -85,7 +86,23 @@ final class DocumentSource {
   }
 
   @Nullable Slice slice(long position, Hash bundle) {
+    return isErased() ? null : storedSlice(position, bundle);
+  }
+
+  /** The same, even if the document is erased. */
+  @Nullable Slice storedSlice(long position, Hash bundle) {
     return shared.bundles().read(store(), position, bundle, address.topic());
+  }
+
+  /** An erased document reads as one that has no changes. */
+  boolean isErased() {
+    return shared.verifiedStore().access(address.space()).erasures().isErased(address.topic());
+  }
+
+  void requireNotErased() {
+    if (isErased()) {
+      throw new BlindrelayException("that document was erased for good; use another name");
+    }
   }
 
   /** Whether a bundle is stored, and has changes to the document. */
@@ -95,7 +112,7 @@ final class DocumentSource {
   }
 
   List<Change> unsealed() {
-    return shared.backlog().changes(address);
+    return isErased() ? List.of() : shared.backlog().changes(address);
   }
 
   /** Those of some unsealed changes whose keys have arrived, as they will read once sealed. */

@@ -47,6 +47,7 @@ public final class Documents {
   final Upkeep upkeep;
   final Previews previews;
   final Uploads uploads;
+  private final ErasedDocuments erased;
 
   /** Told of a space when its first record arrives, ahead of its bundles. Thread-safe. */
   final List<Consumer<Hash>> newSpaceListeners = new CopyOnWriteArrayList<>();
@@ -76,7 +77,12 @@ public final class Documents {
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
     uploads = new Uploads(verifiedStore, signer.publicKey());
+    erased = new ErasedDocuments(this);
     verifiedStore.observe(this::arrived);
+  }
+
+  public ErasedDocuments erased() {
+    return erased;
   }
 
   /** A handle, which takes the host's lock for each call. */
@@ -290,6 +296,7 @@ public final class Documents {
       newSpaceListeners.forEach(listener -> listener.accept(item.space()));
     }
     upkeep.arrived(item);
+    erased.arrived(item);
   }
 
   /** Runs a call of the public API, which an edit's callback may not make. */

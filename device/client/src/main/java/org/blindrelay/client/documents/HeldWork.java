@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents;
 
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +10,7 @@ import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.internal.Keyring;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.store.SpaceStore;
 
 /** What is held of one document. Its cost follows the space's held bundles, not the history. */
 final class HeldWork {
@@ -16,14 +19,38 @@ final class HeldWork {
   static List<HeldEdits> of(DocumentSource source) {
 
     List<HeldEdits> held = new ArrayList<>();
-    for (Hash bundle : source.shared.keyring().heldBundles(source.address.space())) {
-      Slice slice = source.isOfThisDocument(bundle) ? source.slice(bundle) : null;
-      if (slice != null) {
+    for (Hash bundle : candidates(source)) {
+      Slice slice =
+          source.isOfThisDocument(bundle)
+              ? source.storedSlice(source.store().position(bundle), bundle)
+              : null;
+      if (slice != null && !slice.changes().isEmpty()) {
         PublicKey author = slice.header().context().author();
         held.add(new HeldEdits(bundle, source.nameOf(author), author, slice.changes().size()));
       }
     }
     return held;
+  }
+
+  /** Whatever is left of an erased document is held. */
+  private static List<Hash> candidates(DocumentSource source) {
+    if (!source.isErased()) {
+      return source.shared.keyring().heldBundles(source.address.space());
+    }
+    SpaceStore store = source.store();
+    return store.positions(source.address.topic(), 0, Integer.MAX_VALUE).stream()
+        .map(position -> store.entry(position).id())
+        .collect(toList());
+  }
+
+  /** All there is to say of an erased document. */
+  static String ofErased(DocumentSource source) {
+    long changes = source.shared.backlog().changes(source.address).size();
+    changes += of(source).stream().mapToLong(HeldEdits::changes).sum();
+    return "it was erased for good"
+        + (changes == 0
+            ? ""
+            : ", and edits that the erasure had not seen (" + changes + ") are held for the next");
   }
 
   /** A line for the edits that are held, and one for those that may yet be. */

@@ -319,6 +319,9 @@ final class PublishedSnapshots {
   private List<Statement> newest() {
     SpaceStore store = source.store();
     List<Statement> statements = new ArrayList<>();
+    if (source.isErased()) {
+      return statements;
+    }
     Topic topic = SnapshotIndex.topicOf(source.address.topic());
     for (long position : SnapshotIndex.newest(store, topic, SnapshotIndex.CONSIDERED)) {
       byte[] body = store.body(position);

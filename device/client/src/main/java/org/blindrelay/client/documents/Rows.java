@@ -56,6 +56,8 @@ enum Rows {
   CROSSED_ACCESS("dv"),
   /** A document and an id that {@link VersionNames} gave out, to the ids that it stands for. */
   VERSION_NAME("dn"),
+  /** An erased document, for which something has come that no erasure lists. */
+  AFTER_ERASURE("de"),
   /** A space, and then the keys of its catalog: its indexes' contents and its feed. */
   CATALOG("qc");
 

@@ -43,7 +43,8 @@ public final class Spellings {
       DocumentSource source = new DocumentSource(documents.shared, address);
       if (!source.store().positions(address.topic(), 0, 1).isEmpty()
           || !source.unsealed().isEmpty()
-          || documents.preview(address) != null) {
+          || documents.preview(address) != null
+          || source.isErased()) {
         stored.add(spelling);
       }
     }

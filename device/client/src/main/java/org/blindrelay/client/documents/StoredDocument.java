@@ -93,6 +93,11 @@ final class StoredDocument implements Document {
   }
 
   @Override
+  public boolean isErased() {
+    return locked(() -> source().isErased());
+  }
+
+  @Override
   public JsonObject read() {
     return viewExisting(merged -> merged.value());
   }
@@ -683,6 +688,7 @@ final class StoredDocument implements Document {
   }
 
   private void requireHistory() {
+    source().requireNotErased();
     if (isPreview()) {
       throw new BlindrelayException(
           quoted() + " was fetched ahead of its history, and can only be read; sync first");

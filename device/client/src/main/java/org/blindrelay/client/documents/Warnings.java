@@ -13,6 +13,9 @@ final class Warnings {
   private Warnings() {}
 
   static List<String> of(Documents documents, DocumentSource source) {
+    if (source.isErased()) {
+      return new ArrayList<>(List.of(HeldWork.ofErased(source)));
+    }
     List<String> warnings = new ArrayList<>();
     Preview preview = documents.preview(source.address);
     String behind = documents.shared.keyring().whyBehind(source.address.space());

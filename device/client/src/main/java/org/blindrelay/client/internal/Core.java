@@ -366,6 +366,7 @@ public final class Core implements LoopHost {
     run(
         () -> {
           new LogMending(workspace()).run();
+          workspace().erasing.run();
           workspace().spaces.catchUp();
           workspace().knownKeys.save();
         });

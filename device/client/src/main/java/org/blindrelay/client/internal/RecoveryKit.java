@@ -11,6 +11,7 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.store.Batch;
+import org.jspecify.annotations.Nullable;
 
 /** The secret file with which an organization regains control when its administrators are lost. */
 public record RecoveryKit(ContentKey key, Organization organization, String clusterJson) {
@@ -32,10 +33,12 @@ public record RecoveryKit(ContentKey key, Organization organization, String clus
   }
 
   /** Returns the file's text without its lock, if it has one. */
-  public static String unlocked(String json, KeyLock lock) {
+  public static String unlocked(String json, @Nullable KeyLock lock) {
     JsonForm form = JsonForm.parse(KIND, json);
     if (!form.has(LOCKED)) {
       return fromJson(json).toJson();
+    } else if (lock == null) {
+      throw new BlindrelayException("The recovery file is locked. Give its passphrase.");
     }
     byte[] locked = form.bytes(LOCKED);
     ContentKey key;

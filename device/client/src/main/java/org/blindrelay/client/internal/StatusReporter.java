@@ -3,6 +3,7 @@ package org.blindrelay.client.internal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
@@ -13,6 +14,7 @@ import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
 import org.blindrelay.sync.AttachmentIndex;
 import org.blindrelay.sync.Outbox;
 import org.blindrelay.sync.Saved;
@@ -35,8 +37,16 @@ public final class StatusReporter {
         .damage(Integer.MAX_VALUE)
         .forEach(each -> damaged.add(each.space()));
     Set<Hash> underReview = new HashSet<>(workspace.revokedMembers.spacesUnderReview());
+    Map<Hash, List<Topic>> afterErasure = workspace.documents.erased().withHeldWork();
     long held = 0;
     for (SpaceState space : workspace.spaces.all()) {
+      if (afterErasure.containsKey(space.id())) {
+        notices.add(
+            (space.label()
+                    + " has work on erased documents ("
+                    + afterErasure.get(space.id()).size())
+                + "). It is held and never shown. An admin erases it too; see 'erasure plan'.");
+      }
       notices.addAll(missingKeys(space.id()));
       if (damaged.contains(space.id()) && workspace.verifiedStore.isAccessDamaged(space.id())) {
         notices.add(

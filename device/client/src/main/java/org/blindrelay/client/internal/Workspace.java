@@ -12,6 +12,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Engine;
@@ -45,6 +46,7 @@ public final class Workspace {
   final Directory directory;
   final Administration administration;
   final Staffing staffing;
+  final Erasing erasing;
 
   Workspace(
       Engine engine,
@@ -78,12 +80,14 @@ public final class Workspace {
     directory = new Directory(this);
     administration = new Administration(this);
     staffing = new Staffing(this);
+    erasing = new Erasing(this);
   }
 
   /** Makes good what damage has left, as far as this device can by itself. */
   void mend() {
     verifiedStore.mendFromOwnCopies();
     new LogMending(this).run();
+    erasing.run();
   }
 
   public Spaces spaces() {
@@ -104,6 +108,22 @@ public final class Workspace {
 
   public Revoker revoker() {
     return new Revoker(this);
+  }
+
+  public ErasureOrders erasures(Hash space) {
+    return new ErasureOrders(this, space);
+  }
+
+  public void carryOutErasures() {
+    erasing.run();
+  }
+
+  /** An erasure may have come while parts of the document were being fetched. */
+  public void afterFetch(Hash space, Topic document, List<Hash> roots) {
+    if (!roots.isEmpty() && verifiedStore.access(space).erasures().isErased(document)) {
+      verifiedStore.eraser().discard(space, roots);
+      erasing.run();
+    }
   }
 
   public Erasure erasure() {

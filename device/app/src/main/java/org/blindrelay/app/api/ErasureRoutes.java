@@ -1,0 +1,64 @@
+package org.blindrelay.app.api;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.Fields;
+import org.blindrelay.app.http.HttpError;
+import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.Erasures;
+import org.blindrelay.client.Unlock;
+
+/** Requests, plans and confirms a space's erasures. */
+final class ErasureRoutes {
+  private static final String ERASURE = Targets.SPACE + "/erasure";
+  private static final String DOCUMENTS = "documents";
+
+  private final Targets targets;
+
+  ErasureRoutes(Targets targets) {
+    this.targets = targets;
+  }
+
+  void addTo(Routes routes) {
+    routes.add("POST", ERASURE + "/plan", call -> of(call).plan(names(call.fields(DOCUMENTS))));
+    routes.add("POST", ERASURE + "/request", this::request);
+    routes.add("POST", ERASURE + "/withdraw", this::withdraw);
+    routes.add("POST", ERASURE + "/confirm", this::confirm);
+  }
+
+  private Object request(Call call) throws IOException {
+    of(call).request(names(call.fields(DOCUMENTS)));
+    return Map.of();
+  }
+
+  private Object withdraw(Call call) throws IOException {
+    of(call).withdraw(names(call.fields(DOCUMENTS)));
+    return Map.of();
+  }
+
+  private Object confirm(Call call) throws IOException {
+    Fields body = call.fields(DOCUMENTS, "confirm", "recovery", "passphrase");
+    Unlock unlock =
+        body.text("passphrase").map(words -> Unlock.passphrase(words.toCharArray())).orElse(null);
+    return of(call)
+        .confirm(names(body), body.requiredText("confirm"), body.requiredText("recovery"), unlock);
+  }
+
+  /**
+   * An empty list, as from a query that found nothing, must not stand for all that is requested.
+   */
+  private static List<String> names(Fields body) {
+    Optional<List<String>> names = body.texts(DOCUMENTS);
+    if (names.isPresent() && names.get().isEmpty()) {
+      throw HttpError.badRequest("\"documents\" is empty; name some, or leave it out");
+    }
+    return names.orElse(List.of());
+  }
+
+  private Erasures of(Call call) {
+    return targets.space(call).erasures();
+  }
+}

@@ -1,0 +1,63 @@
+package org.blindrelay.client;
+
+import java.util.Collection;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.internal.RecoveryKit;
+import org.blindrelay.format.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Destroys a space's documents for good, with their history, snapshots and attachments. An admin
+ * can ask for that, but nothing goes until the organization's recovery key confirms. Sync before
+ * and after. Thread-safe.
+ *
+ * <pre>{@code
+ * ErasurePlan plan = space.erasures().plan(List.of("survey-2019")); // Show it to the user.
+ * space.erasures().confirm(List.of("survey-2019"), plan.code(), recoveryJson, unlock);
+ * }</pre>
+ *
+ * <p>Each call takes all of its names or none. To give no names means all that is requested, and
+ * all that has come for documents since they were erased.
+ */
+public final class Erasures {
+  private final Core core;
+  private final Hash space;
+
+  Erasures(Core core, Hash space) {
+    this.core = core;
+    this.space = space;
+  }
+
+  /** Asks for an erasure, which changes nothing yet. This needs the admin role. */
+  public void request(Collection<String> names) {
+    core.run(() -> core.workspace().erasures(space).request(names));
+  }
+
+  /** Takes documents out of every request so far. This needs the admin role. */
+  public void withdraw(Collection<String> names) {
+    core.run(() -> core.workspace().erasures(space).withdraw(names));
+  }
+
+  /** Says what {@link #confirm} would destroy. */
+  public ErasurePlan plan(Collection<String> names) {
+    return core.with(parts -> parts.erasures(space).plan(names));
+  }
+
+  /**
+   * Destroys it here at once, and elsewhere as syncs bring the news. This needs the admin role. The
+   * recovery key is not stored.
+   *
+   * @param code that of the plan which was shown. If more has come since, it throws.
+   * @param unlock opens the recovery file. It may be null if that has no lock.
+   */
+  public ErasurePlan confirm(
+      Collection<String> names, String code, String recoveryJson, @Nullable Unlock unlock) {
+    String kit = RecoveryKit.unlocked(recoveryJson, unlock == null ? null : unlock.lock);
+    return core.with(
+        parts -> {
+          ErasurePlan plan = parts.erasures(space).confirm(names, code, kit);
+          parts.carryOutErasures();
+          return plan;
+        });
+  }
+}

@@ -1,0 +1,162 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.ErasureIndex;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.Statement;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Deletion;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.AttachmentIndex;
+
+/**
+ * What erasures mean for a device's documents. An erased document shows nothing, for ever. What
+ * comes for it afterwards is stored and passed on like any other work, but held. Needs the lock.
+ */
+public final class ErasedDocuments {
+  /** These have other ids after the space's. */
+  private static final Set<Rows> NOT_BY_DOCUMENT = Set.of(Rows.CATALOG, Rows.UPLOAD, Rows.RESCUED);
+
+  private final Documents documents;
+  private final DocumentSource.Shared shared;
+  private final Engine engine;
+
+  ErasedDocuments(Documents documents) {
+    this.documents = documents;
+    this.shared = documents.shared;
+    this.engine = shared.verifiedStore().store().engine();
+  }
+
+  void arrived(Item item) {
+    Hash space = item.space();
+    ErasureIndex erasures =
+        item instanceof Notice ? null : shared.verifiedStore().access(space).erasures();
+    if (erasures == null || erasures.isEmpty()) {
+      return;
+    }
+    Action.Erase erase = shared.verifiedStore().eraser().erasureIn(item);
+    if (erase != null) {
+      forget(space, erase.documents());
+    }
+    for (Topic document : documentsOf(item)) {
+      if (erasures.isErased(document) && !erasures.lists(item.id(), document)) {
+        noteHeld(new Address(space, document));
+      }
+    }
+  }
+
+  private static List<Topic> documentsOf(Item item) {
+    if (item instanceof AttachmentHeader header) {
+      return List.of(header.document());
+    } else if (item instanceof Statement snapshot && snapshot.isCache()) {
+      Address document = SnapshotHeader.documentOf(snapshot);
+      return document == null ? List.of() : List.of(document.topic());
+    }
+    return item.topics();
+  }
+
+  private void noteHeld(Address document) {
+    engine.write(new Batch().put(PRIVATE, Rows.AFTER_ERASURE.key(document).toBytes(), new byte[0]));
+  }
+
+  /**
+   * Deletes all that was worked out from some erased documents. The catalogs go whole, since the
+   * inner pages of their trees keep words of entries that are deleted.
+   */
+  public void forget(Hash space, Set<Topic> erased) {
+    boolean any = false;
+    for (Topic topic : erased) {
+      Address document = new Address(space, topic);
+      if (isKnown(document)) {
+        any = true;
+        for (Rows rows : Rows.values()) {
+          if (!NOT_BY_DOCUMENT.contains(rows)) {
+            Deletion.inPages(engine, PRIVATE, rows.key(document).toBytes());
+          }
+        }
+        if (!unlisted(document).isEmpty() || !shared.backlog().changes(document).isEmpty()) {
+          noteHeld(document);
+        }
+      }
+    }
+    if (any) {
+      SpaceReader.dropCatalog(space, engine);
+      SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
+      documents.reload();
+    }
+  }
+
+  private boolean isKnown(Address document) {
+    return !stored(document.space()).positions(document.topic(), 0, 1).isEmpty()
+        || !shared.backlog().changes(document).isEmpty()
+        || documents.previews.documents().contains(document)
+        || engine.getUnlessDamaged(PRIVATE, Rows.AFTER_ERASURE.key(document).toBytes()) != null
+        || !unlisted(document).isEmpty();
+  }
+
+  /** The positions of a document's bundles, snapshots and attachments that no erasure lists. */
+  List<Long> unlisted(Address document) {
+    SpaceStore stored = stored(document.space());
+    Topic topic = document.topic();
+    List<Long> positions = stored.positions(topic, 0, Integer.MAX_VALUE);
+    positions.addAll(stored.positions(SnapshotIndex.topicOf(topic), 0, Integer.MAX_VALUE));
+    AttachmentIndex attachments = shared.outbox().attachments();
+    attachments
+        .rows(document.space(), topic)
+        .forEach(row -> positions.add(attachments.position(row)));
+    ErasureIndex erasures = shared.verifiedStore().access(document.space()).erasures();
+    positions.removeIf(at -> at == 0 || erasures.lists(stored.entry(at).id(), topic));
+    return positions;
+  }
+
+  /** By space, the erased documents for which anything has come that no erasure lists. */
+  public Map<Hash, List<Topic>> withHeldWork() {
+    Map<Hash, List<Topic>> held = new HashMap<>();
+    for (Address document : Rows.documents(engine, Rows.AFTER_ERASURE.key())) {
+      held.computeIfAbsent(document.space(), unused -> new ArrayList<>()).add(document.topic());
+    }
+    return held;
+  }
+
+  /** The documents that a name stands for. Throws if there is none, erased or not. */
+  public Set<Topic> named(Hash space, String name) {
+    Set<Topic> topics = new TreeSet<>();
+    for (String spelling :
+        Spellings.stored(documents, space, DocumentNames.check("a document", name))) {
+      topics.add(shared.keyring().topic(space, spelling));
+    }
+    if (topics.isEmpty()) {
+      throw new BlindrelayException(
+          "this device has no document '"
+              + name
+              + "', so nothing was done; check the name, or sync");
+    }
+    return topics;
+  }
+
+  /** Reads all that this device has of some documents. */
+  public ErasureSurvey survey(Hash space, SortedSet<Topic> topics) {
+    shared.backlog().seal(space);
+    return new ErasureSurvey(this, shared, space, topics);
+  }
+
+  private SpaceStore stored(Hash space) {
+    return shared.verifiedStore().store().space(space);
+  }
+}

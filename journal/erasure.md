@@ -1,0 +1,74 @@
+# Erasing a document from a set that only grows
+
+## The problem
+
+A member who was added after `doc delete` could read the whole report. All else rests on a set of signed items that only grows: what one store deletes,
+another brings back, and a device that misses it warns of a loss. [Reclaiming](reclaiming.md) could delete parts because they are outside that set. Changes are
+inside it, and one bundle holds changes to some 27 documents under one signature.
+
+Only the chosen row of each table was built. The others were argued, and have no numbers.
+
+## What goes
+
+| Option | Verdict |
+| --- | --- |
+| A key for each document, which is destroyed | Documents' keys derive from the epoch's, which every member keeps. It would not cover what is stored already, nor give room back. |
+| Delete whole bundles, and sign their other changes again | Another device would sign an inspector's work, and every receipt and cursor would break. |
+| **Keep each item's id and place, and replace its body** | No log, tree, cursor or receipt changes, so no sync can tell. A change leaves its 32-byte id, which is more than a keystroke took. |
+
+A redacted bundle could have been a flag in the bundle parser, which every upload runs. It has a codec of its own instead, which hands the remaining changes to the unchanged parser.
+
+## What the erasure lists
+
+The first idea was to list documents, or pairs of a bundle and a document. Both are unsound. A change's id is a hash over its document and its ciphertext, so
+without the ciphertext nobody can check which document it was of. A host could drop a live change and label its id with the erased document.
+So the erasure has, for each bundle, a digest of the ids that go. Listing each id would cost 32 bytes a change in records that every member loads; the digest costs 65 a bundle.
+
+The device that holds the recovery key makes that list from its own store. A request names only documents, or a thief could ask for one report and list another's hashes.
+
+## Getting the proof to a reader in time
+
+The erasure comes after what it empties, in every log.
+
+| Option | Verdict |
+| --- | --- |
+| Each redacted bundle carries the signature and a Merkle path | No ordering at all, but about 400 bytes for each document in each bundle. Erasing text would make stores grow. |
+| Read all access records first | A second pull inside the first, or one round trip for each link of the records' chain. |
+| Take the item as damaged until the erasure comes | Every new member's first round would fail. |
+| **The recovery key signs the record itself, and it needs only the founding record** | The reader fetches it by id, 15 in one request. No removal, dispute or restore can take its effect away, since it rests on no grant. |
+
+## Attachments
+
+Any writer can sign a header that names another document's chunks, and snapshots share sections. So a part goes only once a pass over the log has found no other item
+that needs it. Deleting every unneeded part in that pass would also have taken broken uploads. But it would cut off each live upload in the space, and a courier who replays
+an old file could then starve itself. Those chunks stay the scrub's. Their key was in the erased change.
+
+We first took an erased header's parts from the header. A replica that has the chunks and only ever gets the tombstone would have kept them, so the erasure lists the top parts too.
+A node keeps an index part, which has only ids, so that it can find chunks that are still on their way.
+
+## Getting the bytes out of the files
+
+A node rewrote a segment only once a twentieth of it was dead, so one erased report would have stayed for ever.
+
+| Option | Verdict |
+| --- | --- |
+| Overwrite the body in place | Backups are hard links to segments, and are named by their checksums. |
+| Remember which segments an erasure touched | It misses copies that were deleted earlier: superseded snapshots, mended bodies and partitions that have left. |
+| No threshold at all | Every cluster would rewrite segments after each scrub, whether it erases or not. |
+| **After an erasure, rewrite every segment with any dead body** | One flag. A segment without one costs a read of its first or last bytes. |
+
+On a device the catalogs are dropped whole. Deleting a document's entries would leave its words as keys in the tree's inner pages, and its name in the feed.
+
+## What the simulation found
+
+The simulated disks count a redacted item as the whole one, so all the checks of P1 to P4 run unchanged over the bundles that the memos share with the checked documents.
+The scrub is off, since it would hide a missed part.
+
+- 82 of the first 200 seeds: a replica that was sent a tombstone took it for a header when it charged the quota.
+- Two seeds of the next 200 (300000146 and 300000163): a node had chunks of a large photo without their index part, and so no way to find them. Listing every chunk would put
+  1.5 KB for each photo into every member's records. We left those to the scrub, said so in the guide, and the search now leaves them out.
+
+## What is left
+
+- No list says which devices have heard of an erasure.
+- The erasures of a space are loaded with its grants, so their cost grows with all that was ever erased there.
