@@ -13,7 +13,9 @@ import org.blindrelay.chaos.check.Verdict;
 import org.blindrelay.chaos.load.Absence;
 import org.blindrelay.chaos.load.Homes;
 import org.blindrelay.chaos.load.Load;
+import org.blindrelay.chaos.load.Remains;
 import org.blindrelay.chaos.load.Waiting;
+import org.blindrelay.chaos.record.Event.Viewed;
 import org.blindrelay.chaos.record.RecordFile;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
@@ -93,7 +95,11 @@ public final class Chaos {
             };
         load.during(random.nextLong(), strike);
       }
-      if (finish(load, audit) && moves) {
+      boolean settled = finish(load, audit);
+      if (settled && !moves) {
+        load.remains().ifPresent(remains -> search(cluster, remains, record));
+      }
+      if (settled && moves) {
         try (Absence absence = load.absence(random)) {
           Rollback.run(cluster, clusterDir(), absence, record, progress);
         }
@@ -154,6 +160,19 @@ public final class Chaos {
     progress.accept("letting the devices settle");
     load.settle();
     return audit.everyReplica();
+  }
+
+  /** A node purges its files a few seconds after an erasure, or after it has left a partition. */
+  private void search(LocalCluster cluster, Remains remains, RecordFile record) {
+    progress.accept("searching the nodes' files for erased bytes");
+    cluster.refresh();
+    for (int node : cluster.present()) {
+      Path data = cluster.dataDir(node);
+      Waiting.until(Audit.RECOVERY_LIMIT, () -> remains.filesUnder(data).isEmpty());
+      List<String> found = remains.filesUnder(data);
+      record.add(
+          new Viewed(record.now(), "node " + node, "archive", "files after erasures", found));
+    }
   }
 
   private void create(UnaryOperator<String> host) throws IOException {

@@ -83,6 +83,12 @@ final class Calm {
     onEveryTablet(ProofClaims::checkAll);
   }
 
+  /** Brings what was done since the calm began to every member and replica. */
+  void spread() {
+    demandThreeCopies(converge());
+    syncEveryone(); // Convergence asks nothing of a member who was once demoted.
+  }
+
   /** Returns the {@link #survivors}. */
   private List<Ledger.Entry> converge() {
     int passes = 0;
@@ -298,7 +304,7 @@ final class Calm {
     return new ArrayList<>(survivors);
   }
 
-  private void onEveryTablet(BiConsumer<Tablet.Run, Runnable> job) {
+  void onEveryTablet(BiConsumer<Tablet.Run, Runnable> job) {
     List<Tablet> busy = new ArrayList<>(world.tablets);
     for (Tablet tablet : world.tablets) {
       tablet.run().act(run -> job.accept(run, () -> busy.remove(tablet)));
@@ -306,7 +312,7 @@ final class Calm {
     await(busy::isEmpty, () -> busy + " never finish");
   }
 
-  private void await(BooleanSupplier condition, Supplier<String> failure) {
+  void await(BooleanSupplier condition, Supplier<String> failure) {
     long deadline = world.scheduler.now() + PATIENCE;
     while (!condition.getAsBoolean()) {
       if (world.scheduler.now() > deadline) {

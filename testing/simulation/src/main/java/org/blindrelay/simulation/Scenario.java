@@ -28,6 +28,9 @@ record Scenario(
   /** From this one on, most faults are aimed at fences. */
   static final long FIRST_SEED_WITH_FENCES = 200_000_000;
 
+  /** From this one on, documents are erased, and odd seeds have moves. */
+  static final long FIRST_SEED_WITH_ERASURES = 300_000_000;
+
   Scenario(
       Host host,
       int nodes,

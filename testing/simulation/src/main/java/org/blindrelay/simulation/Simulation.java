@@ -24,20 +24,25 @@ public final class Simulation {
   /** {@code trace}, if there is one, gets a line for everything that happens. */
   public static Outcome run(long seed, @Nullable Consumer<String> trace) {
     Scheduler scheduler = new Scheduler(seed, trace);
-    boolean aimsAtFences = seed >= Scenario.FIRST_SEED_WITH_FENCES;
+    boolean erases = seed >= Scenario.FIRST_SEED_WITH_ERASURES;
+    boolean aimsAtFences = seed >= Scenario.FIRST_SEED_WITH_FENCES && !erases;
     World world =
         new World(
             scheduler,
-            seed < Scenario.FIRST_SEED_WITH_MOVES
+            seed < Scenario.FIRST_SEED_WITH_MOVES || (erases && seed % 2 == 0)
                 ? Scenario.draw(scheduler)
                 : aimsAtFences
                     ? Scenario.drawWithFences(scheduler)
                     : Scenario.drawWithMoves(scheduler));
     world.note("host " + world.scenario.host(), world.scenario);
+    Erasures erasures = erases ? new Erasures(world) : null;
     Violation violation = null;
     try {
       Founding.populate(world, image -> Tablet.anywhere(world, image));
       Workload workload = new Workload(world);
+      if (erasures != null) {
+        workload.alsoAtEachVisit = erasures::visit;
+      }
       workload.start();
       Storm.start(world, workload);
       Moves moves = world.scenario.moves() ? new Moves(world) : null;
@@ -45,7 +50,11 @@ public final class Simulation {
         moves.start(workload, aimsAtFences);
       }
       scheduler.sleep(world.scenario.storm() + MILLI - scheduler.now());
-      new Calm(world).demandProgress(moves);
+      Calm calm = new Calm(world);
+      calm.demandProgress(moves);
+      if (erasures != null) {
+        erasures.demandGone(calm);
+      }
     } catch (Violation e) {
       violation = e;
     } catch (RuntimeException e) {

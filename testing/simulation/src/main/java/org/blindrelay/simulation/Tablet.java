@@ -116,6 +116,7 @@ final class Tablet {
   final class Run {
     final Program program;
     final Core core;
+    final int bundleLimit;
     final Image image = Tablet.this.image;
     private final TaskLoop user;
     @Nullable Uplink subscription;
@@ -127,7 +128,7 @@ final class Tablet {
     Run() {
       double rate = hasBrokenClock ? world.scheduler.between(2, 30) / 10.0 : world.soundClockRate();
       program = new Program(world.scheduler, host, rate);
-      int bundleLimit = world.scheduler.pick(List.of(1, 2, 1000, 1000));
+      bundleLimit = world.scheduler.pick(List.of(1, 2, 1000, 1000));
       Engine disk = image.disk.open(program);
       Engine engine = gathersWrites ? new BufferedEngine(disk) : disk;
       core = Core.open(engine, world.newRandom(), bundleLimit);

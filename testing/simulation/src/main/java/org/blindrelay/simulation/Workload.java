@@ -34,6 +34,8 @@ final class Workload {
   private final double backgroundShare;
   private int bursts;
 
+  Consumer<Tablet.Run> alsoAtEachVisit = run -> {};
+
   Workload(World world) {
     this.world = world;
     this.dice = world.scheduler;
@@ -93,6 +95,7 @@ final class Workload {
       bursts--;
       attempt(run, () -> burst(run, dice.pick(places)));
     }
+    attempt(run, () -> alsoAtEachVisit.accept(run));
     Tablet shipmate = dice.pick(world.tablets);
     if (dice.chance(peerShare) && !shipmate.id.equals(run.tablet().id)) {
       new Meeting(run).dial(shipmate);

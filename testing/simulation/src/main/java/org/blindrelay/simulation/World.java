@@ -187,7 +187,7 @@ final class World {
   }
 
   Disk newDisk() {
-    return new Disk(scheduler, scheduler.span(200, 8 * MILLI));
+    return new Disk(scheduler, scheduler.span(200, 8 * MILLI), ledger::originals);
   }
 
   Random newRandom() {

@@ -165,7 +165,10 @@ class RevocationStoriesTest {
 
   @Test
   void aLateEditIsHeldAndSavedWorkStaysAfterEveryReplicaWasRebuilt() {
-    List<Disk> empty = replicas().stream().map(each -> new Disk(quay.scheduler, MILLI)).toList();
+    List<Disk> empty =
+        replicas().stream()
+            .map(each -> new Disk(quay.scheduler, MILLI, quay.world.ledger::originals))
+            .toList();
     Hash space = crewed();
     quay.edit(quay.anna, space, 2);
     quay.upToDate(quay.anna);

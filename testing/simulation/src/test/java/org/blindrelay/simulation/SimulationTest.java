@@ -12,6 +12,7 @@ class SimulationTest {
   private static final int SEEDS = 600;
   private static final int SEEDS_WITH_MOVES = 60;
   private static final int SEEDS_WITH_FENCES = 40;
+  private static final int SEEDS_WITH_ERASURES = 40;
 
   @Test
   void promisesHoldAndEveryKindOfFaultOccurs() {
@@ -113,6 +114,24 @@ class SimulationTest {
     assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
     assertThat(sweep.counts())
         .containsKeys("fence lifted", "start from one peer", "operator vouches for disks");
+  }
+
+  @Test
+  void promisesHoldWhileDocumentsAreErasedAndNoDiskKeepsTheirBytes() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_ERASURES, SEEDS_WITH_ERASURES, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts())
+        .containsKeys(
+            "erasure",
+            "follow-up erasure",
+            "disks searched for erased bytes",
+            "move finished",
+            "server disk rolled back",
+            "device restored",
+            "peer sync done");
   }
 
   /** In these, an old process and a lagging replica once set off a false warning of loss. */

@@ -39,6 +39,7 @@ public final class Homes {
   static final List<String> TRAVELLERS = List.of("traveller-1", "traveller-2");
 
   private static final String KEY_FILE = "key";
+  private static final String RECOVERY_FILE = "recovery.json";
   private static final Duration SLOW_LINK = Duration.ofMillis(30);
 
   final BreakingSockets adminsLink = new BreakingSockets();
@@ -71,6 +72,7 @@ public final class Homes {
           new ArrayList<>(List.of(CREW, GUESTS, TRAVELLERS, List.of(AUDITOR)));
       if (extras) {
         groups.addAll(List.of(EXTRAS, Logbook.WRITERS, List.of(Logbook.READER)));
+        groups.addAll(List.of(Archive.CLERKS, List.of(Archive.REGISTRAR, Archive.NEWCOMER)));
       }
       for (List<String> names : groups) {
         for (String name : names) {
@@ -81,6 +83,8 @@ public final class Homes {
       }
       if (extras) {
         Logbook.found(admin);
+        Archive.found(admin);
+        Files.writeString(dir.resolve(RECOVERY_FILE), admin.organization().exportRecoveryKey());
       }
     }
   }
@@ -91,6 +95,14 @@ public final class Homes {
 
   boolean hasLogbook() {
     return Files.exists(dir.resolve(Logbook.READER));
+  }
+
+  boolean hasArchive() {
+    return Files.exists(dir.resolve(RECOVERY_FILE));
+  }
+
+  String recoveryKey() {
+    return Disk.read(dir.resolve(RECOVERY_FILE));
   }
 
   /** A place for files that are carried by hand. */

@@ -29,11 +29,14 @@ public final class Load implements AutoCloseable {
   private final Tablet auditor;
   private final List<Extra> extras;
   private final Optional<Logbook> logbook;
+  private final Optional<Archive> archive;
+  private Optional<Remains> remains = Optional.empty();
 
   public Load(Homes homes, RecordFile record) {
     this.homes = homes;
     this.record = record;
     this.logbook = homes.hasLogbook() ? Optional.of(new Logbook(homes, record)) : Optional.empty();
+    this.archive = homes.hasArchive() ? Optional.of(new Archive(homes, record)) : Optional.empty();
     this.observer = new Observer(record);
     this.reports = new Reports(record);
     this.working =
@@ -74,6 +77,7 @@ public final class Load implements AutoCloseable {
     }
     extras.forEach(extra -> steps.add(extra.begin(new Random(seeds.nextLong()))));
     logbook.ifPresent(book -> steps.addAll(book.begin(seeds)));
+    archive.ifPresent(memos -> steps.addAll(memos.begin(seeds)));
     for (Runnable step : steps) {
       threads.add(
           Waiting.inBackground(
@@ -110,6 +114,12 @@ public final class Load implements AutoCloseable {
         .toList()
         .forEach(CompletableFuture::join);
     logbook.ifPresent(book -> book.settle(SETTLE_LIMIT));
+    remains = archive.map(memos -> memos.settle(SETTLE_LIMIT));
+  }
+
+  /** What no node may keep once the devices have settled, if they erased anything. */
+  public Optional<Remains> remains() {
+    return remains;
   }
 
   private void settle(Tablet tablet) {
@@ -148,5 +158,6 @@ public final class Load implements AutoCloseable {
     extras.forEach(extra -> extra.tablet().close());
     auditor.close();
     logbook.ifPresent(Logbook::close);
+    archive.ifPresent(Archive::close);
   }
 }

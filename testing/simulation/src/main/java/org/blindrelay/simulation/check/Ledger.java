@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -47,6 +50,10 @@ public final class Ledger {
   private final Map<Hash, Entry> entries = new LinkedHashMap<>();
   private final Set<ByteString> wellSigned = new HashSet<>();
   private final List<Entry> acked = new ArrayList<>();
+
+  /** The items that any erasure lists. */
+  private final Set<Entry> listed = new LinkedHashSet<>();
+
   private final Map<Hash, Entry> ackedById = new HashMap<>();
 
   /** Notes that a device stored an item, which P2 allows only if its signature holds. */
@@ -55,7 +62,32 @@ public final class Ledger {
     if (wellSigned.add(entry.body) && !isSigned(item)) {
       throw new Violation("P2: " + device + " stored " + entry.name() + ", whose signature fails");
     }
+    if (!item.erasures().isEmpty() && !entries.containsKey(item.id())) {
+      throw new Violation("P2: " + device + " stored " + entry.name() + ", which was never whole");
+    }
     entries.putIfAbsent(item.id(), entry);
+    if (item instanceof Statement record
+        && record.isAccessRecord()
+        && new AccessRecord(record).action() instanceof Action.Erase erase) {
+      erase.items().forEach(each -> listed.add(requireNonNull(entries.get(each.item()))));
+    }
+  }
+
+  /** If a body is what an erasure has left of an item: the parts that went, then its whole body. */
+  public List<ByteString> originals(ByteString body) {
+    for (Entry entry : listed) {
+      boolean isHeader = !(entry.item instanceof Bundle);
+      boolean standsFor =
+          isHeader
+              ? body.size() == 1 + 2 * Hash.BYTES
+                  && body.substring(1).startsWith(Wire.bytes(entry.item.id()))
+              : body.endsWith(entry.body.substring(entry.body.size() - Ed25519.SIGNATURE_SIZE))
+                  && !body.equals(entry.body);
+      if (standsFor) {
+        return isHeader ? entry.bodies() : List.of(entry.body);
+      }
+    }
+    return List.of();
   }
 
   public boolean knows(Hash item) {

@@ -10,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
@@ -46,6 +48,9 @@ public final class Disk {
     }
   }
 
+  /** For what an erasure has left of an item: the parts that it lost, then its body. Else none. */
+  public interface Originals extends Function<ByteString, List<ByteString>> {}
+
   private static final String NO_SPACE = "no space left on device";
 
   private final Scheduler scheduler;
@@ -54,6 +59,14 @@ public final class Disk {
   private final Deque<Batch> unsynced = new ArrayDeque<>();
   private final Set<ByteString> bodies;
   private final Set<ByteString> everFsynced;
+  private final Originals originals;
+
+  /** The parts that count as here because their item's erasure is. */
+  private final Set<ByteString> erased = new LinkedHashSet<>();
+
+  /** Those of them that were written after that. */
+  private final Set<ByteString> writtenLate = new LinkedHashSet<>();
+
   private final Map<ByteString, Rot> rotten = new HashMap<>();
   private final List<Runnable> afterNextFsync = new ArrayList<>();
   private MemoryEngine visible;
@@ -65,11 +78,18 @@ public final class Disk {
   private long callsUntilFailure = -1;
   private Failure failure = Failure.IO_ERROR;
 
-  public Disk(Scheduler scheduler, long fsyncMicros) {
-    this(scheduler, fsyncMicros, new MemoryEngine(), Set.of());
+  /** A redacted item is accounted for as the whole one that it stands for. */
+  public Disk(Scheduler scheduler, long fsyncMicros, Originals originals) {
+    this(scheduler, fsyncMicros, new MemoryEngine(), Set.of(), originals);
   }
 
-  private Disk(Scheduler scheduler, long fsyncMicros, MemoryEngine rows, Set<ByteString> bodies) {
+  private Disk(
+      Scheduler scheduler,
+      long fsyncMicros,
+      MemoryEngine rows,
+      Set<ByteString> bodies,
+      Originals originals) {
+    this.originals = originals;
     this.scheduler = scheduler;
     this.fsyncMicros = fsyncMicros;
     this.durable = rows;
@@ -80,7 +100,34 @@ public final class Disk {
 
   /** A sound copy of what is durable. */
   public Disk backUp() {
-    return new Disk(scheduler, fsyncMicros, durable.copy(), bodies);
+    Disk copy = new Disk(scheduler, fsyncMicros, durable.copy(), bodies, originals);
+    copy.erased.addAll(erased);
+    copy.writtenLate.addAll(writtenLate);
+    return copy;
+  }
+
+  /** Passes on every durable value, as it lies in the engine. */
+  public void forEachValue(Consumer<ByteString> visitor) {
+    for (Engine.Table table : Engine.Table.values()) {
+      durable.scan(
+          table,
+          new byte[0],
+          new byte[] {-1},
+          (key, value) -> {
+            visitor.accept(Wire.bytes(value));
+            return true;
+          });
+    }
+  }
+
+  /** Whether a part was written when its item had been erased here already. */
+  public boolean wasWrittenLate(ByteString part) {
+    return writtenLate.contains(part);
+  }
+
+  private ByteString whole(ByteString body) {
+    List<ByteString> stoodFor = originals.apply(body);
+    return stoodFor.isEmpty() ? body : stoodFor.get(stoodFor.size() - 1);
   }
 
   public Engine open(Program program) {
@@ -128,7 +175,9 @@ public final class Disk {
   }
 
   public void rot(ByteString body, Rot how) {
-    rotten.put(body, how);
+    if (!erased.contains(body)) {
+      rotten.put(body, how);
+    }
   }
 
   /** The fault has passed, and the bytes were never changed. */
@@ -185,13 +234,18 @@ public final class Disk {
 
   private void account(Batch.Write write) {
     byte[] old = durable.get(write.table(), write.key());
-    if (old != null) {
-      bodies.remove(Wire.bytes(old));
+    if (old != null && !erased.contains(Wire.bytes(old))) {
+      bodies.remove(whole(Wire.bytes(old)));
     }
     if (write.value() != null) {
       ByteString body = Wire.bytes(write.value());
-      bodies.add(body);
-      everFsynced.add(body);
+      if (erased.contains(body)) {
+        writtenLate.add(body);
+      }
+      List<ByteString> stoodFor = originals.apply(body);
+      erased.addAll(stoodFor.subList(0, Math.max(0, stoodFor.size() - 1)));
+      bodies.addAll(stoodFor.isEmpty() ? List.of(body) : stoodFor);
+      everFsynced.addAll(stoodFor.isEmpty() ? List.of(body) : stoodFor);
     }
   }
 
@@ -212,7 +266,7 @@ public final class Disk {
     }
 
     private byte @Nullable [] readBody(byte @Nullable [] value) {
-      Rot rot = value == null ? null : rotten.get(Wire.bytes(value));
+      Rot rot = value == null ? null : rotten.get(whole(Wire.bytes(value)));
       if (value == null || rot == null) {
         return value;
       } else if (rot == Rot.FAILS_CHECKSUM) {
@@ -239,6 +293,7 @@ public final class Disk {
         copy.writes().add(write);
         if (write.table() == Table.BODIES && write.value() != null && !rotten.isEmpty()) {
           rotten.remove(Wire.bytes(write.value()));
+          originals.apply(Wire.bytes(write.value())).forEach(rotten::remove);
         }
       }
       visible.write(copy);

@@ -1,0 +1,353 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Wraps;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.ErasurePlan;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.VerifiedHistory;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.FixedBytes;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Tombstone;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.store.Batch;
+import org.blindrelay.sync.FileIntake;
+import org.blindrelay.sync.FileOutput;
+import org.blindrelay.wire.Frame;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Anna writes a memo and a report in the same bundles, and the memo is erased. */
+class ErasureStoriesTest {
+  private static final String MEMO = "memo";
+  private static final String REPORT = "report";
+  private static final String SECRET = "the cook has tuberculosis";
+
+  private final Quay quay = new Quay(Scenario.Host.FORGETFUL, 4, Quay.ROUND_TRIP);
+  private final Tablet admin = quay.admin;
+  private final Tablet anna = quay.anna;
+  private final Tablet ben = quay.ben;
+  private final Tablet newcomer = quay.world.tablets.get(3);
+  private final Hash space = quay.found(anna, ben);
+
+  @BeforeEach
+  void write() {
+    quay.world.scrubs = false;
+    quay.world.servers.forEach(server -> server.kill(quay.scheduler.now()));
+    while (anna.run().bundleLimit < 4) {
+      anna.crash(quay.scheduler.now());
+      quay.scheduler.sleep(SECOND);
+    }
+    quay.awaitVoting();
+    quay.upToDate(admin);
+    quay.upToDate(anna);
+    quay.upToDate(ben);
+    document(anna, MEMO).put("{\"note\": \"" + SECRET + "\"}");
+    document(anna, REPORT).put("{\"hull\": \"sound\"}");
+    document(anna, MEMO).attach("scan", quay.scheduler.bytes(1_200_000));
+    document(anna, REPORT).attach("photo", quay.scheduler.bytes(100_000));
+  }
+
+  private Document document(Tablet tablet, String name) {
+    return Reader.open(tablet.run(), new Edits.Place(space, name));
+  }
+
+  private void erase(String... names) {
+    assertThat(Erasures.erase(admin.run(), space, List.of(names))).isTrue();
+  }
+
+  private void saveAndErase() {
+    quay.upToDate(anna);
+    quay.upToDate(admin);
+    erase(MEMO);
+    quay.upToDate(admin);
+  }
+
+  private ErasurePlan plan(Tablet tablet, String... names) {
+    return core(tablet).with(parts -> parts.erasures(space).plan(List.of(names)));
+  }
+
+  private Topic topic(String name) {
+    return core(admin).documents().topicOf(core(admin), space, name);
+  }
+
+  private Set<String> tracesOn(Disk disk) {
+    List<ByteString> texts = List.of(ByteString.copyFromUtf8(SECRET));
+    Set<String> traces = new Sought(quay.world.ledger, space, Set.of(topic(MEMO)), texts).on(disk);
+    // Only the memo's scan has a full chunk twice over.
+    List<ByteString> chunks = new ArrayList<>();
+    disk.forEachValue(value -> chunks.addAll(value.size() > 65_000 ? List.of(value) : List.of()));
+    if (chunks.size() > 1) {
+      traces.add(chunks.size() + " full chunks");
+    }
+    return traces;
+  }
+
+  private void assertGoneFromServers() {
+    quay.scheduler.sleep(10 * SECOND);
+    quay.world.servers.forEach(server -> assertThat(tracesOn(server.disk())).isEmpty());
+  }
+
+  private void assertHasOnlyTheReport(Tablet tablet) {
+    assertThat(tracesOn(tablet.image().disk())).isEmpty();
+    assertThat(document(tablet, MEMO).isErased()).isTrue();
+    assertThat(document(tablet, MEMO).exists()).isFalse();
+    assertThat(document(tablet, REPORT).json()).isEqualTo("{\"hull\":\"sound\"}");
+    assertThat(document(tablet, REPORT).attachment("photo", OutputStream.nullOutputStream()))
+        .isEqualTo(100_000);
+  }
+
+  private void letInTheNewcomer() {
+    quay.grant(space, newcomer);
+    quay.upToDate(admin);
+    quay.upToDate(newcomer);
+  }
+
+  private List<Frame> fileOf(Tablet tablet, List<Hash> wholeSpaces) {
+    List<Frame> frames = new ArrayList<>();
+    new FileOutput(core(tablet), frames::add).write(wholeSpaces);
+    return frames;
+  }
+
+  private void read(Tablet tablet, List<Frame> file) {
+    assertThat(new FileIntake(core(tablet), "stick", () -> Quay.file(file)).read().problems())
+        .isEmpty();
+  }
+
+  @Test
+  void aMemberWhoIsAddedLaterGetsAllElseAndCanExportIt() {
+    quay.upToDate(anna);
+    assertThat(tracesOn(quay.world.servers.get(0).disk())).hasSize(3);
+    saveAndErase();
+    letInTheNewcomer();
+    quay.upToDate(anna);
+
+    assertGoneFromServers();
+    List.of(admin, anna, newcomer).forEach(this::assertHasOnlyTheReport);
+    assertThatThrownBy(() -> document(anna, MEMO).put("{}")).hasMessageContaining("erased");
+    assertThatThrownBy(() -> document(anna, MEMO).history()).hasMessageContaining("erased");
+    ByteArrayOutputStream export = new ByteArrayOutputStream();
+    document(newcomer, REPORT).exportHistory(export);
+    assertThat(
+            VerifiedHistory.read(new ByteArrayInputStream(export.toByteArray())).value().toString())
+        .contains("sound");
+  }
+
+  @Test
+  void aRequestDestroysNothingAndOnlyTheRecoveryKeyCanSignAnErasure() {
+    quay.upToDate(anna);
+    quay.upToDate(admin);
+    core(admin).run(() -> core(admin).workspace().erasures(space).request(List.of(MEMO)));
+    quay.upToDate(admin);
+    quay.upToDate(ben);
+
+    assertThat(document(ben, MEMO).json()).contains(SECRET);
+    assertThat(plan(ben).documents())
+        .singleElement()
+        .returns(MEMO, ErasurePlan.Entry::name)
+        .returns(List.of("admin"), ErasurePlan.Entry::requestedBy);
+    assertThatThrownBy(
+            () -> core(ben).run(() -> core(ben).workspace().erasures(space).withdraw(List.of())))
+        .hasMessageContaining("admin");
+    Action erase = new Action.Erase(new TreeSet<>(Set.of(topic(MEMO))), List.of(), List.of());
+    Item forged =
+        AccessRecord.sign(space, core(admin).signer(), space, List.of(), erase, Wraps.of(Map.of()));
+    assertThatThrownBy(() -> admit(ben, forged)).hasMessageContaining("only the recovery key");
+    core(admin).run(() -> core(admin).workspace().erasures(space).withdraw(List.of()));
+    assertThat(plan(admin).documents()).isEmpty();
+  }
+
+  private static void admit(Tablet tablet, Item item) {
+    VerifiedStore store = core(tablet).verifiedStore();
+    core(tablet)
+        .run(() -> store.admit(store.verifier().verify(item.space(), item.encoded()), new Batch()));
+  }
+
+  @Test
+  void noHostCanPassOffAWithheldChangeAsErased() {
+    saveAndErase();
+    List<Item> items = Quay.inOrder(admin, space);
+    Item erasure = items.get(items.size() - 1);
+    Bundle redacted =
+        (Bundle) items.stream().filter(Bundle.class::isInstance).findAny().orElseThrow();
+    Item photo = items.stream().filter(AttachmentHeader.class::isInstance).findAny().orElseThrow();
+    Bundle withheld = redacted.without(List.of(), Set.of(topic(REPORT)), List.of());
+    // The id of an erased change does not show its document, so the host names the erased one.
+    Bundle whole = (Bundle) quay.world.ledger.get(redacted.id()).item();
+    byte[] onlyMemo =
+        whole.without(redacted.erasures(), Set.of(topic(REPORT)), List.of()).encoded();
+    String hex = FixedBytes.hex(onlyMemo).replace(topic(REPORT).toString(), topic(MEMO).toString());
+    Item relabelled = Item.parseStored(space, FixedBytes.unhex(hex));
+    assertThat(relabelled.id()).isEqualTo(whole.id());
+
+    assertThatThrownBy(() -> admit(ben, redacted)).hasMessageContaining("no erasure lists");
+    admit(ben, erasure);
+    for (Item lie : List.of(withheld, relabelled, new Tombstone(space, photo.id(), erasure.id()))) {
+      assertThatThrownBy(() -> admit(ben, lie)).hasMessageContaining("no erasure lists");
+    }
+    admit(ben, redacted);
+    assertThat(document(ben, REPORT).json()).contains("sound");
+  }
+
+  @Test
+  void anErasedHeaderCannotTakeAnotherDocumentsPartsWithIt() {
+    core(anna).seal();
+    AttachmentHeader photo =
+        Quay.inOrder(anna, space).stream()
+            .filter(
+                item ->
+                    item instanceof AttachmentHeader header
+                        && header.document().equals(topic(REPORT)))
+            .map(AttachmentHeader.class::cast)
+            .findAny()
+            .orElseThrow();
+    Core thief = core(anna);
+    thief.run(
+        () ->
+            thief
+                .outbox()
+                .publish(
+                    AttachmentHeader.sign(
+                        thief.keyring().writeContext(space),
+                        thief.signer(),
+                        topic(MEMO),
+                        false,
+                        1,
+                        photo.parts()),
+                    new Batch()));
+    saveAndErase();
+    quay.scheduler.sleep(10 * SECOND);
+    letInTheNewcomer();
+
+    for (Tablet tablet : List.of(admin, newcomer)) {
+      assertThat(document(tablet, REPORT).attachment("photo", OutputStream.nullOutputStream()))
+          .isEqualTo(100_000);
+    }
+  }
+
+  @Test
+  void editsFromSeaAreAckedAndHeldUntilAFollowUp() {
+    quay.upToDate(anna);
+    quay.upToDate(ben);
+    document(ben, MEMO).edit(edit -> edit.set("/again", SECRET));
+    saveAndErase();
+
+    assertThat(quay.upToDate(ben).changesSent()).isEqualTo(1);
+    assertThat(document(ben, MEMO).held()).singleElement().returns(1, HeldEdits::changes);
+    assertThat(document(ben, MEMO).warnings())
+        .singleElement()
+        .asString()
+        .contains("erased", "held");
+    quay.upToDate(admin);
+    assertThat(document(admin, MEMO).exists()).isFalse();
+    assertThat(core(admin).status().notices()).anyMatch(notice -> notice.contains("erasure plan"));
+    assertThat(plan(admin).documents()).singleElement().returns(true, ErasurePlan.Entry::followUp);
+
+    erase();
+    quay.upToDate(admin);
+    quay.upToDate(ben);
+    assertGoneFromServers();
+    assertHasOnlyTheReport(ben);
+    assertThat(core(ben).status().notices()).noneMatch(notice -> notice.contains("erased"));
+  }
+
+  @Test
+  void itDoesNotReturnFromAFileOrAShipmate() {
+    quay.upToDate(anna);
+    List<Frame> stick = fileOf(anna, List.of(space));
+    saveAndErase();
+    letInTheNewcomer();
+
+    read(newcomer, stick);
+    assertHasOnlyTheReport(newcomer);
+    // Ben has the erasure, and none of what it lists.
+    quay.sync(ben, SyncOptions.defaults().withAccessOnly(true));
+    read(ben, stick);
+    assertHasOnlyTheReport(ben);
+    quay.meet(anna, ben);
+    List.of(anna, ben).forEach(this::assertHasOnlyTheReport);
+  }
+
+  @Test
+  void itDoesNotReturnFromATabletThatUploadsItAfterTheErasure() {
+    quay.meet(anna, admin);
+    erase(MEMO);
+    quay.sync(admin, SyncOptions.defaults().withAccessOnly(true));
+
+    quay.upToDate(anna);
+
+    assertGoneFromServers();
+    assertHasOnlyTheReport(anna);
+  }
+
+  @Test
+  void aFileBringsTheErasuresThatItsItemsName() {
+    quay.meet(anna, admin);
+    erase(MEMO);
+    quay.meet(anna, admin);
+    quay.sync(admin, SyncOptions.defaults().withAccessOnly(true));
+    quay.sync(anna, SyncOptions.defaults().withAccessOnly(true));
+
+    read(ben, fileOf(anna, List.of()));
+
+    assertHasOnlyTheReport(ben);
+  }
+
+  @Test
+  void aRestoredClusterErasesItAgainAndARebuiltNodeNeverHasIt() {
+    quay.upToDate(anna);
+    quay.scheduler.sleep(10 * SECOND);
+    Runnable backup = quay.backUp();
+    saveAndErase();
+    quay.upToDate(ben);
+    quay.comeBackFrom(backup);
+    assertThat(tracesOn(quay.world.servers.get(0).disk())).isNotEmpty();
+
+    quay.upToDate(ben);
+    assertGoneFromServers();
+    quay.world.servers.get(0).replaceDisk(quay.world.newDisk(), quay.scheduler.now());
+    quay.awaitVoting();
+    assertGoneFromServers();
+    letInTheNewcomer();
+    assertHasOnlyTheReport(newcomer);
+  }
+
+  @Test
+  void anAttachmentThatAnOldBundleNamesGoesToo() {
+    core(anna).seal();
+    quay.attachInBundle(anna, space, 200_000);
+    saveAndErase();
+    assertThat(plan(admin, anna.name).documents())
+        .singleElement()
+        .returns(1L, ErasurePlan.Entry::attachments);
+
+    erase(anna.name);
+    letInTheNewcomer();
+
+    assertGoneFromServers();
+    List.of(admin, newcomer).forEach(this::assertHasOnlyTheReport);
+  }
+}
