@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How long a node's rounds last: a small share of what its devices wait for a round trip anyway.
+ * How long a node's rounds last: a share of what its devices wait for a round trip anyway.
  * Near devices are therefore not delayed, and far ones hardly notice. A node that is full is slow
  * to shake hands, so its devices count as far.
  *
@@ -12,13 +12,13 @@ import java.util.concurrent.TimeUnit;
  * of frames would not show that, since one device can send many.
  */
 final class RoundLength {
-  static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   static final int WINDOW_MILLIS = 200;
   static final int MANY_DEVICES = 8;
   static final int HANDSHAKES = 15;
 
-  /** A request waits half a round at each of three hops, which makes a quarter of a round trip. */
-  private static final int ROUNDS_PER_TRIP = 6;
+  /** A request waits half a round at each of three hops, which makes half a round trip. */
+  private static final int ROUNDS_PER_TRIP = 3;
 
   private final long[] tripNanos = new long[HANDSHAKES];
   private int oldestTrip;
