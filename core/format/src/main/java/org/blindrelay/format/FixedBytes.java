@@ -64,10 +64,11 @@ public abstract class FixedBytes<T extends FixedBytes<T>> implements Comparable<
   }
 
   @Override
+  @SuppressWarnings("EqualsGetClass") // Every subclass is final.
   public final boolean equals(@Nullable Object other) {
     return other instanceof FixedBytes<?> that
         && hashCode == that.hashCode
-        && getClass().isInstance(that)
+        && getClass() == that.getClass()
         && Arrays.equals(bytes, that.bytes);
   }
 

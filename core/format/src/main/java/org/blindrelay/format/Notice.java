@@ -11,7 +11,12 @@ public record Notice(PublicKey recipient, Hash grantedSpace, Hash grant) impleme
 
   /** A device's inbox is stored, replicated and read like a space with this id. */
   public static Hash inboxOf(PublicKey device) {
-    return Domain.INBOX.begin().id(device).hash();
+    Hash inbox = device.inbox;
+    if (inbox == null) {
+      inbox = Domain.INBOX.begin().id(device).hash();
+      device.inbox = inbox;
+    }
+    return inbox;
   }
 
   static Notice decode(Hash space, byte[] encoded) {

@@ -18,6 +18,11 @@ public final class PublicKey extends FixedBytes<PublicKey> {
 
   private volatile java.security.@Nullable PublicKey parsed;
 
+  /**
+   * Kept by {@link Notice#inboxOf}, since each ask and each push needs it. A race only repeats it.
+   */
+  @Nullable Hash inbox;
+
   PublicKey(byte[] bytes) {
     super(bytes, BYTES);
   }

@@ -6,7 +6,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,7 @@ public final class InFlight {
   }
 
   private final Loop loop;
-  private final Map<Integer, Account> accounts = new TreeMap<>();
+  private final Map<Integer, Account> accounts = new HashMap<>();
   private final Map<Long, Map<Integer, Long>> bySession = new HashMap<>();
   private long total;
 
@@ -144,7 +143,7 @@ public final class InFlight {
   private void count(int node, Account account, Key key, long bytes) {
     total += bytes;
     account.bytes += bytes;
-    Map<Integer, Long> own = bySession.computeIfAbsent(key.session, unused -> new TreeMap<>());
+    Map<Integer, Long> own = bySession.computeIfAbsent(key.session, unused -> new HashMap<>());
     own.merge(node, bytes, (old, more) -> old + more == 0 ? null : old + more);
     if (own.isEmpty()) {
       bySession.remove(key.session);

@@ -88,10 +88,11 @@ public final class Quorums {
 
   /** What a signer commits to, so that no forged placement can give its vote another meaning. */
   public List<Integer> signedPlacement() {
-    List<Integer> numbers = new ArrayList<>(members);
-    if (leaver >= 0) {
-      numbers.add(members.get(leaver));
+    if (leaver < 0) {
+      return members;
     }
+    List<Integer> numbers = new ArrayList<>(members);
+    numbers.add(members.get(leaver));
     return numbers;
   }
 

@@ -123,7 +123,8 @@ public final class VerifiedStore {
 
   /** Whether a device is a member, and no damage could hide its removal. */
   public boolean isSurelyMember(Hash space, PublicKey device) {
-    return !isAccessDamaged(space) && access(space).isMember(device);
+    Rights known = rightsOf(space);
+    return known.whole && known.access.isMember(device);
   }
 
   /** Throws {@link Refused} unless it {@link #isSurelyMember}. */

@@ -1,6 +1,6 @@
 package org.blindrelay.server;
 
-import java.util.TreeSet;
+import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.reconcile.Loop;
@@ -8,8 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The timers of all of a {@link Reactor}'s loops. Thread-safe. */
 final class Alarms {
+  private static final long NEVER = Long.MAX_VALUE / 2;
+
   private final Runnable onEarlier;
-  private final TreeSet<Alarm> pending = new TreeSet<>();
+
+  /** Most alarms are cancelled. They stay until they come first, or are half of all. */
+  private final PriorityQueue<Alarm> pending = new PriorityQueue<>();
+
+  private int cancelled;
   private long lastNumber;
 
   /** {@code onEarlier} runs when an alarm is set that is due before all others. */
@@ -30,7 +36,7 @@ final class Alarms {
     boolean first;
     synchronized (pending) {
       alarm = new Alarm(at, ++lastNumber, loop, task);
-      first = pending.isEmpty() || at < pending.first().at;
+      first = at < firstDue();
       pending.add(alarm);
     }
     if (first) {
@@ -42,7 +48,7 @@ final class Alarms {
   /** How long until the next is due. */
   long waitMillis() {
     synchronized (pending) {
-      return pending.isEmpty() ? Integer.MAX_VALUE : pending.first().at - nowMillis();
+      return Math.min(Integer.MAX_VALUE, firstDue() - nowMillis());
     }
   }
 
@@ -56,16 +62,31 @@ final class Alarms {
 
   private @Nullable Alarm takeDue(long now) {
     synchronized (pending) {
-      return pending.isEmpty() || pending.first().at > now ? null : pending.pollFirst();
+      Alarm due = firstDue() > now ? null : pending.remove();
+      if (due != null) {
+        due.rung = true;
+      }
+      return due;
     }
+  }
+
+  private long firstDue() {
+    Alarm first;
+    while ((first = pending.peek()) != null && first.task == null) {
+      pending.remove();
+      cancelled--;
+    }
+    return first == null ? NEVER : first.at;
   }
 
   private final class Alarm implements Loop.Timer, Runnable, Comparable<Alarm> {
     private final long at;
     private final long number;
     private final Executor loop;
-    private final Runnable task;
-    private boolean cancelled;
+    private boolean rung;
+
+    /** Null once it is cancelled. It may have rung by then, and be waiting in its loop's queue. */
+    private @Nullable Runnable task;
 
     Alarm(long at, long number, Executor loop, Runnable task) {
       this.at = at;
@@ -76,15 +97,19 @@ final class Alarms {
 
     @Override
     public void cancel() {
-      cancelled = true; // It may have rung, and be waiting in its loop's queue.
       synchronized (pending) {
-        pending.remove(this);
+        cancelled += rung || task == null ? 0 : 1;
+        task = null;
+        if (cancelled > pending.size() / 2) {
+          pending.removeIf(alarm -> alarm.task == null);
+          cancelled = 0;
+        }
       }
     }
 
     @Override
     public void run() {
-      if (!cancelled) {
+      if (task != null) {
         task.run();
       }
     }

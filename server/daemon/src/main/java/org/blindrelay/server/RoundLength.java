@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How long a node's rounds last: a share of what its devices wait for a round trip anyway.
- * Near devices are therefore not delayed, and far ones hardly notice. A node that is full is slow
- * to shake hands, so its devices count as far.
+ * How long a node's rounds last: a share of what its devices wait for a round trip anyway. Near
+ * devices are therefore not delayed, and far ones hardly notice. A node that is full is slow to
+ * shake hands, so its devices count as far.
  *
  * <p>A few devices have nobody to share a packet or an fsync with, and wait for nothing. The rate
  * of frames would not show that, since one device can send many.

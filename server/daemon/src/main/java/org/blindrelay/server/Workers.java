@@ -169,8 +169,9 @@ final class Workers {
       Runnable call;
       synchronized (lock) {
         long now = System.nanoTime();
-        atRest = all.stream().allMatch(worker -> worker.restsSince(now, LOOK_EVERY));
+        atRest = true;
         for (Worker worker : all) {
+          atRest &= worker.restsSince(now, LOOK_EVERY);
           if (now - worker.sinceNanos > STUCK_NANOS) {
             worker.setActive(false);
           }

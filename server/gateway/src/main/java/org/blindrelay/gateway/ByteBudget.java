@@ -139,7 +139,8 @@ final class ByteBudget {
     IntPredicate repliesWait = node -> node != self && replies.at(node) >= REPLY_WINDOW_BYTES;
     try {
       if (request.hasPut()) {
-        return lacksQuorum(request.getPut().getSpace(), uploadsWait);
+        return uploads.total() >= UPLOAD_WINDOW_BYTES
+            && lacksQuorum(request.getPut().getSpace(), uploadsWait);
       } else if (request.hasRead()) {
         return replies.total() >= REPLY_WINDOW_BYTES
             && request.getRead().getAsksList().stream()

@@ -14,8 +14,8 @@ final class Heartbeats {
   private static final int SLOWEST_MILLIS = 1000;
 
   /**
-   * An online device that starts a sync turns to its other link after 40 ms of silence, or
-   * three round trips. A busy node adds up to two rounds to this, which slow its handshakes too.
+   * An online device that starts a sync turns to its other link after 40 ms of silence, or three
+   * round trips. A busy node adds up to two rounds to this, which slow its handshakes too.
    */
   private static final int WAKING_MILLIS = 15;
 

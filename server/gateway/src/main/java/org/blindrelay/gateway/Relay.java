@@ -1,21 +1,21 @@
 package org.blindrelay.gateway;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.host.Measure;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.Wire;
-import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Pulse;
+import org.blindrelay.wire.Read;
 import org.blindrelay.wire.Release;
 import org.jspecify.annotations.Nullable;
 
@@ -24,19 +24,19 @@ import org.jspecify.annotations.Nullable;
  * push, and asks a read's third replicas when the first two will not do.
  */
 final class Relay {
-  private static final int MAX_RELEASED_SPACES = 8;
+  private static final int MAX_RELEASED_BYTES = 8 * Hash.BYTES;
 
   private record OpenRead(ReadFanOut fanOut, Loop.Timer hedge) {}
 
   private final Gateway gateway;
   private final Consumer<Frame.Builder> device;
   private final Awaited awaited = new Awaited();
-  private final Set<Integer> asked = new TreeSet<>();
-  private final Set<Integer> pushing = new TreeSet<>();
+  private final BitSet asked = new BitSet();
+  private final BitSet pushing = new BitSet();
   private final Map<Long, OpenRead> reads = new LinkedHashMap<>();
 
-  /** By node, the spaces on which the device may hold a lease. */
-  private final Map<Integer, Set<Hash>> leased = new TreeMap<>();
+  /** By node, the ids of the spaces on which the device may hold a lease, if they are few. */
+  private final Map<Integer, Encoder> leased = new LinkedHashMap<>();
 
   private @Nullable Frame lastRelease;
   private boolean busy;
@@ -94,23 +94,12 @@ final class Relay {
       return;
     }
     Frame any = routes.values().iterator().next();
-    if (any.getRead().getLeaseMs() > 0) {
-      routes.forEach(this::noteLease);
-    }
-    if (any.getRead().getWatch()) {
-      pushing.addAll(routes.keySet());
-    }
-    asked.addAll(routes.keySet());
     awaited.sent(any.getRequest(), routes.keySet(), hasSpare);
     long now = gateway.loop.nowMillis();
-    routes.keySet().forEach(node -> gateway.replyTimes.sent(node, any, now));
-    Set<Integer> failed = new TreeSet<>();
+    List<Integer> failed = new ArrayList<>();
     routes.forEach(
         (node, share) -> {
-          Frame fitted = gateway.room.fit(node, share);
-          if (!gateway.room.isBehind(node, fitted) && gateway.nodes.send(node, fitted)) {
-            gateway.room.sent(node, fitted);
-          } else {
+          if (!forward(node, share, now)) {
             failed.add(node);
           }
         });
@@ -124,12 +113,27 @@ final class Relay {
     failed.forEach(this::lost);
   }
 
-  private void noteLease(int node, Frame request) {
-    Set<Hash> spaces = leased.computeIfAbsent(node, unused -> new LinkedHashSet<>());
-    for (Ask ask : request.getRead().getAsksList()) {
-      if (spaces.size() < MAX_RELEASED_SPACES) {
-        spaces.add(Wire.hash(ask.getSpace()));
-      }
+  private boolean forward(int node, Frame request, long now) {
+    asked.set(node);
+    if (request.getRead().getLeaseMs() > 0) {
+      noteLease(node, request.getRead());
+    }
+    if (request.getRead().getWatch()) {
+      pushing.set(node);
+    }
+    gateway.replyTimes.sent(node, request, now);
+    Frame fitted = gateway.room.fit(node, request);
+    boolean sent = !gateway.room.isBehind(node, fitted) && gateway.nodes.send(node, fitted);
+    if (sent) {
+      gateway.room.sent(node, fitted);
+    }
+    return sent;
+  }
+
+  private void noteLease(int node, Read read) {
+    Encoder spaces = leased.computeIfAbsent(node, unused -> new Encoder(MAX_RELEASED_BYTES));
+    for (int i = 0; i < read.getAsksCount() && spaces.size() < MAX_RELEASED_BYTES; i++) {
+      spaces.raw(read.getAsks(i).getSpace().toByteArray());
     }
   }
 
@@ -138,7 +142,8 @@ final class Relay {
     leased.forEach(
         (node, spaces) -> {
           Release.Builder release = request.getRelease().toBuilder();
-          release.setSpaces(Wire.bytes(spaces.size() < MAX_RELEASED_SPACES ? spaces : Set.of()));
+          boolean areFew = spaces.size() < MAX_RELEASED_BYTES;
+          release.setSpaces(areFew ? Wire.bytes(spaces.toBytes()) : ByteString.EMPTY);
           gateway.nodes.send(node, request.toBuilder().setRelease(release).build());
         });
     leased.clear();
@@ -171,7 +176,8 @@ final class Relay {
 
   /** Requests to the node may have been lost. */
   void lost(int node) {
-    if (asked.remove(node)) {
+    if (asked.get(node)) {
+      asked.clear(node);
       device.accept(Frame.newBuilder().setPulse(Pulse.newBuilder().addUnreachable(node)));
       awaited.lost(node);
       new ArrayList<>(reads.values()).forEach(read -> forward(read.fanOut.lost(node), false));
@@ -181,14 +187,16 @@ final class Relay {
 
   /** Finds out if a node that was asked has gone silent. */
   void watch() {
-    asked.forEach(gateway.nodes::watch);
+    for (int node = asked.nextSetBit(0); node >= 0; node = asked.nextSetBit(node + 1)) {
+      gateway.nodes.watch(node);
+    }
   }
 
   /** The device has gone. Its leases stay until they expire: it may be about to complete. */
   void close(Frame unwatch) {
     keepsPlace = false;
     awaitNothing();
-    pushing.forEach(node -> gateway.nodes.send(node, unwatch));
+    pushing.stream().forEach(node -> gateway.nodes.send(node, unwatch));
   }
 
   /** Says whether the device takes a place although it may be waiting for no reply. */

@@ -1,5 +1,6 @@
 package org.blindrelay.gateway;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.blindrelay.reconcile.Reply;
@@ -104,13 +105,14 @@ final class ReplyTimes {
   double medianMillis(long now) {
     if (now >= medianUntil) {
       medianUntil = now + MEDIAN_EVERY_MILLIS;
-      double[] sorted =
-          nodes.values().stream()
-              .mapToDouble(node -> node.replyMillis(now))
-              .filter(millis -> millis >= 0)
-              .sorted()
-              .toArray();
-      medianMillis = sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+      double[] known = new double[nodes.size()];
+      int count = 0;
+      for (Node node : nodes.values()) {
+        known[count] = node.replyMillis(now);
+        count += known[count] >= 0 ? 1 : 0;
+      }
+      Arrays.sort(known, 0, count);
+      medianMillis = count == 0 ? 0 : known[(count - 1) / 2];
     }
     return medianMillis;
   }

@@ -1,9 +1,9 @@
 package org.blindrelay.node;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
@@ -59,7 +59,7 @@ final class Peers {
   private final BiConsumer<Integer, Frame> received;
   private final BiConsumer<Integer, Reply> replied;
   private final IntConsumer lost;
-  private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final Map<Integer, Peer> peers = new HashMap<>();
 
   /** Since when each suspect has been one. */
   private final Map<Integer, Long> suspectSince = new ConcurrentHashMap<>();

@@ -1,7 +1,7 @@
 package org.blindrelay.node;
 
+import java.util.HashSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.PeerProbe;
@@ -28,8 +28,10 @@ final class PingProbe implements PeerProbe {
     loop.execute(
         () -> {
           long since = loop.nowMillis();
-          long quietSince =
-              unheard(nodes, since).stream().mapToLong(peers::heardAt).min().orElse(since);
+          long quietSince = since;
+          for (int node : nodes) {
+            quietSince = node == self ? quietSince : Math.min(quietSince, peers.heardAt(node));
+          }
           loop.after(
               Math.max(quietSince + QUIET_MILLIS, since) - since,
               () -> ping(unheard(nodes, since), since, silent));
@@ -46,8 +48,12 @@ final class PingProbe implements PeerProbe {
   }
 
   private Set<Integer> unheard(Set<Integer> nodes, long since) {
-    Set<Integer> unheard = new TreeSet<>(nodes);
-    unheard.removeIf(node -> node == self || peers.heardAt(node) >= since);
+    Set<Integer> unheard = new HashSet<>();
+    for (int node : nodes) {
+      if (node != self && peers.heardAt(node) < since) {
+        unheard.add(node);
+      }
+    }
     return unheard;
   }
 }

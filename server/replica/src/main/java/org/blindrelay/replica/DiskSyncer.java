@@ -1,7 +1,6 @@
 package org.blindrelay.replica;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.Engine;
@@ -69,7 +68,7 @@ final class DiskSyncer {
     engine.sync();
     recentMillis[oldest] = busyMillis();
     oldest = (oldest + 1) % recentMillis.length;
-    usualMillis = Arrays.stream(recentMillis).min().orElseThrow();
+    usualMillis = Math.min(recentMillis[0], Math.min(recentMillis[1], recentMillis[2]));
     busySinceMillis = IDLE;
     done.forEach(Runnable::run);
   }

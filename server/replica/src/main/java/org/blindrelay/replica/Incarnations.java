@@ -4,6 +4,7 @@ import static org.blindrelay.format.ClusterMap.REPLICAS;
 import static org.blindrelay.reconcile.Quorums.NEWCOMER;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -108,10 +109,16 @@ final class Incarnations {
     return List.copyOf(known);
   }
 
+  List<Long> numbers() {
+    return numbers(known);
+  }
+
   static List<Long> numbers(List<Incarnation> incarnations) {
-    List<Long> numbers = new ArrayList<>();
-    incarnations.forEach(one -> numbers.add(one.getNumber()));
-    return numbers;
+    Long[] numbers = new Long[incarnations.size()];
+    for (int slot = 0; slot < numbers.length; slot++) {
+      numbers[slot] = incarnations.get(slot).getNumber();
+    }
+    return Arrays.asList(numbers);
   }
 
   long own() {

@@ -307,7 +307,7 @@ final class Replica {
 
   /** The numbers to put in a receipt or an answer. Read them after the data is durable. */
   List<Long> incarnations() {
-    return fencing.withoutFenced(Incarnations.numbers(incarnations.known()));
+    return fencing.withoutFenced(incarnations.numbers());
   }
 
   /** Fetches what the peers have of a space, ahead of background work. */

@@ -32,7 +32,7 @@ final class ReplicaManager {
 
   private final Shard shard;
   private final Set<Integer> partitions = new TreeSet<>();
-  private final Map<Integer, Replica> replicas = new TreeMap<>();
+  private final Map<Integer, Replica> replicas = new HashMap<>();
   private final Map<Integer, Leftover> leftovers = new TreeMap<>();
   private final Set<Integer> erasing = new HashSet<>();
   private final Map<Integer, Long> calledOffAt = new HashMap<>();

@@ -2,9 +2,9 @@ package org.blindrelay.replica;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import org.blindrelay.reconcile.Loop;
 
 /**
@@ -36,7 +36,7 @@ final class StandbyPushes {
   private void probe() {
     List<Held> held = gathered;
     gathered = new ArrayList<>();
-    Set<Integer> nodes = new TreeSet<>();
+    Set<Integer> nodes = new HashSet<>();
     held.forEach(push -> nodes.addAll(push.firstPath));
     peers.probe(
         nodes,

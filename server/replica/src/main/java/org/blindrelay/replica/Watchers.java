@@ -63,6 +63,7 @@ final class Watchers {
     final Set<Hash> spaces = new LinkedHashSet<>();
     DeviceReplies reply;
     Loop.@Nullable Timer expiry;
+    long expiresAt;
     boolean takesBatches;
     Set<Integer> firstPath = Set.of();
     long spotCheckAt = Long.MIN_VALUE;
@@ -109,10 +110,10 @@ final class Watchers {
     watcher.reply = reply;
     watcher.firstPath = firstPath;
     watcher.takesBatches = request.getRead().getQuorumOnly();
-    if (watcher.expiry != null) {
-      watcher.expiry.cancel();
+    watcher.expiresAt = loop.nowMillis() + EXPIRY_MILLIS;
+    if (watcher.expiry == null) {
+      expire(connection, watcher);
     }
-    watcher.expiry = loop.after(EXPIRY_MILLIS, () -> remove(connection));
     spaces.forEach(
         (space, pushes) -> {
           if (!pushes && watcher.spaces.remove(space)) {
@@ -123,6 +124,15 @@ final class Watchers {
             bySpace.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(watcher);
           }
         });
+  }
+
+  private void expire(Connection connection, Watcher watcher) {
+    long left = watcher.expiresAt - loop.nowMillis();
+    if (left > 0) {
+      watcher.expiry = loop.after(left, () -> expire(connection, watcher));
+    } else {
+      remove(connection);
+    }
   }
 
   void unwatch(Frame request) {
