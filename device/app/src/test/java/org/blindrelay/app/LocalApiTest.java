@@ -42,6 +42,15 @@ class LocalApiTest {
   }
 
   @Test
+  void aValueThatTheCallerHasIsNotSentAgain() {
+    String log = "/v1/spaces/aurora/documents/log";
+    String change = api.ok("PUT", log, "{'n': 1}").get("change").getAsString();
+    assertThat(api.ok("GET", log + "?have=" + change, "").get("value").isJsonNull()).isTrue();
+    api.ok("PUT", log, "{'n': 2}");
+    assertThat(api.ok("GET", log + "?have=" + change, "").get("value")).hasToString("{\"n\":2}");
+  }
+
+  @Test
   void aDocumentKeepsAnyNameAndEveryDigit() {
     String path = DOCS + "a%2Fb%20+%C3%A5%3F";
     api.ok("PUT", path, "{'n': 12345678901234567890.10, 'gone': null}");

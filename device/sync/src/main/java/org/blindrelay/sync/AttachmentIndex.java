@@ -162,8 +162,16 @@ public final class AttachmentIndex {
   }
 
   public boolean hasAny(State state) {
+    return hasAny(key(state.tag));
+  }
+
+  public boolean hasAny(Hash space) {
+    return hasAny(key(BY_DOCUMENT).id(space));
+  }
+
+  private boolean hasAny(Encoder prefix) {
     List<byte[]> found = new ArrayList<>();
-    engine().scan(PRIVATE, key(state.tag).toBytes(), (key, value) -> !found.add(key));
+    engine().scan(PRIVATE, prefix.toBytes(), (key, value) -> !found.add(key));
     return !found.isEmpty();
   }
 

@@ -35,7 +35,7 @@ final class DocumentRoutes {
   /** One version of a document: {@code heads} names exactly the value and conflicts beside it. */
   private record View(
       String name,
-      JsonObject value,
+      @Nullable JsonObject value,
       List<Hash> heads,
       DocumentStatus status,
       List<Conflict> conflicts,
@@ -77,16 +77,18 @@ final class DocumentRoutes {
 
   /** It holds the device's lock throughout, so that no change lands between two of its reads. */
   private View view(Call call) {
-    Fields asked = call.parameters("seen", "text", "from", "to", "item");
+    Fields asked = call.parameters("seen", "text", "from", "to", "item", "have");
     return targets.device().core().transact(() -> viewOf(targets.existing(call), asked));
   }
 
   private static View viewOf(Document document, Fields asked) {
     SignOff.State state = document.signOffs().state();
+    List<Hash> heads = document.heads();
+    boolean isKnown = asked.value("have").isPresent() && ids(asked, "have").equals(heads);
     return new View(
         document.name(),
-        document.read(),
-        document.heads(),
+        isKnown ? null : document.read(),
+        heads,
         document.status(),
         document.conflicts(),
         document.attachments(),
@@ -109,12 +111,12 @@ final class DocumentRoutes {
     if (asked.value("item").isEmpty()) {
       return null;
     }
-    OptionalInt index = document.followItem(seen(asked), asked.requiredText("item"));
+    OptionalInt index = document.followItem(ids(asked, "seen"), asked.requiredText("item"));
     return index.isPresent() ? index.getAsInt() : null;
   }
 
-  private static List<Hash> seen(Fields asked) {
-    return Targets.changes(List.of(asked.requiredText("seen").split(",", -1)));
+  private static List<Hash> ids(Fields asked, String key) {
+    return Targets.changes(List.of(asked.requiredText(key).split(",", -1)));
   }
 
   /** Where a selection in a text of an earlier version is now, if that is asked and can be told. */
@@ -123,7 +125,7 @@ final class DocumentRoutes {
         && (asked.value("seen").isEmpty() || asked.value("item").isPresent())) {
       return null;
     }
-    List<Hash> seen = seen(asked);
+    List<Hash> seen = ids(asked, "seen");
     String text = asked.requiredText("text");
     asked.required("from");
     int from = asked.number("from", 0, 999_999_999, 0);

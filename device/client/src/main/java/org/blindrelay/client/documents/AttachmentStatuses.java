@@ -1,6 +1,7 @@
 package org.blindrelay.client.documents;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.DocumentStatus;
@@ -17,9 +18,9 @@ final class AttachmentStatuses {
   private final DocumentStatus ofText;
   private boolean holdsUnsaved;
 
-  AttachmentStatuses(AttachmentIndex index, Address address, LogView view, DocumentStatus ofText) {
+  AttachmentStatuses(AttachmentIndex index, List<AttachmentIndex.Row> rows, LogView view, DocumentStatus ofText) {
     this.ofText = ofText;
-    for (AttachmentIndex.Row row : index.rows(address.space(), address.topic())) {
+    for (AttachmentIndex.Row row : rows) {
       long position = index.position(row);
       if (position != 0
           && position <= view.end()

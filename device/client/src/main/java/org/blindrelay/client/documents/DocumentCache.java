@@ -1,5 +1,8 @@
 package org.blindrelay.client.documents;
 
+import java.lang.ref.SoftReference;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Function;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.SnapshotException;
@@ -13,6 +16,9 @@ final class DocumentCache {
 
   private final DocumentSource.Shared shared;
   private final SizedCache<Address, LoadedDocument> loaded = new SizedCache<>(MAX_BYTES);
+
+  /** The last document that was dropped for its size alone, until the heap has need of its room. */
+  private final Map<Address, SoftReference<LoadedDocument>> spare = new HashMap<>();
 
   DocumentCache(DocumentSource.Shared shared) {
     this.shared = shared;
@@ -58,7 +64,7 @@ final class DocumentCache {
   }
 
   void discardSnapshot(Address address, SnapshotException problem) {
-    loaded.remove(address);
+    forget(address);
     if (problem.getCause() instanceof StoreException diskFailure) {
       throw diskFailure;
     }
@@ -68,6 +74,7 @@ final class DocumentCache {
 
   void forget(Address address) {
     loaded.remove(address);
+    spare.remove(address);
   }
 
   boolean has(Address address) {
@@ -76,6 +83,7 @@ final class DocumentCache {
 
   void clear() {
     loaded.clear();
+    spare.clear();
   }
 
   /** An action may make the document grow, by an edit or by reading more of its snapshot. */
@@ -106,7 +114,13 @@ final class DocumentCache {
   /** A document is out of the cache while it changes, so a failure leaves nothing half done. */
   private @Nullable LoadedDocument take(Address address) {
     LoadedDocument document = loaded.remove(address);
-    loaded.trim();
+    SoftReference<LoadedDocument> kept = spare.remove(address);
+    document = kept == null ? document : kept.get();
+    loaded.trim(
+        (other, large) -> {
+          spare.clear();
+          spare.put(other, new SoftReference<>(large));
+        });
     return document == null || document.deservesAnotherTry() ? null : document;
   }
 

@@ -12,6 +12,7 @@ import org.blindrelay.client.internal.Keyring;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.ChangeSummary;
@@ -149,6 +150,22 @@ final class DocumentSource {
   /** Whatever is merged while a record is damaged gets a version of its own, and is redone. */
   byte[] accessVersion() {
     return isAccessDamaged() ? new byte[1] : shared.keyring().accessVersion(address.space());
+  }
+
+  /**
+   * Whether the access records leave all its bundles as they were written. A state that was merged
+   * with nothing held is then still right, under whatever records that was.
+   */
+  boolean isUntouchedByAccess() {
+    boolean[] untouched = {true};
+    visit(
+        0,
+        (bundle, slice) ->
+            untouched[0] =
+                slice == null
+                    ? store().holds(bundle)
+                    : !isHeld(slice) && slice.header().version() != FormatVersion.V0_1);
+    return untouched[0];
   }
 
   boolean isAccessDamaged() {

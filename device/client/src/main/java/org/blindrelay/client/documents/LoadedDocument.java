@@ -181,7 +181,9 @@ final class LoadedDocument {
   boolean advance(long maxWork) {
     if (!Arrays.equals(accessVersion, source.accessVersion())) {
       accessVersion = source.accessVersion();
-      restart();
+      if (replay.hasHeld() || !source.isUntouchedByAccess()) {
+        restart();
+      }
     }
     boolean done = catchUp(maxWork);
     while (replay.isSpoiled()) {

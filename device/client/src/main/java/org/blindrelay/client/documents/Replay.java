@@ -165,6 +165,11 @@ public final class Replay {
     return Collections.unmodifiableSet(held);
   }
 
+  /** Whether any change was given to it as held. */
+  boolean hasHeld() {
+    return !held.isEmpty() || !heldTips().isEmpty();
+  }
+
   boolean isSpoiled() {
     return spoiled;
   }

@@ -3,6 +3,7 @@ package org.blindrelay.client.documents;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A least-recently-used cache bounded in bytes. It keeps its newest entry, however large. */
@@ -29,9 +30,12 @@ public final class SizedCache<K, V> {
     bytes += size;
   }
 
-  /** Drops the newest entry too, if it is past the bound. */
-  public void trim() {
-    makeRoom(0);
+  /** Drops the newest entry too, if it is past the bound and so the only one. */
+  public void trim(BiConsumer<K, V> dropped) {
+    if (bytes > maxBytes) {
+      entries.forEach((key, entry) -> dropped.accept(key, entry.value));
+      clear();
+    }
   }
 
   private void makeRoom(long size) {

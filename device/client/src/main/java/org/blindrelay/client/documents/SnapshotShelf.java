@@ -65,7 +65,7 @@ final class SnapshotShelf {
   }
 
   /**
-   * Returns null if there is none of this version, or if other bundles may be held now than were
+   * Returns null if there is none of this version, or if other bundles of the document may be held now than were
    * then.
    */
   @Nullable Saved load() {
@@ -74,16 +74,24 @@ final class SnapshotShelf {
       return null;
     }
     Decoder in = new Decoder(row);
-    in.hashes();
-    if (!Arrays.equals(in.bytes(), source.accessVersion())) {
-      return null;
-    }
+    List<Hash> sections = in.hashes();
+    boolean isOutdated = !Arrays.equals(in.bytes(), source.accessVersion());
+    int rest = row.length - in.remaining();
     byte[] root = in.bytes();
-    if (root.length == 0 || root[0] != Snapshot.VERSION) {
+    if (root.length == 0
+        || root[0] != Snapshot.VERSION
+        || (isOutdated && (use == Use.AUDITING || !source.isUntouchedByAccess()))) {
       return null;
     }
     Document merged = Document.load(root, this::section, source::isName);
     Replay replay = Replay.decode(in, use == Use.OUTLINE ? merged.outline() : merged, source.keys);
+    if (isOutdated && replay.hasHeld()) {
+      return null;
+    } else if (isOutdated && engine.hasRoom()) {
+      Encoder renewed = new Encoder().ids(sections).bytes(source.accessVersion());
+      renewed.raw(Arrays.copyOfRange(row, rest, row.length));
+      engine.write(Batch.recomputable().put(PRIVATE, rootKey(), renewed.toBytes()));
+    }
     if (use != Use.AUDITING) {
       replay.withoutHeldTips();
     }

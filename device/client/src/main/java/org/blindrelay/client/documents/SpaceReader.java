@@ -35,10 +35,12 @@ import org.blindrelay.merge.Past;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.store.Batch;
 import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
+import org.blindrelay.sync.AttachmentIndex;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which of a space's documents may have changed, and what they show. Needs the lock. */
@@ -92,6 +94,11 @@ public final class SpaceReader {
   private final DocumentSource.Shared shared;
   private final Hash space;
 
+  /** The view in which the space was last searched for any attachment, and the result. */
+  private @Nullable LogView searchedIn;
+
+  private boolean hasAttachments;
+
   public SpaceReader(Documents documents, Hash space) {
     documents.checkNotEditing();
     this.documents = documents;
@@ -110,6 +117,12 @@ public final class SpaceReader {
    */
   public static Encoder indexesKey() {
     return new Encoder().u8('q').u8('i');
+  }
+
+  /** Whether a write stores an edit that was made on this device. */
+  public static boolean isOwnEdit(Batch batch) {
+    return batch.writes().stream()
+        .anyMatch(write -> write.value() != null && Rows.OPEN_PAGE.isKindOf(write.key()));
   }
 
   public static boolean isCatalogKey(byte[] key) {
@@ -400,9 +413,14 @@ public final class SpaceReader {
   }
 
   AttachmentStatuses statuses(Topic document, LogView view) {
+    AttachmentIndex index = shared.outbox().attachments();
+    if (!view.equals(searchedIn)) {
+      searchedIn = view;
+      hasAttachments = index.hasAny(space);
+    }
     return new AttachmentStatuses(
-        shared.outbox().attachments(),
-        new Address(space, document),
+        index,
+        hasAttachments ? index.rows(space, document) : List.of(),
         view,
         statusOfText(document, view));
   }

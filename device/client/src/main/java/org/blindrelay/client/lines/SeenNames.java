@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.blindrelay.client.documents.ScratchFile;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.merge.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * times as large as the one before and at most half full. The file holds only salted hashes.
  */
 final class SeenNames implements Closeable {
-  private static final int NAMES_IN_HEAP = 8192;
+  private static final long HEAP_BYTES = Math.min(16 << 20, Footprint.LIMIT / 16);
+  private static final int ENTRY_BYTES = 112;
   private static final long FIRST_TABLE_SLOTS = 1 << 18;
 
   /** 128 bits of a hash, and a line's number, which is 0 in an empty slot. */
@@ -32,13 +34,23 @@ final class SeenNames implements Closeable {
   private @Nullable RandomAccessFile file;
   private long lastTableSlots;
   private long room;
+  private long heapLeft;
+
+  SeenNames() {
+    this(HEAP_BYTES);
+  }
+
+  SeenNames(long heapBytes) {
+    heapLeft = heapBytes;
+  }
 
   /** Returns the name's earlier line. If it has none, this records the given one, and returns 0. */
   long putIfAbsent(String name, long line) throws IOException {
     Long earlier = inHeap.get(name);
     if (earlier != null) {
       return earlier;
-    } else if (inHeap.size() < NAMES_IN_HEAP) {
+    } else if (heapLeft > 0) {
+      heapLeft -= ENTRY_BYTES + 2L * name.length();
       inHeap.put(name, line);
       return 0;
     }

@@ -14,6 +14,8 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.sync.SyncActivity;
 import org.blindrelay.transport.Daemons;
+import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.store.Batch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,7 @@ final class Notifier {
   }
 
   private final Catalogs catalogs;
+  private final Pacing pacing = new Pacing();
   private final SyncActivity syncs;
   private final List<Interest<?>> interests = new CopyOnWriteArrayList<>();
   private final AtomicBoolean tellingDue = new AtomicBoolean();
@@ -70,7 +73,7 @@ final class Notifier {
     worker.setKeepAliveTime(1, TimeUnit.SECONDS);
     worker.allowCoreThreadTimeOut(true);
     worker.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    core.observeWrites(batch -> written());
+    core.observeWrites(this::written);
     syncs.observeEnds(
         moved -> {
           tellSoon();
@@ -98,8 +101,11 @@ final class Notifier {
     worker.shutdown();
   }
 
-  private void written() {
+  private void written(Batch batch) {
     if (!Thread.currentThread().equals(asking) && !syncs.isMoving()) {
+      if (SpaceReader.isOwnEdit(batch)) {
+        pacing.written(System.nanoTime());
+      }
       tellSoon();
     }
   }
@@ -110,9 +116,16 @@ final class Notifier {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The task reports nothing.
   private void tellAll() {
+    long wait = pacing.nanosToWait(System.nanoTime());
+    if (wait > 0) {
+      worker.schedule(this::tellAll, wait, TimeUnit.NANOSECONDS);
+      return;
+    }
     tellingDue.set(false);
     interests.forEach(this::tell);
+    pacing.told();
   }
 
   private <T> void tell(Interest<T> interest) {
@@ -135,6 +148,7 @@ final class Notifier {
 
   private <T> Optional<T> ask(Interest<T> interest) {
     asking = Thread.currentThread();
+    long start = System.nanoTime();
     try {
       return catalogs.answerUnless(
           () -> syncs.isMoving() || !interests.contains(interest),
@@ -145,6 +159,7 @@ final class Notifier {
           });
     } finally {
       asking = null;
+      pacing.asked(System.nanoTime() - start);
     }
   }
 

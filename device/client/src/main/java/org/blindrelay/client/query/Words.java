@@ -78,9 +78,17 @@ final class Words {
   }
 
   private static int[] fold(String text) {
-    if (text.chars().allMatch(c -> c < 0x80)) {
-      return text.toLowerCase(Locale.ROOT).chars().toArray();
+    int[] ascii = new int[text.length()];
+    for (int i = 0; i < ascii.length; i++) {
+      if (text.charAt(i) >= 0x80) {
+        return foldAny(text);
+      }
+      ascii[i] = Character.toLowerCase(text.charAt(i));
     }
+    return ascii;
+  }
+
+  private static int[] foldAny(String text) {
     StringBuilder bare = new StringBuilder();
     Normalizer.normalize(text, Normalizer.Form.NFKD)
         .codePoints()

@@ -94,6 +94,29 @@ class LoadingTest {
   }
 
   @Test
+  void aRemovalReplaysOnlyTheDocumentsInWhichItHoldsEdits() {
+    Tablet.join(office, "leaver");
+    author.count(1500);
+    reader.pullFrom(author);
+    reader.report().read();
+    Tablet closed = reader.backup();
+    office.admin.remove(office.space, "leaver");
+
+    for (Tablet tablet : List.of(reader, closed)) {
+      long before = tablet.core.documents().changesDecrypted();
+      office.carry(office.admin, tablet.core);
+      assertThat(tablet.report().json()).isEqualTo("{\"n\":1500}");
+      assertThat(tablet.core.documents().changesDecrypted()).isEqualTo(before);
+    }
+    office.admin.remove(office.space, "author");
+    closed.restart();
+    for (Tablet tablet : List.of(reader, closed)) {
+      office.carry(office.admin, tablet.core);
+      assertThat(tablet.report().exists()).isFalse();
+    }
+  }
+
+  @Test
   void aDamagedLocalSnapshotGivesWayToTheHistory() {
     author.count(1500);
     reader.pullFrom(author);

@@ -13,7 +13,7 @@ class SeenNamesTest {
   void itAnswersAsAMapDoesWellPastItsFirstTable() throws IOException {
     Random random = new Random(1);
     Map<String, Long> model = new HashMap<>();
-    try (SeenNames names = new SeenNames()) {
+    try (SeenNames names = new SeenNames(1 << 20)) {
       for (long line = 1; line <= 300_000; line++) {
         String name = "report-" + random.nextInt(300_000);
         assertThat(names.putIfAbsent(name, line)).isEqualTo(model.getOrDefault(name, 0L));

@@ -2,12 +2,17 @@
 import { call } from './api.js';
 import { formOf, loadForms } from './forms.js';
 
-const PAUSE_MS = 200;
+const MIN_PAUSE_MS = 200;
+const MAX_PAUSE_MS = 1000;
+/** A long report's check is a lot of work, so it waits for a longer pause. */
+const PAUSE_PER_COST = 8;
 
 /** Returns what to call after each change. It calls back once `editor.problems` are new. */
 export function checker(editor, onChecked) {
   let [checked, timer, isAsking] = [null, undefined, false];
+  let pause = MIN_PAUSE_MS;
   async function check() {
+    const start = performance.now();
     isAsking = true;
     checked = String(editor.versionShown);
     try {
@@ -19,11 +24,12 @@ export function checker(editor, onChecked) {
       // The page says elsewhere that the form or the app is missing, and a sign-off checks again.
     }
     isAsking = false;
+    pause = Math.min(Math.max(PAUSE_PER_COST * (performance.now() - start), MIN_PAUSE_MS), MAX_PAUSE_MS);
     onChecked();
   }
   return () => {
     clearTimeout(timer);
     const isNew = editor.versionShown && checked !== String(editor.versionShown);
-    if (isNew && !isAsking && editor.value.$form) timer = setTimeout(check, PAUSE_MS);
+    if (isNew && !isAsking && editor.value.$form) timer = setTimeout(check, pause);
   };
 }

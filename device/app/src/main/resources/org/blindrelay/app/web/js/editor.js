@@ -94,6 +94,8 @@ export class Editor extends EventTarget {
   #isUndoing = false;
   /** Whether `value` is an earlier page's draft, which may lack its last keystrokes. */
   #isResuming = false;
+  /** Whether only patches lie between `value` and the last that the device gave. */
+  #isExact = false;
   #stale = false;
   #reading = false;
 
@@ -263,6 +265,7 @@ export class Editor extends EventTarget {
 
   /** Gives up what the device has refused. */
   discard() {
+    this.#isExact = false;
     this.steps = new Steps();
     this.outbox.discard();
   }
@@ -358,6 +361,7 @@ export class Editor extends EventTarget {
   }
 
   #add(write, replaced) {
+    this.#isExact &&= Boolean(write.edit?.patch) && write.base === this.#base;
     this.#edits++;
     this.status = 'on_device';
     // First, so that the draft has the write before the device does.
@@ -432,14 +436,16 @@ export class Editor extends EventTarget {
     const { seen } = this.#base;
     const stored = selection && this.get(selection.pointer);
     const asked = row ? { item: row } : {};
+    const have = this.#isExact && this.#asides.size === 0 && { have: seen };
     if (typeof stored === 'string' && selection.text === asInField(stored)) {
       const [from, to] = [selection.from, selection.to].map((at) => fromField(stored, at));
       Object.assign(asked, { text: selection.pointer, from, to });
     }
-    if (seen.length === 0 || Object.keys(asked).length === 0) return plain();
-    const query = new URLSearchParams({ seen, ...asked });
+    if (seen.length === 0 || (Object.keys(asked).length === 0 && !have)) return plain();
+    const query = new URLSearchParams({ ...(Object.keys(asked).length > 0 && { seen }), ...asked, ...have });
     // The report must show even if that earlier version can no longer be had.
-    return call('GET', `${this.path()}?${query}`).catch(plain);
+    const answer = await call('GET', `${this.path()}?${query}`).catch(plain);
+    return { ...answer, value: answer.value ?? this.value };
   }
 
   #take(answer, selection, row) {
@@ -447,6 +453,7 @@ export class Editor extends EventTarget {
     this.movedSelection = answer.selection ? { ...selection, from, to } : null;
     if (!(answer instanceof Error)) {
       const { value, conflicts, held, warnings, status } = answer;
+      const isNew = value !== this.value;
       const attachments = answer.attachments.map((name) => [name, answer.attachment_ids[name]]);
       Object.assign(this, { value, conflicts, attachments, held, warnings, status });
       const { sign_off: signOff, sign_offs: signOffs, may_sign: maySign } = answer;
@@ -455,12 +462,14 @@ export class Editor extends EventTarget {
       this.#asides.clear();
       this.#isUndoing = false;
       this.isKeepingRow = false;
-      this.movedRow = row ? (answer.index ?? null) : undefined;
+      this.#isExact = true;
+      this.movedRow = row && isNew ? (answer.index ?? null) : undefined;
       this.loaded = true;
       this.#isResuming = false;
       this.absence = null;
     } else if (answer.code !== 'unreachable') {
       this.absence = answer;
+      this.#isExact = false;
       this.conflicts = answer.state?.conflicts ?? [];
       this.held = answer.state?.held ?? [];
     }
