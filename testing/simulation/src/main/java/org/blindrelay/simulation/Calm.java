@@ -47,6 +47,7 @@ final class Calm {
   private final Set<Ledger.Entry> lostNotices = new LinkedHashSet<>();
   private final List<String> troubles = new ArrayList<>();
   private final Map<Edits.Place, Shown> values = new HashMap<>();
+  private final Map<Edits.Place, String> signOffs = new HashMap<>();
   private boolean hasAdmitted;
 
   Calm(World world) {
@@ -231,6 +232,7 @@ final class Calm {
 
   private boolean isSettled(List<Ledger.Entry> survivors) {
     values.clear();
+    signOffs.clear();
     survivors.stream()
         .filter(entry -> !isOnAServer(entry))
         .forEach(entry -> troubles.add("no server has " + entry.name()));
@@ -265,10 +267,25 @@ final class Calm {
           troubles.add(run.tablet() + " shows " + value + ", not " + values.get(place));
         } else {
           readAttachments(run, Reader.open(run, place));
+          compareSignOffs(run, place);
         }
       }
     }
+    if (run.tablet().feedCopy.isInUse()) {
+      run.tablet().feedCopy.followAndCheck(run);
+    }
     done.run();
+  }
+
+  private void compareSignOffs(Tablet.Run run, Edits.Place place) {
+    try {
+      String own = SignOffClaims.summary(Reader.open(run, place));
+      if (!own.equals(signOffs.computeIfAbsent(place, unused -> own))) {
+        troubles.add(run.tablet() + " has the sign-offs " + own + ", not " + signOffs.get(place));
+      }
+    } catch (BlindrelayException e) {
+      troubles.add(run.tablet() + ": " + e.getMessage());
+    }
   }
 
   private void readAttachments(Tablet.Run run, Document document) {

@@ -15,13 +15,36 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.wire.Put;
+import org.jspecify.annotations.Nullable;
 
 /** The administrator's removals, demotions and admissions, and which edits each must keep. */
 final class CrewChanges {
   private final World world;
 
+  private final boolean byRoster;
+
   CrewChanges(World world) {
+    this(world, false);
+  }
+
+  CrewChanges(World world, boolean byRoster) {
     this.world = world;
+    this.byRoster = byRoster;
+  }
+
+  void grant(Tablet.Run admin, Hash space, Tablet member) {
+    setRole(admin, space, member, Role.WRITER);
+    world.note("grant", member + " in " + space.brief());
+  }
+
+  private void setRole(Tablet.Run admin, Hash space, Tablet member, @Nullable Role role) {
+    if (byRoster) {
+      Rosters.set(admin, space, member, role);
+    } else if (role == null) {
+      admin.core.remove(space, member.name);
+    } else {
+      admin.core.grant(space, Map.of(member.name, role));
+    }
   }
 
   /** A removal keeps all that the remover shows. */
@@ -33,7 +56,7 @@ final class CrewChanges {
       }
     }
     world.edits.removed(space, member.id, shown);
-    admin.core.remove(space, member.name);
+    setRole(admin, space, member, null);
     world.note("removal", member + " from " + space.brief());
   }
 
@@ -44,7 +67,7 @@ final class CrewChanges {
       world.edits.within(world.ledger.acked()).forEach(edit -> acked.add(edit.mark()));
     }
     world.edits.removed(space, member.id, acked);
-    admin.core.grant(space, Map.of(member.name, Role.READER));
+    setRole(admin, space, member, Role.READER);
     world.note("demotion", member + " in " + space.brief());
   }
 

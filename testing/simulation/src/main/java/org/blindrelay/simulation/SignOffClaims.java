@@ -5,7 +5,9 @@ import java.util.List;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.client.internal.Approvals;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.store.StoreException;
@@ -13,6 +15,26 @@ import org.blindrelay.store.StoreException;
 /** Signs documents off with their value's digest as the reason, which any reader can then check. */
 final class SignOffClaims {
   private SignOffClaims() {}
+
+  static void appointOrWithdraw(Tablet.Run admin, Hash space, Tablet member) {
+    boolean appoints =
+        admin.core.transact(
+            () -> !admin.core.keyring().approvals().appointed(space).contains(member.id));
+    admin.core.run(() -> Approvals.set(admin.core.workspace(), space, member.name, appoints));
+    admin.tablet().world.note(appoints ? "approver appointed" : "approver withdrawn", member);
+  }
+
+  /** What members with the same items must agree on. */
+  static String summary(Document document) {
+    return document.exists()
+        ? document.signOffs().state()
+            + " "
+            + document.signOffs().list().stream()
+                .map(each -> each.id().brief() + " " + each.withdrawn() + " " + each.replaced())
+                .sorted()
+                .toList()
+        : "";
+  }
 
   static void sign(Tablet.Run run, Document document) {
     if (document.signOffs().maySign()

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.query.Queries;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
@@ -53,6 +54,7 @@ final class Tablet {
   /** Whether it has room for only a few attachments. */
   boolean hasSmallBudget;
 
+  final FeedCopy feedCopy = new FeedCopy();
   private Image image;
   private Run run;
 
@@ -121,6 +123,7 @@ final class Tablet {
     private final TaskLoop user;
     @Nullable Uplink subscription;
     @Nullable BackgroundRun background;
+    private @Nullable Queries queries;
     boolean syncing;
     int acksBeforeLastRead;
     long lastReadAt;
@@ -146,6 +149,13 @@ final class Tablet {
 
     Tablet tablet() {
       return Tablet.this;
+    }
+
+    Queries queries() {
+      if (queries == null) {
+        queries = new Queries(core);
+      }
+      return queries;
     }
 
     /** Does something as the application would, on its own thread. */

@@ -32,6 +32,8 @@ final class Workload {
   private final double removalShare;
   private final double subscriberShare;
   private final double backgroundShare;
+  private final double feedShare;
+  private final double approverShare;
   private int bursts;
 
   Consumer<Tablet.Run> alsoAtEachVisit = run -> {};
@@ -39,13 +41,15 @@ final class Workload {
   Workload(World world) {
     this.world = world;
     this.dice = world.scheduler;
-    this.crewChanges = new CrewChanges(world);
     this.peerShare = dice.pick(List.of(0.0, 0.1, 0.3));
     this.attachmentShare = dice.pick(List.of(0.0, 0.05, 0.2));
     this.subscriberShare = dice.pick(List.of(0.0, 0.0, 0.3));
     this.backgroundShare = dice.pick(List.of(0.0, 0.0, 0.0, 0.3));
     this.bursts = dice.chance(0.05) ? 1 : 0;
     this.removalShare = dice.pick(List.of(0.0, 0.5, 0.9));
+    this.crewChanges = new CrewChanges(world, dice.chance(0.3));
+    this.feedShare = dice.pick(List.of(0.0, 0.0, 0.3));
+    this.approverShare = dice.pick(List.of(0.0, 0.6));
   }
 
   void start() {
@@ -96,6 +100,9 @@ final class Workload {
       attempt(run, () -> burst(run, dice.pick(places)));
     }
     attempt(run, () -> alsoAtEachVisit.accept(run));
+    if (dice.chance(feedShare)) {
+      run.tablet().feedCopy.followAndCheck(run);
+    }
     Tablet shipmate = dice.pick(world.tablets);
     if (dice.chance(peerShare) && !shipmate.id.equals(run.tablet().id)) {
       new Meeting(run).dial(shipmate);
@@ -133,8 +140,7 @@ final class Workload {
     Tablet other = dice.pick(inspectors());
     if (!run.core.transact(() -> run.core.verifiedStore().access(space).isMember(other.id))) {
       if (!world.edits.wasRemoved(space, other.id)) {
-        run.core.grant(space, Map.of(other.name, Role.WRITER));
-        world.note("grant", other + " in " + space.brief());
+        crewChanges.grant(run, space, other);
       }
     } else if (dice.chance(removalShare)) {
       switch (dice.between(0, 3)) {
@@ -146,6 +152,9 @@ final class Workload {
     }
     if (dice.chance(0.5)) {
       crewChanges.admitAll(run, space);
+    }
+    if (dice.chance(approverShare)) {
+      SignOffClaims.appointOrWithdraw(run, space, dice.pick(inspectors()));
     }
   }
 

@@ -1,5 +1,11 @@
 package org.blindrelay.chaos.load;
 
+import java.util.ArrayList;
+import java.util.Set;
+import org.blindrelay.client.People;
+import org.blindrelay.client.Roster;
+import org.blindrelay.client.RosterPlan;
+import org.blindrelay.chaos.record.Event.Viewed;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +38,7 @@ final class Office {
   private final Reports reports;
   private final Map<Seat, Role> roles = new HashMap<>();
   private final AtomicInteger reportCount;
+  private int guestChanges;
 
   Office(Tablet admin, Reports reports) {
     this.admin = admin;
@@ -124,12 +131,45 @@ final class Office {
   private void setRole(Seat seat, @Nullable Role role) {
     Space space = admin.device().space(seat.space);
     long at = record.now();
-    if (role != null) {
+    if (Homes.GUESTS.contains(seat.device) && guestChanges++ % 2 == 0) {
+      applyRoster(seat, role);
+    } else if (role != null) {
       space.add(seat.device, role);
     } else {
       space.remove(seat.device);
     }
     recordAccess(at, seat, role);
+  }
+
+  /** States every guest's roles. That must change this seat, and no other. */
+  private void applyRoster(Seat changed, @Nullable Role role) {
+    List<Roster.Row> rows = new ArrayList<>();
+    for (String guest : Homes.GUESTS) {
+      rows.add(Roster.device(personOf(guest), guest));
+      for (String space : SPACES) {
+        Seat seat = new Seat(space, guest);
+        Role wanted = seat.equals(changed) ? role : roles.get(seat);
+        if (wanted != null) {
+          rows.add(Roster.member(personOf(guest), wanted + " of " + space));
+          rows.add(Roster.teamRole(wanted + " of " + space, space, wanted));
+        }
+      }
+    }
+    Roster roster = new Roster(rows);
+    People people = admin.device().organization().people();
+    List<String> wrong = new ArrayList<>();
+    for (RosterPlan.Step step : people.apply(roster, people.plan(roster).code()).plan().steps()) {
+      if (Set.of(RosterPlan.Kind.GRANT, RosterPlan.Kind.REMOVE).contains(step.kind())
+          && !new Seat(step.space(), step.device()).equals(changed)) {
+        wrong.add("it did " + step);
+      }
+    }
+    people.plan(roster).steps().forEach(step -> wrong.add("it left out " + step));
+    record.add(new Viewed(record.now(), admin.name, changed.space, "roster", wrong));
+  }
+
+  static String personOf(String guest) {
+    return "owner of " + guest;
   }
 
   private void recordAccess(long at, Seat seat, @Nullable Role role) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.chaos.load.Reports.Copy;
 import org.blindrelay.chaos.record.Event.Viewed;
+import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.Changes;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentChange;
@@ -28,7 +29,9 @@ final class Views {
 
   private final String spaceName;
   private final Map<String, String> fed = new HashMap<>();
+  private final Map<String, String> fedByAll = new HashMap<>();
   private @Nullable String token;
+  private @Nullable String tokenOfAll;
 
   Views(String spaceName) {
     this.spaceName = spaceName;
@@ -36,6 +39,7 @@ final class Views {
 
   void compare(Tablet tablet, Space space, int reportCount) {
     follow(space);
+    followAll(tablet.device().allSpaces(), space);
     Map<String, String> queried = query(space);
     Map<String, String> actual = new HashMap<>();
     for (int number = 0; number < reportCount; number++) {
@@ -44,7 +48,7 @@ final class Views {
         actual.put(document.name(), brief(document.status(), document.read()));
       }
     }
-    Map.of("change feed", fed, "query", queried)
+    Map.of("change feed", fed, "feed of all spaces", fedByAll, "query", queried)
         .forEach(
             (view, shown) ->
                 tablet.record.add(
@@ -72,6 +76,29 @@ final class Views {
         }
       }
     } while (page.more());
+  }
+
+  /** It takes values from the feed itself. A wrongly named author spoils a document's entry. */
+  private void followAll(AllSpaces all, Space space) {
+    AllSpaces.Updates page;
+    do {
+      page = all.changes(tokenOfAll, PAGE);
+      tokenOfAll = page.token();
+      if (page.restarted()) {
+        fedByAll.clear();
+      }
+      for (AllSpaces.Update each : page.documents()) {
+        if (each.spaceId().equals(space.id())) {
+          Object value = each.authors().stream().allMatch(Views::isRight) ? each.value() : each;
+          fedByAll.compute(
+              each.name(), (name, old) -> value == null ? null : brief(each.status(), value));
+        }
+      }
+    } while (page.more());
+  }
+
+  private static boolean isRight(AllSpaces.Author author) {
+    return author.person() == null || author.person().equals(Office.personOf(author.name()));
   }
 
   private static Map<String, String> query(Space space) {
