@@ -57,6 +57,33 @@ class SpreadsheetsTest {
             "[{\"action\":\"renew\",\"measured\":11.5,\"point\":\"007\"},{\"measured\":8,\"point\":\"Å2\"}]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-02-03", "2027/2/3", "03.02.2027", "3 Feb 2027", "03-FEB-2027"})
+  void aDateThatCanBeReadInOneWayIsTaken(String date) {
+    String file = "title,date\na," + date + "\nb,03/02/2027\nc,30.02.2027";
+    assertThat(documents(space.forms().get("thickness"), file, "title").refused()).isEqualTo(2);
+    assertThat(space.document("a").json()).contains("\"date\":\"2027-02-03\"");
+  }
+
+  @Test
+  void withoutAFormNoNumberOrHeadingIsMisread() {
+    String file = "IMO,hours,classed\n-,h,-\n1,3.5E+00,TRUE\n2,\"1,200\",\n3,1\u00a0200,\n4,1E5,";
+    assertThat(documents(null, file, "imo").problems())
+        .extracting(ImportResult.Problem::line)
+        .containsExactly(2L, 4L, 5L);
+    assertThat(space.document("1").json()).isEqualTo("{\"classed\":true,\"hours\":3.5,\"imo\":1}");
+    assertThat(space.document("4").json()).contains("\"1E5\"");
+    assertThat(documents(null, "imo,Hours\n1,4", "imo").problems().get(0).message())
+        .contains("'hours', not 'Hours'");
+  }
+
+  private CsvResult documents(Form form, String file, String key) {
+    return space
+        .spreadsheets()
+        .importDocuments(
+            form, new ByteArrayInputStream(file.getBytes(UTF_8)), CsvOptions.keyedBy(key));
+  }
+
   @Test
   void aCheckWritesNothingAndABadRowLosesNothing() {
     load("point,original,measured\na,12,11\nb,12,10\nc,12,9", BY_POINT);

@@ -6,7 +6,10 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -21,7 +24,21 @@ final class Cells {
   private static final Pattern FORMULA =
       Pattern.compile("'*+(?:[\\t\\r\\n]|[\\s\\p{Z}\\p{Cc}\\p{Cf}]*+[-=+@＝＋－＠])");
 
-  private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?");
+  private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?(E[-+][0-9]{2})?");
+
+  /** With thousands separators, as a spreadsheet shows it. Plain spaces are as in phone numbers. */
+  private static final Pattern GROUPED_NUMBER =
+      Pattern.compile(
+          "-?[1-9][0-9]{0,2}(([,\\u00a0\\u202f][0-9]{3})++([.,][0-9]+)?|(\\.[0-9]{3})++,[0-9]+)");
+
+  /** Those that can be read in one way only. With slashes, either day or month may come first. */
+  private static final DateTimeFormatter DATES =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .appendPattern("[uuuu-M-d][uuuu/M/d][d.M.uuuu][d MMM uuuu][d-MMM-uuuu]")
+          .toFormatter(Locale.ENGLISH)
+          .withResolverStyle(ResolverStyle.STRICT);
+
   private static final Pattern LOOSE_NUMBER =
       Pattern.compile("[-+]?[0-9]{0,100}\\.?[0-9]{1,100}([eE][-+]?[0-9]{1,2})?");
   private static final Pattern MAYBE_THOUSANDS =
@@ -45,15 +62,20 @@ final class Cells {
     return cell.startsWith("'") && FORMULA.matcher(cell).lookingAt() ? cell.substring(1) : cell;
   }
 
-  /** Without a form, plain digits are a number, unless the place holds text now. */
+  /** Without a form, a number or a truth value is one, unless the place holds text now. */
   static JsonElement readUntyped(String cell, @Nullable JsonElement present, char separator) {
     if (present instanceof JsonPrimitive old && !old.isString()) {
       return old.isBoolean() ? truth(cell) : number(cell, separator);
     }
-    boolean isNumber = NUMBER.matcher(separator == ',' ? cell : cell.replace(',', '.')).matches();
-    return isNumber && !(present instanceof JsonPrimitive)
-        ? number(cell, separator)
-        : new JsonPrimitive(unguard(cell));
+    if (present instanceof JsonPrimitive) {
+      return new JsonPrimitive(unguard(cell));
+    } else if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
+      return truth(cell);
+    }
+    boolean isNumber =
+        NUMBER.matcher(separator == ',' ? cell : cell.replace(',', '.')).matches()
+            || GROUPED_NUMBER.matcher(cell).matches();
+    return isNumber ? number(cell, separator) : new JsonPrimitive(unguard(cell));
   }
 
   static JsonElement read(String cell, Form.Field field, char separator) {
@@ -90,7 +112,7 @@ final class Cells {
 
   private static JsonElement date(String cell) {
     try {
-      return new JsonPrimitive(LocalDate.parse(cell).toString());
+      return new JsonPrimitive(LocalDate.parse(cell, DATES).toString());
     } catch (DateTimeParseException e) {
       throw new FormatException("is not a date such as 2027-01-31; format the column so", e);
     }

@@ -36,6 +36,7 @@ final class RowImport {
   /** {@code path} is empty for a column with no heading. */
   private record Column(String heading, List<String> path, @Nullable Field field) {}
 
+  private final String key;
   private final Sheet sheet;
   private final List<Field> fields;
   private final List<Column> columns;
@@ -51,7 +52,8 @@ final class RowImport {
   /** With no {@code fields} there is no form, and any heading is taken as it is. */
   RowImport(InputStream in, String key, List<Field> fields) {
     this.fields = fields;
-    List<String> keyPath = column(Sheet.tidy(key)).path;
+    this.key = Sheet.tidy(key);
+    List<String> keyPath = column(this.key).path;
     check(!keyPath.isEmpty(), "name the key column, whose cells tell the rows apart");
     String text = Sheet.decode(in);
     check(text.indexOf('\0') < 0, "the file is not UTF-8 text; save it as \"CSV UTF-8\"");
@@ -92,7 +94,7 @@ final class RowImport {
     Field field = null;
     for (String step : steps) {
       field = named(step, candidates);
-      path.add(field == null ? step : field.key());
+      path.add(field != null ? field.key() : step.equalsIgnoreCase(key) ? key : step);
       candidates = field != null && field.kind() == Kind.SECTION ? field.fields() : List.of();
     }
     return new Column(heading, path, field);
@@ -151,6 +153,7 @@ final class RowImport {
       check(
           !TOTAL.matcher(key).matches(),
           "it looks like a total; remove it, or give it another key");
+      check(!key.matches("\\p{Pd}"), "its key is only a dash, so it may be a row of units");
       Long first = lineOfKey.putIfAbsent(key, line);
       check(first == null, "line " + first + " has the same key; keep one");
       action.accept(key, cells);
@@ -173,12 +176,25 @@ final class RowImport {
           i < columns.size() && !columns.get(i).path.isEmpty(),
           "it has a cell under no heading; quote cells that hold the separator");
       Column column = columns.get(i);
+      checkSpelling(start, column);
       JsonElement present = at(row, column.path);
       if (!column.heading.equals(Index.NAME) && !Sheet.tidy(Cells.write(present)).equals(cell)) {
         set(row, column, value(column, cell, present));
       }
     }
     return row;
+  }
+
+  /** With no form to go by, a heading in another case would make a second field. */
+  private static void checkSpelling(JsonObject stored, Column column) {
+    String name = column.path.get(0);
+    if (column.field == null && !stored.has(name)) {
+      for (String other : stored.keySet()) {
+        check(
+            !other.equalsIgnoreCase(name),
+            "it is stored with '" + other + "', not '" + name + "'; rename the column");
+      }
+    }
   }
 
   private JsonElement value(Column column, String cell, @Nullable JsonElement present) {

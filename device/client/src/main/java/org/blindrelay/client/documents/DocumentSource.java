@@ -41,6 +41,7 @@ final class DocumentSource {
   final Shared shared;
   final Address address;
   final DocumentKeys keys;
+  private @Nullable String knownName;
 
   DocumentSource(Shared shared, Address address) {
     this.shared = shared;
@@ -215,6 +216,10 @@ final class DocumentSource {
   }
 
   boolean isName(String name) {
-    return DocumentNames.isOf(address.topic(), name, shared.keyring().topics(address.space()));
+    if (!name.equals(knownName)
+        && DocumentNames.isOf(address.topic(), name, shared.keyring().topics(address.space()))) {
+      knownName = name;
+    }
+    return name.equals(knownName);
   }
 }

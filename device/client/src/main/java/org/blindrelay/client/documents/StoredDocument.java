@@ -714,6 +714,11 @@ final class StoredDocument implements Document {
         });
   }
 
+  /** Drops it from memory. Needs the lock. */
+  void unload() {
+    documents.cache.forget(address());
+  }
+
   private Address address() {
     if (address != null) {
       return address;

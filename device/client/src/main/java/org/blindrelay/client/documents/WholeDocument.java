@@ -157,6 +157,10 @@ public final class WholeDocument implements AutoCloseable {
       throw new Untouched("document '" + document.name() + "' was edited meanwhile; try again");
     }
     core.documents().committer.together(space, () -> commit(edits));
+    if (isNew()) {
+      // Imported by the thousand, they would push out what is in use, and burden the collector.
+      document.unload();
+    }
   }
 
   private void commit(List<Consumer<Transaction>> edits) {

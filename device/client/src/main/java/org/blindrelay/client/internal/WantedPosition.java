@@ -3,6 +3,9 @@ package org.blindrelay.client.internal;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
+import java.text.Normalizer;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +23,8 @@ import org.blindrelay.format.PublicKey;
 final class WantedPosition {
   /** Starts what stands in a fact for the id of a space that is yet to be founded. */
   private static final String UNFOUNDED = "+";
+
+  private static final Pattern SIGNS = Pattern.compile("[\\p{P}\\p{Z}]");
 
   final Map<Fact, String> facts = new HashMap<>();
 
@@ -48,6 +53,32 @@ final class WantedPosition {
     roster.rows().forEach(this::take);
     requests.values().removeIf(request -> entry(request.keys().id()).revoked());
     present.forEach(this::keepOwner);
+    warnOfSlips(roster);
+  }
+
+  /** A name that is spelt in two ways makes two teams, people or spaces, and so loses roles. */
+  private void warnOfSlips(Roster roster) {
+    Map<String, String> spellings = new HashMap<>();
+    spacesByName.keySet().forEach(name -> spellings.put("space " + bare(name), name));
+    for (Roster.Row row : roster.rows()) {
+      compareSpelling("person", row.person(), spellings);
+      compareSpelling("team", row.team(), spellings);
+    }
+    newSpaces.forEach(name -> compareSpelling("space", name, spellings));
+  }
+
+  private void compareSpelling(String kind, String name, Map<String, String> spellings) {
+    String other = name.isEmpty() ? null : spellings.putIfAbsent(kind + " " + bare(name), name);
+    if (other != null && !other.equals(name)) {
+      warnings.add(
+          ("The " + kind + " '" + name + "' is not the " + kind + " '" + other + "'.")
+              + " If they are one, spell them alike.");
+    }
+  }
+
+  private static String bare(String name) {
+    String folded = Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+    return SIGNS.matcher(folded).replaceAll("");
   }
 
   static String unfounded(String name) {

@@ -32,8 +32,7 @@ import org.jspecify.annotations.Nullable;
  * the device's lock. Memory follows the longest line.
  */
 public final class Importer {
-  /** Documents' ids are random, so a commit rewrites about as many pages whatever its size. */
-  private static final int BATCH_DOCUMENTS = 1024;
+  private static final int BATCH_DOCUMENTS = 256;
 
   /** Of the heap, which a batch's lines take, and the values that they replace. */
   private static final long BATCH_BYTES = Math.min(16 << 20, Footprint.LIMIT / 4);

@@ -99,7 +99,10 @@ class LoadingTest {
     author.count(1500);
     reader.pullFrom(author);
     reader.report().read();
-    Tablet closed = reader.backup();
+    Tablet closed = Tablet.join(office, "closed");
+    closed.pullFrom(author);
+    closed.report().read();
+    closed.restart();
     office.admin.remove(office.space, "leaver");
 
     for (Tablet tablet : List.of(reader, closed)) {

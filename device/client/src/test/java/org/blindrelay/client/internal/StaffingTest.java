@@ -51,6 +51,17 @@ class StaffingTest {
   }
 
   @Test
+  void aPlanWarnsOfANameThatIsSpeltInTwoWays() {
+    admin.createSpace("aurora");
+    assertThat(
+            plan(admin, Roster.member("Ida", "NORTH."), Roster.teamRole("north", "Aurora", Role.WRITER))
+                .warnings())
+        .containsExactly(
+            "The team 'north' is not the team 'NORTH.'. If they are one, spell them alike.",
+            "The space 'Aurora' is not the space 'aurora'. If they are one, spell them alike.");
+  }
+
+  @Test
   void afterAnyRunOfRostersEachSpaceHasWhatTheLastOneSays() {
     Random random = new Random(38);
     for (int i = 0; i < 8; i++) {
