@@ -38,7 +38,8 @@ final class CrewChanges {
   }
 
   private void setRole(Tablet.Run admin, Hash space, Tablet member, @Nullable Role role) {
-    if (byRoster) {
+    // A restored administrator may not know the space, and a roster would found a namesake.
+    if (byRoster && Reader.isMember(admin, space)) {
       Rosters.set(admin, space, member, role);
     } else if (role == null) {
       admin.core.remove(space, member.name);

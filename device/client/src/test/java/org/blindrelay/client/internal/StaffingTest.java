@@ -52,7 +52,6 @@ class StaffingTest {
 
   @Test
   void aPlanWarnsOfANameThatIsSpeltInTwoWays() {
-    admin.createSpace("aurora");
     assertThat(
             plan(admin, Roster.member("Ida", "NORTH."), Roster.teamRole("north", "Aurora", Role.WRITER))
                 .warnings())
