@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.RosterPlan;
 import org.blindrelay.format.Hash;
-import org.blindrelay.access.Role;
 import org.blindrelay.simulation.machine.Violation;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,8 @@ final class Rosters {
     }
     World world = run.tablet().world;
     if (inspectors(world).stream()
-        .noneMatch(each -> each.id.equals(author.device()) && person(each).equals(author.person()))) {
+        .noneMatch(
+            each -> each.id.equals(author.device()) && person(each).equals(author.person()))) {
       throw new Violation("roster: " + run.tablet() + " names the wrong person in " + author);
     }
     world.note("person named", run.tablet());

@@ -24,7 +24,8 @@ final class Cells {
   private static final Pattern FORMULA =
       Pattern.compile("'*+(?:[\\t\\r\\n]|[\\s\\p{Z}\\p{Cc}\\p{Cf}]*+[-=+@＝＋－＠])");
 
-  private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?(E[-+][0-9]{2})?");
+  private static final Pattern NUMBER =
+      Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?(E[-+][0-9]{2})?");
 
   /** With thousands separators, as a spreadsheet shows it. Plain spaces are as in phone numbers. */
   private static final Pattern GROUPED_NUMBER =

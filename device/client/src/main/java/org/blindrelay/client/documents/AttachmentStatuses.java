@@ -18,7 +18,8 @@ final class AttachmentStatuses {
   private final DocumentStatus ofText;
   private boolean holdsUnsaved;
 
-  AttachmentStatuses(AttachmentIndex index, List<AttachmentIndex.Row> rows, LogView view, DocumentStatus ofText) {
+  AttachmentStatuses(
+      AttachmentIndex index, List<AttachmentIndex.Row> rows, LogView view, DocumentStatus ofText) {
     this.ofText = ofText;
     for (AttachmentIndex.Row row : rows) {
       long position = index.position(row);

@@ -166,7 +166,7 @@ final class DocumentSource {
                 slice == null
                     ? store().holds(bundle)
                     : !isHeld(slice) && slice.header().version() != FormatVersion.V0_1);
-    return untouched[0];
+    return untouched[0] && !isErased();
   }
 
   boolean isAccessDamaged() {

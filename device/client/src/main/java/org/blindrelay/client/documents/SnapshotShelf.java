@@ -65,8 +65,8 @@ final class SnapshotShelf {
   }
 
   /**
-   * Returns null if there is none of this version, or if other bundles of the document may be held now than were
-   * then.
+   * Returns null if there is none of this version, or if other bundles of the document may be held
+   * now than were then.
    */
   @Nullable Saved load() {
     byte[] row = engine.getUnlessDamaged(PRIVATE, rootKey());

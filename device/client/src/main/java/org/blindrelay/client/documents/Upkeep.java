@@ -123,7 +123,9 @@ final class Upkeep {
     engine.write(Batch.recomputable().delete(PRIVATE, Rows.DUE.key(document).toBytes()));
   }
 
-  /** A removal or an admission outdates every published snapshot in its space, and some local ones. */
+  /**
+   * A removal or an admission outdates every published snapshot in its space, and some local ones.
+   */
   private void noticeRemovals(Hash space) {
     byte[] key = Rows.ACCESS_VERSION.key(space).toBytes();
     byte[] version = shared.keyring().accessVersion(space);

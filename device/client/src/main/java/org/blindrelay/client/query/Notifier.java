@@ -9,13 +9,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.blindrelay.client.Listener;
 import org.blindrelay.client.Watch;
+import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.internal.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
 import org.blindrelay.sync.SyncActivity;
 import org.blindrelay.transport.Daemons;
-import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.store.Batch;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,9 +3,9 @@ package org.blindrelay.client.query;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Makes listeners wait for a pause in this device's own edits, in proportion to how long they last held the
- * device's lock. Indexing a long document would otherwise stand between every two keystrokes.
- * Thread-safe.
+ * Makes listeners wait for a pause in this device's own edits, in proportion to how long they last
+ * held the device's lock. Indexing a long document would otherwise stand between every two
+ * keystrokes. Thread-safe.
  */
 final class Pacing {
   private static final int PAUSE_PER_COST = 8;

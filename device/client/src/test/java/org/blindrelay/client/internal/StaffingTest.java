@@ -53,7 +53,10 @@ class StaffingTest {
   @Test
   void aPlanWarnsOfANameThatIsSpeltInTwoWays() {
     assertThat(
-            plan(admin, Roster.member("Ida", "NORTH."), Roster.teamRole("north", "Aurora", Role.WRITER))
+            plan(
+                    admin,
+                    Roster.member("Ida", "NORTH."),
+                    Roster.teamRole("north", "Aurora", Role.WRITER))
                 .warnings())
         .containsExactly(
             "The team 'north' is not the team 'NORTH.'. If they are one, spell them alike.",
