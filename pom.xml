@@ -22,6 +22,7 @@
     <module>core/reconcile</module>
     <module>core/transport</module>
     <module>server/host</module>
+    <module>server/store-s3</module>
     <module>server/gateway</module>
     <module>server/replica</module>
     <module>server/node</module>

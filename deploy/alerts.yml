@@ -63,6 +63,23 @@ groups:
         expr: blindrelay_scrub_age_seconds > 14 * 86400
         annotations:
           summary: Raise scrub_mib_per_second in node.json.
+      - alert: BucketFailing
+        expr: increase(blindrelay_cold_faults_total[10m]) > 0
+        for: 15m
+        annotations:
+          summary: A bucket is down, slow or full, so old photos may be late and stay on the disks. The node's log names it.
+      - alert: BucketLosesData
+        expr: increase(blindrelay_cold_bad_copies_total[1d]) > 0
+        annotations:
+          summary: A bucket has lost an object or returned wrong bytes. The scrub mends it from the other; ask the bucket's provider why.
+      - alert: BucketsMissing
+        expr: blindrelay_partitions_without_buckets > 0
+        annotations:
+          summary: The node cannot serve its old photos. Put 'cold' back in its node.json.
+      - alert: ColdScrubOverdue
+        expr: blindrelay_cold_scrub_age_seconds > 180 * 86400
+        annotations:
+          summary: Raise scrub_mib_per_second under 'cold' in node.json.
       - alert: SlowFsync
         expr: histogram_quantile(0.99, rate(blindrelay_fsync_seconds_bucket[10m])) > 0.25
         for: 15m

@@ -45,6 +45,12 @@ final class ChaosCommand implements Callable<Integer> {
   boolean outage;
 
   @Option(
+      names = "--cold",
+      description =
+          "Move attachments to two buckets at once, which go down, hang, fill, lie and lose all.")
+  boolean cold;
+
+  @Option(
       names = "--dir",
       paramLabel = "DIR",
       description =
@@ -75,7 +81,9 @@ final class ChaosCommand implements Callable<Integer> {
     requirePositive("--faults", faults);
     Path place = dir == null ? Files.createTempDirectory("blindrelay-chaos") : dir;
     Verdict verdict =
-        new Chaos(place, extras, Output::note).run(nodes, faults, seed.announce(), moves, outage);
+        new Chaos(place, extras, Output::note)
+            .withColdTier(cold)
+            .run(nodes, faults, seed.announce(), moves, outage);
     if (dir == null && verdict.violations() == 0) {
       Disk.deleteTree(place);
     } else {

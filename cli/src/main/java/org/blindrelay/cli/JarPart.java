@@ -12,7 +12,8 @@ enum JarPart {
   SERVER(
       "org/blindrelay/cli/(ServerCommand|BackupCommand|ClusterCommand|ClusterStatusText"
           + "|MembershipCommands|NodeTraining)[.$]",
-      "org/blindrelay/(host|gateway|replica|node|membership|store/rocksdb)/",
+      "org/blindrelay/(host|gateway|replica|node|membership|store/rocksdb|store/s3)/",
+      "software/amazon/|org/reactivestreams/|META-INF/services/software.amazon",
       "org/blindrelay/server/(?!(Disk|DiskFaults|Relays|SlowDisk)[.$])",
       "org/rocksdb/|librocksdbjni|org/apache/ratis/|ratis-|META-INF/services/org.apache.ratis"),
 

@@ -32,7 +32,7 @@ class GuidesTest {
     Harbour.stop(dir);
   }
 
-  private static String commandsOf(String guide) throws IOException {
+  static String commandsOf(String guide) throws IOException {
     return String.join("", blocksOf(guide));
   }
 

@@ -35,6 +35,8 @@ public enum Domain {
   ANSWER_WITH_RECEIPTS(37),
   NODE(40),
   MAP(41),
+  PACK(45),
+  BUCKETS(46),
   CONTROL(50),
   CALLSIGN(60),
   CONSIGNMENT(61),

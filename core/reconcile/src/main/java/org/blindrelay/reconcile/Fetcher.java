@@ -280,7 +280,7 @@ final class Fetcher {
     Want first = batch.get(0);
     Get.Builder get = Get.newBuilder().setSpace(Wire.bytes(space)).setRecheck(first.rechecked);
     if (first.isPart) {
-      get.setParts(Wire.bytes(ids));
+      get.setParts(Wire.bytes(ids)).setColdTier(intake.coldTierFor(space, ids));
     } else {
       get.setItems(Wire.bytes(ids)).setWithParts(intake.takesRidingParts());
     }
@@ -340,6 +340,12 @@ final class Fetcher {
   }
 
   private void take(Want want, Objects.Body body) {
+    if (want.isPart
+        && !body.getColdPack().isEmpty()
+        && intake.takesCold(space, want.id, Wire.hash(body.getColdPack()))) {
+      settle(want);
+      return;
+    }
     ByteString encoded = body.getEncoded();
     if (encoded.isEmpty() && !body.getDamaged()) {
       unknown.add(want.id);
@@ -370,6 +376,10 @@ final class Fetcher {
       }
       want.failure = String.valueOf(e.getMessage());
     }
+    settle(want);
+  }
+
+  private void settle(Want want) {
     want.settled = true;
     if (want.isPart) {
       openParts--;

@@ -100,6 +100,16 @@ public interface Intake {
     return giveUpOnPart(item, part);
   }
 
+  /** Names the buckets in which these parts may be left, if the source has them there. */
+  default ByteString coldTierFor(Hash space, List<Hash> parts) {
+    return ByteString.EMPTY;
+  }
+
+  /** Takes the source's word that a part is in a pack there, and returns whether it did. */
+  default boolean takesCold(Hash space, Hash part, Hash pack) {
+    return false;
+  }
+
   /** Whether items have moved in a log since it was made, so that its pulls must end. */
   default boolean isOutdated() {
     return false;

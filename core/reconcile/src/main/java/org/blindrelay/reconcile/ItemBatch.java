@@ -48,6 +48,7 @@ final class ItemBatch {
   private Objects.Builder frame = Objects.newBuilder();
   private boolean ofItems = true;
   private List<Integer> offsets = List.of();
+  private PartsElsewhere elsewhere = PartsElsewhere.NONE;
   private int frameBytes;
   private int totalBytes;
   private int trailingParts;
@@ -70,12 +71,14 @@ final class ItemBatch {
   }
 
   /** The reply to a Get. */
-  static List<Objects> get(VerifiedStore verifiedStore, Hash space, Get request) {
+  static List<Objects> get(
+      VerifiedStore verifiedStore, Hash space, Get request, PartsElsewhere elsewhere) {
     List<Hash> items = Wire.hashes(request.getItems());
     List<Hash> parts = Wire.hashes(request.getParts());
     check(items.size() + parts.size() <= MAX_IDS, "more than 512 objects were asked for at once");
     ItemBatch itemBatch =
         new ItemBatch(verifiedStore, space, request.getRecheck(), request.getWithParts());
+    itemBatch.elsewhere = elsewhere;
     itemBatch.ofItems = parts.isEmpty();
     itemBatch.offsets = request.getOffsetsList();
     int index = 0;
@@ -220,7 +223,7 @@ final class ItemBatch {
       space.markPartDamaged(id);
       return null;
     }
-    return body;
+    return body == null ? elsewhere.bytes(id) : body;
   }
 
   private void add(int index, Hash id, byte @Nullable [] encoded) {
@@ -235,6 +238,9 @@ final class ItemBatch {
     } else if (space.isDamaged(id)) {
       body.setDamaged(true).setGivenUp(space.isGivenUp(id));
       body.setAccess(space.knows(id) && space.isRecord(space.position(id)));
+    }
+    if (encoded == null) {
+      elsewhere.explain(id, body);
     }
     frame.addBodies(body);
   }

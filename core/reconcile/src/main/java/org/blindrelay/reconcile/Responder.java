@@ -71,13 +71,18 @@ public final class Responder {
 
   /** Replies to a request, or throws {@link Refused} or {@link FormatException}. */
   public void serve(Frame request, Consumer<Frame.Builder> reply) {
+    serve(request, PartsElsewhere.NONE, reply);
+  }
+
+  /** The same, for a store that does not have the bytes of all its parts. */
+  public void serve(Frame request, PartsElsewhere elsewhere, Consumer<Frame.Builder> reply) {
     Hash space = spaceOf(request);
     if (request.hasList()) {
       Listed listed = list(request.getList(), 0, new Budget(MAX_LISTED_IDS, Integer.MAX_VALUE));
       reply.accept(Frame.newBuilder().setListing(listed.listing));
       send(listed.stream, reply);
     } else if (request.hasGet()) {
-      get(space, request.getGet(), reply);
+      get(space, request.getGet(), elsewhere, reply);
     } else if (request.hasLocate()) {
       requireMember(space);
       SpaceStore stored = verifiedStore.store().space(space);
@@ -191,7 +196,8 @@ public final class Responder {
     return nodes;
   }
 
-  private void get(Hash space, Get request, Consumer<Frame.Builder> reply) {
+  private void get(
+      Hash space, Get request, PartsElsewhere elsewhere, Consumer<Frame.Builder> reply) {
     if (reader != null && !mayRead(space)) {
       // A removed device may have the records about it, and nothing else.
       Set<Hash> evidence = new HashSet<>(FormerMember.records(verifiedStore, space, reader));
@@ -199,7 +205,7 @@ public final class Responder {
         requireMember(space);
       }
     }
-    send(ItemBatch.get(verifiedStore, space, request), reply);
+    send(ItemBatch.get(verifiedStore, space, request, elsewhere), reply);
   }
 
   private void requireMember(Hash space) {

@@ -25,10 +25,14 @@ public final class PartUses {
 
   private final SpaceStore space;
   private final Engine engine;
+  private final ColdParts cold;
+  private final boolean isServers;
 
   public PartUses(Store store, Hash space) {
     this.space = store.space(space);
     this.engine = store.engine();
+    this.cold = new ColdParts(store, space);
+    this.isServers = store.isServers;
   }
 
   /** The ids of stored parts, sound or damaged, in order, from the first or after the given one. */
@@ -70,16 +74,25 @@ public final class PartUses {
     engine.write(batch);
   }
 
-  /** Deletes a part, sound or damaged, as if it had never been here. */
+  /**
+   * Deletes a part, sound or damaged, as if it had never been here. A bucket keeps its copy, which
+   * other replicas may need.
+   */
   public void drop(Hash part) {
     byte[] key = key(Row.PART, part);
     Batch batch = Batch.recomputable().delete(INDEX, key).delete(BODIES, key);
+    cold.forget(batch, part);
     space.writeSound(batch.delete(INDEX, key(Row.USE, part)), part, space.isDamaged(part));
   }
 
   /** Deletes one attachment's parts for good, wherever they are kept. */
   public void destroy(List<Hash> parts) {
-    parts.forEach(this::drop);
+    if (isServers) {
+      cold.condemn(parts);
+    }
+    for (int i = parts.size() - 1; i >= 0; i--) {
+      drop(parts.get(i)); // Children first, so that a crash leaves the rest within reach.
+    }
   }
 
   private byte[] key(Row row, Hash part) {

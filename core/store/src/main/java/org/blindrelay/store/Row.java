@@ -8,6 +8,8 @@ enum Row {
   SPACE('S'),
   /** A place in the feed, to the id of the space that last grew there. */
   FEED('F'),
+  /** A space's id and the id of a pack that is yet to be deleted from the cold tier. */
+  CONDEMNED('X'),
   /** A space's id and the id of an item or part to fetch again, to which of the two it is. */
   DAMAGED('D'),
   /**
@@ -30,6 +32,8 @@ enum Row {
   UNSORTED('W'),
   /** A part's id, to its children; in BODIES, to the part. */
   PART('P'),
+  /** A part's id, to the pack in the cold tier that has its bytes. */
+  COLD('K'),
   /**
    * A part's id, to when a server's scrub last saw that it was needed, or first that it was not.
    */

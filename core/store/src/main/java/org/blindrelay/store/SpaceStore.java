@@ -373,8 +373,8 @@ public final class SpaceStore {
   }
 
   /**
-   * A part's bytes, or null if it is unknown, or after marking it damaged. One that was marked is
-   * read again, and loses its mark if it is sound.
+   * A part's bytes, or null if it is unknown or cold, or after marking it damaged. One that was
+   * marked is read again, and loses its mark if it is sound.
    */
   public byte @Nullable [] part(Hash part) {
     byte[] body = number == 0 ? null : read(key(Row.PART, part));
@@ -388,7 +388,7 @@ public final class SpaceStore {
   }
 
   private byte @Nullable [] orMarkDamaged(byte @Nullable [] body, Hash part) {
-    if (body == null && holdsPart(part)) {
+    if (body == null && holdsPart(part) && new ColdParts(store, id).packOf(part) == null) {
       markPartDamaged(part);
       store.failedToRead(new Store.Damage(id, part, true));
     }
@@ -413,6 +413,9 @@ public final class SpaceStore {
           .forEach(child -> writeDamaged(numbered(new Batch()), child, kind));
     }
     Batch batch = numbered(new Batch());
+    if (store.hasColdParts()) {
+      new ColdParts(store, id).forget(batch, part.id());
+    }
     byte[] key = key(Row.PART, part.id());
     Encoder row = new Encoder().ids(part.children());
     batch.put(
@@ -534,7 +537,7 @@ public final class SpaceStore {
     return end.position();
   }
 
-  private Batch numbered(Batch batch) {
+  Batch numbered(Batch batch) {
     if (number == 0) {
       number = store.nextSpaceNumber(batch);
       putHead(batch);

@@ -28,6 +28,7 @@ public final class Store {
   private static final int MAX_CACHED_SPACES = 1024;
   private static final int TIDY_LAG_ENTRIES = 512;
   private static final int MAX_FAILED_READS = 1024;
+  private static final String COLD_PARTS = "cold parts";
   private static final String COUNTERS = "counters";
   private static final String FORGOTTEN = "forgotten spaces";
 
@@ -47,6 +48,9 @@ public final class Store {
   private int logsMended;
   private int spaceCount;
   private long feedEnd;
+
+  /** Null until it is first asked for. */
+  private @Nullable Boolean hasColdParts;
 
   /** Negative until it is first asked for. */
   private int damageCount;
@@ -124,6 +128,7 @@ public final class Store {
   /** Forgets everything that is cached in memory. */
   public void reload() {
     cache.clear();
+    hasColdParts = null;
     damageCount = -1;
     byte[] counters = meta(COUNTERS);
     Decoder in = new Decoder(counters == null ? new byte[2] : counters);
@@ -255,6 +260,21 @@ public final class Store {
   void countDamage(int change) {
     if (damageCount >= 0) {
       damageCount += change;
+    }
+  }
+
+  /** Whether any part here has ever had its bytes in a cold tier. */
+  public boolean hasColdParts() {
+    if (hasColdParts == null) {
+      hasColdParts = isServers && meta(COLD_PARTS) != null;
+    }
+    return hasColdParts;
+  }
+
+  void noteColdParts(Batch batch) {
+    if (!hasColdParts()) {
+      putMeta(batch, COLD_PARTS, new byte[0]);
+      hasColdParts = true;
     }
   }
 

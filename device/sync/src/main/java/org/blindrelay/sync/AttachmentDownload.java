@@ -35,8 +35,18 @@ final class AttachmentDownload {
   /** So many fit in one reply, whatever sizes their headers claim. */
   private static final int MAX_PARTS_PER_GET = 64;
 
+  private static final int ASK_AGAIN_MILLIS = 100;
+
+  /** Longer than a node waits for both its buckets. */
+  private static final int MAX_TRIES = 600;
+
   /** Hears how it goes. */
   interface Events {
+    /** Runs a task later, or returns false if its sources have no reason to keep it waiting. */
+    default boolean after(long millis, Runnable task) {
+      return false;
+    }
+
     void arrived(AttachmentHeader header);
 
     void failed(Job job);
@@ -68,7 +78,11 @@ final class AttachmentDownload {
     }
   }
 
-  private record Want(Job job, Source source, Hash part, boolean recheck) {
+  private record Want(Job job, Source source, Hash part, boolean recheck, int tries) {
+    Want(Job job, Source source, Hash part, boolean recheck) {
+      this(job, source, part, recheck, 0);
+    }
+
     int bytes() {
       return Math.min(job.row.bytes(), Part.MAX_BYTES);
     }
@@ -203,14 +217,32 @@ final class AttachmentDownload {
         settled(want.job);
       }
     }
+    List<Want> pending = new ArrayList<>();
     for (Objects.Body body : reply.getObjects().getBodiesList()) {
       check(body.getIndex() >= 0 && body.getIndex() < batch.size(), "an object was not asked for");
       Want want = batch.get(body.getIndex());
-      if (close(want)) {
+      if (body.getPending()
+          && want.tries < MAX_TRIES
+          && (!pending.isEmpty() || events.after(ASK_AGAIN_MILLIS, () -> askAgain(pending)))) {
+        pending.add(want);
+      } else if (close(want)) {
         take(want, body);
       }
     }
     pump();
+  }
+
+  /** Parts that a node is fetching from its cold tier keep their room in the window meanwhile. */
+  private void askAgain(List<Want> pending) {
+    List<Want> batch = new ArrayList<>();
+    for (Want want : pending) {
+      if (close(want)) {
+        batch.add(new Want(want.job, want.source, want.part, want.recheck, want.tries + 1));
+      }
+    }
+    if (!batch.isEmpty()) {
+      get(batch);
+    }
   }
 
   private boolean close(Want want) {

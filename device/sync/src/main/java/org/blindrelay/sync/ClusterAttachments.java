@@ -104,6 +104,12 @@ final class ClusterAttachments implements AttachmentDownload.Events {
   }
 
   @Override
+  public boolean after(long millis, Runnable task) {
+    round.after(millis, task);
+    return true;
+  }
+
+  @Override
   public void arrived(AttachmentHeader header) {
     round.tally.downloaded(header);
   }

@@ -14,8 +14,8 @@ import org.blindrelay.store.rocksdb.RocksEngine;
 final class Chores implements AutoCloseable {
   private static final int TICK_MILLIS = 500;
 
-  /** So that one compaction follows a whole scrub, and not each of its steps. */
-  private static final int QUIET_TICKS = 2 * 60 * 60;
+  /** Deletions that never pause still get their room back each day. */
+  private static final long MAX_PUT_OFF_TICKS = TimeUnit.DAYS.toMillis(1) / TICK_MILLIS;
 
   final UsageMeter usage;
   private final RocksEngine engine;
@@ -25,11 +25,16 @@ final class Chores implements AutoCloseable {
   private final Thread thread = new Thread(this::run, "chores");
   private long deleted;
 
-  /** An earlier run may have ended before its turn came. */
-  private int ticksToRelease = QUIET_TICKS;
+  /** So that one compaction follows a whole scrub or move, and not each of its steps. */
+  private final long quietTicks;
 
-  Chores(RocksEngine engine, NodeDirectory node, long capacityBytes) {
-    this.usage = new UsageMeter(engine, node.data(), capacityBytes);
+  private long ticksToRelease;
+  private long ticksPutOff;
+
+  Chores(RocksEngine engine, NodeDirectory node, NodeSettings settings) {
+    this.usage = new UsageMeter(engine, node.data(), settings.capacityBytes());
+    this.quietTicks = TimeUnit.SECONDS.toMillis(settings.compactAfterSeconds()) / TICK_MILLIS;
+    this.ticksToRelease = quietTicks; // An earlier run may have ended before its turn came.
     this.engine = engine;
     this.purger = new Purger(engine);
     this.request = new CheckpointRequest(node);
@@ -56,8 +61,11 @@ final class Chores implements AutoCloseable {
   private void releaseRoom() {
     if (engine.deletedBodies() != deleted) {
       deleted = engine.deletedBodies();
-      ticksToRelease = QUIET_TICKS;
-    } else if (ticksToRelease > 0 && --ticksToRelease == 0) {
+      ticksToRelease = quietTicks;
+    }
+    if (ticksToRelease > 0 && (--ticksToRelease == 0 || ++ticksPutOff > MAX_PUT_OFF_TICKS)) {
+      ticksToRelease = 0;
+      ticksPutOff = 0;
       Log.line("compacting the store, to free the room of deleted bodies");
       purger.releaseRoom();
       Log.line("compacted the store");

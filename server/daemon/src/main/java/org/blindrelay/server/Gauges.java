@@ -39,6 +39,14 @@ final class Gauges {
         "blindrelay_scrub_age_seconds",
         "The longest running time since a partition's scrub ended.",
         replicas.stream().mapToLong(Health::millisSinceScrub).max().orElse(0) / 1e3);
+    out.gauge(
+        "blindrelay_cold_scrub_age_seconds",
+        "The longest time since a partition's scrub of the buckets ended.",
+        replicas.stream().mapToLong(Health::millisSinceColdScrub).max().orElse(0) / 1e3);
+    out.gauge(
+        "blindrelay_partitions_without_buckets",
+        "Partitions that have cold attachments, though this node's settings name no buckets.",
+        replicas.stream().filter(Health::lacksBuckets).count());
   }
 
   static void ofDisk(Exposition out, Path data) {

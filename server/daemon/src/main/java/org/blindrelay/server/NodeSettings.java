@@ -24,13 +24,17 @@ import org.jspecify.annotations.Nullable;
  * @param monitor where to serve metrics and health over HTTP, or null for nowhere
  * @param scrub null if the scrub is off
  * @param capacityBytes the most that placement takes the disk to hold
+ * @param cold null if there is no cold tier
+ * @param compactAfterSeconds from the last deletion to when its room is given back
  */
 record NodeSettings(
     String listen,
     @Nullable String monitor,
     QuotaPolicy quota,
     @Nullable ScrubPolicy scrub,
-    long capacityBytes) {
+    long capacityBytes,
+    @Nullable ColdSettings cold,
+    long compactAfterSeconds) {
   static final String FILE = "node.json";
   static final LongSupplier WALL_CLOCK = System::currentTimeMillis;
   private static final List<String> KEYS =
@@ -42,7 +46,9 @@ record NodeSettings(
           "device_quota_bytes_per_day",
           "scrub_mib_per_second",
           "scrub_every_hours",
-          "reclaim_after_days");
+          "reclaim_after_days",
+          "compact_after_seconds",
+          "cold");
 
   /** The text of a new node's file. */
   static String initial(String listen) {
@@ -68,12 +74,7 @@ record NodeSettings(
     if (!(parsed instanceof JsonObject json)) {
       throw new BlindrelayException("it holds no JSON object; write {\"listen\": \"HOST:PORT\"}");
     }
-    for (String key : json.keySet()) {
-      if (!KEYS.contains(key)) {
-        throw new BlindrelayException(
-            "there is no setting '" + key + "'; choose from " + String.join(", ", KEYS));
-      }
-    }
+    requireKnown(json, KEYS);
     String listen = address(json, "listen");
     if (listen == null) {
       throw new BlindrelayException("'listen' is missing; add one, such as \"0.0.0.0:7400\"");
@@ -95,7 +96,18 @@ record NodeSettings(
         address(json, "monitor"),
         quota,
         pace > 0 ? scrub : null,
-        (long) number(json, "capacity_bytes", Long.MAX_VALUE, 1e6, 1e18));
+        (long) number(json, "capacity_bytes", Long.MAX_VALUE, 1e6, 1e18),
+        json.has("cold") ? ColdSettings.of(json.get("cold")) : null,
+        (long) number(json, "compact_after_seconds", 3600, 1, 86_400));
+  }
+
+  static void requireKnown(JsonObject json, List<String> keys) {
+    for (String key : json.keySet()) {
+      if (!keys.contains(key)) {
+        throw new BlindrelayException(
+            "there is no setting '" + key + "'; choose from " + String.join(", ", keys));
+      }
+    }
   }
 
   private static @Nullable String address(JsonObject json, String key) {
@@ -112,7 +124,7 @@ record NodeSettings(
     return text;
   }
 
-  private static double number(JsonObject json, String key, long unset, double min, double max) {
+  static double number(JsonObject json, String key, long unset, double min, double max) {
     JsonElement value = json.get(key);
     if (value == null) {
       return (double) unset;

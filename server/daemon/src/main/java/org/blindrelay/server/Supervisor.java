@@ -1,5 +1,7 @@
 package org.blindrelay.server;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +19,7 @@ import org.blindrelay.reconcile.Link;
 import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.rocksdb.RocksEngine;
+import org.blindrelay.store.s3.S3Bucket;
 import org.blindrelay.wire.control.Usage;
 import org.jspecify.annotations.Nullable;
 
@@ -213,8 +216,11 @@ final class Supervisor implements Runnable, NodeEvents {
   private @Nullable Throwable runOnce() {
     CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
     interruption = ended;
-    try (RocksEngine engine = RocksEngine.open(directory.data());
-        Chores chores = new Chores(engine, directory, settings.capacityBytes())) {
+    ColdSettings cold = settings.cold();
+    try (S3Bucket first = cold == null ? null : new S3Bucket(cold.first());
+        S3Bucket second = cold == null ? null : new S3Bucket(cold.second());
+        RocksEngine engine = RocksEngine.open(directory.data());
+        Chores chores = new Chores(engine, directory, settings)) {
       usageMeter = chores.usage;
       hadStore = true;
       new RestoreMark(directory).storeOpened(config.self());
@@ -232,6 +238,9 @@ final class Supervisor implements Runnable, NodeEvents {
               this,
               ended::complete);
       try {
+        if (cold != null) {
+          run.node().useColdTier(requireNonNull(first), requireNonNull(second), cold.policy());
+        }
         run.start();
         Optional.ofNullable(settings.scrub()).ifPresent(run.node()::scrub);
         current = run;

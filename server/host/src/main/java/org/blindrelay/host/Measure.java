@@ -23,6 +23,12 @@ public enum Measure {
   ROWS_LOST(Kind.COUNT, "Fsynced rows that a damaged log had lost, when the store was opened."),
   SCRUBBED_BYTES(Kind.COUNT, "Bytes that the scrub has checked."),
   SCRUB_FINDS(Kind.COUNT, "Damaged items and parts that the scrub has found."),
+  COLD_MOVED_BYTES(Kind.COUNT, "Bytes that left this node, once both buckets had given them back."),
+  COLD_READ_BYTES(Kind.COUNT, "Bytes fetched from a bucket for a reader."),
+  COLD_SCRUBBED_BYTES(Kind.COUNT, "Cold bytes that the scrub has checked in both buckets."),
+  COLD_FAULTS(Kind.COUNT, "Requests to a bucket that failed, or took over 5 s."),
+  COLD_BAD_COPIES(Kind.COUNT, "Objects that a bucket had lost, or gave wrong bytes for."),
+  COLD_MENDED_COPIES(Kind.COUNT, "Objects written again from the other bucket's copy."),
   RECLAIMED_PARTS(Kind.COUNT, "Parts deleted because nothing needed them.");
 
   /** What a measure's amounts are. */

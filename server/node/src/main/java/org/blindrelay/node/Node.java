@@ -3,6 +3,7 @@ package org.blindrelay.node;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.host.Bucket;
 import org.blindrelay.host.KnownRevocations;
 import org.blindrelay.host.Maps;
 import org.blindrelay.host.NodeConfig;
@@ -13,6 +14,7 @@ import org.blindrelay.replica.Health;
 import org.blindrelay.replica.MarkedEngine;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.Shards;
+import org.blindrelay.replica.cold.ColdPolicy;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.store.Engine;
 
@@ -48,6 +50,11 @@ public final class Node {
         neighbours::sendSoon,
         neighbours.pulls::isHolding,
         new PingProbe(config.self(), environment.gateway(), neighbours.peers));
+  }
+
+  /** Has old attachments moved to two buckets. Call it once, before {@link #start}. */
+  public void useColdTier(Bucket first, Bucket second, ColdPolicy policy) {
+    shards.useColdTier(first, second, policy);
   }
 
   /** Starts catching up. Links may be accepted before or after. */

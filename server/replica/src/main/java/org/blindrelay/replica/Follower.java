@@ -468,7 +468,7 @@ final class Follower {
       Consumer<Boolean> done) {
     Pull.Target target = new Pull.Target(space, peer, null);
     return new PullQueue.Job(
-        new ReplicaIntake(replica.verifiedStore),
+        new ReplicaIntake(replica.verifiedStore, replica.shard.cold),
         target,
         newCalls(background),
         start,

@@ -9,6 +9,7 @@ package org.blindrelay.replica;
  * @param damaged how many items and parts wait for repair
  * @param scrubProgress how much of the current pass is done, from 0 to 1
  * @param millisSinceScrub the running time since a pass last ended
+ * @param lacksBuckets whether it has cold parts, on a node that has no cold tier
  */
 public record Health(
     boolean voting,
@@ -16,4 +17,6 @@ public record Health(
     long lagMillis,
     int damaged,
     double scrubProgress,
-    long millisSinceScrub) {}
+    long millisSinceScrub,
+    long millisSinceColdScrub,
+    boolean lacksBuckets) {}

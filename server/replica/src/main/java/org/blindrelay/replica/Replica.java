@@ -19,6 +19,7 @@ import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.replica.cold.ColdKeeper;
 import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Store;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * answers its peers all along, so that a cluster that restarts whole comes back. It deals only with
  * those who name its own epoch.
  */
-final class Replica {
+final class Replica implements ColdKeeper.Owner {
   private static final String INCARNATIONS = "incarnations";
 
   /** The lineage, epoch, incarnation and slot in which a process last voted from this disk. */
@@ -62,6 +63,7 @@ final class Replica {
   final HandoffReceiver handoffReceiver = new HandoffReceiver(this);
   final int partition;
   private final long process;
+  private final @Nullable ColdKeeper coldKeeper;
   private final FeedServer feed;
   private final Announcer announcer = new Announcer(this);
   private final List<Follower> followers = new ArrayList<>();
@@ -93,6 +95,8 @@ final class Replica {
     Store store = new Store(shard.disk, partition, shard.tails);
     this.verifiedStore = new VerifiedStore(store, config.organization(), shard.host.verifier());
     this.scrub = new Scrub(verifiedStore, shard.host.events());
+    this.coldKeeper =
+        shard.cold == null ? null : new ColdKeeper(shard.cold, verifiedStore, shard.loop, this);
     this.cutoffs = new Cutoffs(this);
     this.sheets = new Sheets(verifiedStore);
     this.fencing = new Fencing(this);
@@ -141,6 +145,9 @@ final class Replica {
     absentPeer.recoverRevocations();
     absentPeer.watch();
     new ErasureSteps(this).start();
+    if (coldKeeper != null) {
+      coldKeeper.start();
+    }
   }
 
   /** Call it in the turn in which the shard takes a newer map. */
@@ -239,7 +246,8 @@ final class Replica {
     return quorums;
   }
 
-  int slot() {
+  @Override
+  public int slot() {
     return slot;
   }
 
@@ -247,7 +255,18 @@ final class Replica {
     return startup;
   }
 
-  boolean isVoting() {
+  @Override
+  public boolean isRunning() {
+    return running;
+  }
+
+  @Override
+  public void whenDurable(Runnable task) {
+    shard.disk.whenDurable(task);
+  }
+
+  @Override
+  public boolean isVoting() {
     return running && voting && !incarnations.isSuperseded();
   }
 
@@ -291,7 +310,9 @@ final class Replica {
         followers.stream().mapToLong(Follower::lagMillis).max().orElse(0),
         verifiedStore.store().damageCount(),
         scrub.progress(),
-        scrub.millisSincePass());
+        scrub.millisSincePass(),
+        coldKeeper == null ? 0 : coldKeeper.millisSinceScrub(),
+        coldKeeper == null && verifiedStore.store().hasColdParts());
   }
 
   /** Call it when a request arrives, and again before signing if anything ran in between. */

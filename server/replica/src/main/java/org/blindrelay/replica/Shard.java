@@ -20,6 +20,8 @@ import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.replica.cold.ColdGet;
+import org.blindrelay.replica.cold.ColdTier;
 import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.replica.scrub.Scrubber;
@@ -30,6 +32,7 @@ import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.NodeStatus;
 import org.blindrelay.wire.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** One loop, and the replicas that run on it. They share its fsyncs, leases and background work. */
 final class Shard {
@@ -72,6 +75,9 @@ final class Shard {
   final ReplicaManager seats;
   final Lanes lanes;
   private long deviceRequests;
+
+  /** Set before any replica is made, if at all. */
+  @Nullable ColdTier cold;
 
   final LongSupplier unixSeconds;
 
@@ -207,7 +213,7 @@ final class Shard {
         throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
       } else {
         // Nothing is vouched for here, so a replica that is catching up may serve it too.
-        new Responder(replica(spaceOf(frame)).verifiedStore, device).serve(frame, reply);
+        respond(replica(spaceOf(frame)).verifiedStore, device, frame, reply);
       }
     }
   }
@@ -218,10 +224,34 @@ final class Shard {
     refusing(
         () -> {
           if (host.config.map().partitionNumber(Responder.spaceOf(frame)) == partition) {
-            new Responder(verifiedStore, null).serve(frame, reply);
+            respond(verifiedStore, null, frame, reply);
           }
         },
         reply);
+  }
+
+  /** A Get of cold parts waits a little for them, and the shard works on meanwhile. */
+  private void respond(
+      VerifiedStore verifiedStore,
+      @Nullable PublicKey reader,
+      Frame frame,
+      Consumer<Frame.Builder> reply) {
+    Responder responder = new Responder(verifiedStore, reader);
+    Hash space = Responder.spaceOf(frame);
+    if (!frame.hasGet() || !verifiedStore.store().hasColdParts() || !responder.mayRead(space)) {
+      responder.serve(frame, reply);
+      return;
+    }
+    ColdGet parts = new ColdGet(verifiedStore.store(), frame.getGet(), reader == null, cold);
+    Runnable serve =
+        () -> {
+          int partition = host.config.map().partitionNumber(space);
+          if (!verifiedStore.equals(seats.verifiedStore(partition))) {
+            throw Refused.wrongEpoch();
+          }
+          responder.serve(frame, parts, reply);
+        };
+    parts.whenReady(loop, () -> refusing(serve, reply));
   }
 
   /**

@@ -24,6 +24,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Verifier;
+import org.blindrelay.host.Bucket;
 import org.blindrelay.host.KnownRevocations;
 import org.blindrelay.host.Maps;
 import org.blindrelay.host.NodeConfig;
@@ -32,6 +33,8 @@ import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.replica.cold.ColdPolicy;
+import org.blindrelay.replica.cold.ColdTier;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
@@ -173,6 +176,20 @@ public final class Shards {
   /** How long an fsync takes at present. */
   public long usualFsyncMillis() {
     return requireNonNull(syncer).usualMillis();
+  }
+
+  /** Call it once, after {@link #open} and before the first map. */
+  public void useColdTier(Bucket first, Bucket second, ColdPolicy policy) {
+    ColdTier tier =
+        new ColdTier(
+            first,
+            second,
+            policy,
+            config.bufferBytes() / 2,
+            shards.get(shards.size() - 1).loop,
+            environment.random(),
+            environment.events());
+    shards.forEach(shard -> shard.cold = tier);
   }
 
   public void scrub(ScrubPolicy policy) {

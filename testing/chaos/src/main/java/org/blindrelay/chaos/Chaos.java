@@ -36,6 +36,7 @@ public final class Chaos {
   private final Path dir;
   private final boolean extras;
   private final Consumer<String> progress;
+  private boolean cold;
 
   public Chaos(Path dir, Consumer<String> progress) {
     this(dir, false, progress);
@@ -49,6 +50,12 @@ public final class Chaos {
     this.extras = extras;
     this.dir = dir;
     this.progress = progress;
+  }
+
+  /** Gives the nodes of {@link #run} a cold tier, whose buckets have faults of their own. */
+  public Chaos withColdTier(boolean on) {
+    cold = on;
+    return this;
   }
 
   /** Starts a local cluster, inflicts faults on it under load, and checks the record. */
@@ -73,11 +80,15 @@ public final class Chaos {
     try (RecordFile record = new RecordFile(recordFile());
         Load load = new Load(homes(), record);
         Audit audit = new Audit(clusterDir(), record);
+        BucketFaults buckets = cold ? new BucketFaults(cluster, record, progress) : null;
         FirstVotes firstVotes =
             extras && !moves ? new FirstVotes(cluster, clusterDir(), record) : null) {
       cluster.up();
       Random random = new Random(seed);
       Faults faults = new Faults(cluster, audit, firstVotes, record, new Random(random.nextLong()));
+      if (buckets != null) {
+        faults.beforeAdmitting(buckets::configure);
+      }
       faults.backUpAll();
       try (Placements unusedPlacements = moves ? new Placements(clusterDir(), record) : null;
           Operator operator = new Operator(clusterDir())) {
@@ -93,7 +104,12 @@ public final class Chaos {
                       : null;
               new Schedule(faults, reshaping, random, progress).run(faultCount);
             };
-        load.during(random.nextLong(), strike);
+        load.during(
+            random.nextLong(),
+            buckets == null ? strike : () -> buckets.during(new Random(seed + 1), strike));
+      }
+      if (buckets != null) {
+        buckets.audit();
       }
       boolean settled = finish(load, audit);
       if (settled && !moves) {

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Fault;
@@ -53,6 +54,7 @@ final class Faults {
   private final Set<Integer> down = new HashSet<>();
   private final Set<Integer> ranSinceBackup = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> lostDataAt = new ConcurrentHashMap<>();
+  private IntConsumer prepare = node -> {};
   private int lostData = -1;
   private int wipes;
   private boolean repairing;
@@ -80,11 +82,16 @@ final class Faults {
     return List.copyOf(all);
   }
 
+  void beforeAdmitting(IntConsumer step) {
+    prepare = step;
+  }
+
   /** Backs a node up, and starts it. Call it only with no fault active. */
   void admit(int node) {
     if (!all.contains(node)) {
       all.add(node);
     }
+    prepare.accept(node);
     cluster.backup(node);
     catchingUpSince.put(node, record.now());
     cluster.start(node);

@@ -33,6 +33,15 @@ class ChaosTest {
   }
 
   @Test
+  void promisesHoldWhileAttachmentsGoColdAndBucketsFail(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+    Verdict verdict = new Chaos(dir, System.out::println).withColdTier(true).run(3, 2, 1);
+
+    assertThat(verdict.examples()).as("the record is in %s", dir).isEmpty();
+    assertThat(verdict.checked()).containsKeys(Promise.P1, Promise.P4);
+  }
+
+  @Test
   void promisesHoldForTheExtraDevicesToo(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws IOException {
     Verdict verdict = new Chaos(dir, true, System.out::println).run(3, 1, 1);

@@ -60,6 +60,9 @@ final class Calm {
 
   void demandProgress(@Nullable Moves moves) {
     world.note("calm", "");
+    if (world.buckets != null) {
+      world.scheduler.sleep(5 * SECOND); // Until each node has probed them again.
+    }
     if (moves != null) {
       moves.stormEnded(this::await);
     }
@@ -172,7 +175,12 @@ final class Calm {
   }
 
   private boolean isOnAServer(Ledger.Entry entry) {
-    return world.replicasOf(entry.item().space()).stream().anyMatch(s -> isOn(s.disk(), entry));
+    return world.replicasOf(entry.item().space()).stream()
+        .anyMatch(
+            server ->
+                isOn(server.disk(), entry)
+                    || entry.bodies().stream()
+                        .allMatch(body -> world.durability.has(server, entry, body)));
   }
 
   private static boolean isOn(Disk disk, Ledger.Entry entry) {

@@ -42,6 +42,9 @@ final class Server implements Durability.Replica {
   /** Processes that have been replaced, and live on with their old disks. */
   private final List<Run> ghosts = new ArrayList<>();
 
+  /** Whether its next process has the world's buckets in its settings. */
+  boolean usesBuckets = true;
+
   private NodeConfig config;
   private Run current;
   private Memory memory;
@@ -388,6 +391,10 @@ final class Server implements Durability.Replica {
       node = new Node(config, disk.open(program), memory, environment);
       Hash tlsPin = config.map().nodes().get(node()).tlsPin();
       world.network.listen(new Network.Service(program, tlsPin, node::accept));
+      Buckets buckets = world.buckets;
+      if (buckets != null && usesBuckets) {
+        node.useColdTier(buckets.first, buckets.second, buckets.policy);
+      }
       node.start();
       if (world.scheduler.chance(0.5) && world.scrubs) {
         // So hasty that it meets uploads, pulls and repairs half way.
@@ -461,6 +468,11 @@ final class Server implements Durability.Replica {
         world.note("part reclaimed", Server.this);
       } else if (amount > 0 && what == Measure.SCRUB_FINDS) {
         world.note("scrub finds damage", Server.this);
+      } else if (amount > 0 && what.name().startsWith("COLD_")) {
+        world.note("cold tier: " + what, Server.this);
+        if (what == Measure.COLD_MOVED_BYTES) {
+          world.checkAckedItemsSurvive();
+        }
       }
     }
 

@@ -24,18 +24,25 @@ public final class Simulation {
   /** {@code trace}, if there is one, gets a line for everything that happens. */
   public static Outcome run(long seed, @Nullable Consumer<String> trace) {
     Scheduler scheduler = new Scheduler(seed, trace);
-    boolean erases = seed >= Scenario.FIRST_SEED_WITH_ERASURES;
-    boolean aimsAtFences = seed >= Scenario.FIRST_SEED_WITH_FENCES && !erases;
+    boolean hasBuckets = seed >= Scenario.FIRST_SEED_WITH_BUCKETS;
+    boolean mixes = seed >= Scenario.FIRST_SEED_WITH_ERASURES;
+    boolean erases = mixes && !(hasBuckets && seed % 4 < 2);
+    boolean aimsAtFences = seed >= Scenario.FIRST_SEED_WITH_FENCES && !mixes;
     World world =
         new World(
             scheduler,
-            seed < Scenario.FIRST_SEED_WITH_MOVES || (erases && seed % 2 == 0)
+            seed < Scenario.FIRST_SEED_WITH_MOVES || (mixes && seed % 2 == 0)
                 ? Scenario.draw(scheduler)
                 : aimsAtFences
                     ? Scenario.drawWithFences(scheduler)
                     : Scenario.drawWithMoves(scheduler));
     world.note("host " + world.scenario.host(), world.scenario);
     Erasures erasures = erases ? new Erasures(world) : null;
+    if (hasBuckets) {
+      Buckets buckets = Buckets.draw(world);
+      world.use(buckets);
+      buckets.strikeLater();
+    }
     Violation violation = null;
     try {
       Founding.populate(world, image -> Tablet.anywhere(world, image));

@@ -102,7 +102,9 @@ final class Witness implements SyncListener {
   /** Inside the fault model, only rot can leave two voting replicas without an acked item. */
   @Override
   public void warning(String message) {
-    if (world.scenario.host() == Scenario.Host.HONEST && !world.durability.hasSeenRot()) {
+    if (world.scenario.host() == Scenario.Host.HONEST
+        && !world.durability.hasSeenRot()
+        && (world.buckets == null || !world.buckets.haveBothLied())) {
       throw new Violation("false alarm: " + tablet + " warns that " + message);
     }
     world.note("device warns of a loss, host " + world.scenario.host(), tablet + " " + message);

@@ -42,7 +42,7 @@ final class Workload {
     this.world = world;
     this.dice = world.scheduler;
     this.peerShare = dice.pick(List.of(0.0, 0.1, 0.3));
-    this.attachmentShare = dice.pick(List.of(0.0, 0.05, 0.2));
+    this.attachmentShare = world.buckets == null ? dice.pick(List.of(0.0, 0.05, 0.2)) : 0.3;
     this.subscriberShare = dice.pick(List.of(0.0, 0.0, 0.3));
     this.backgroundShare = dice.pick(List.of(0.0, 0.0, 0.0, 0.3));
     this.bursts = dice.chance(0.05) ? 1 : 0;

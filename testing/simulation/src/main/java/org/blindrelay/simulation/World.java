@@ -76,6 +76,9 @@ final class World {
 
   long quotaBytes = QuotaPolicy.DEFAULT_BYTES;
 
+  /** Null if the servers have no cold tier. */
+  @Nullable Buckets buckets;
+
   /** When every server last went back to a backup. */
   long rolledBackAt = -1;
 
@@ -114,6 +117,12 @@ final class World {
     this.map = new ClusterMap(operator.publicKey(), 1, nodes, partitions, seeds);
     maps.add(map);
     network.alias(SEED_HOST, () -> scheduler.pick(servers).toString());
+  }
+
+  /** For the servers' processes that start from now on. */
+  void use(Buckets cold) {
+    buckets = cold;
+    durability.use(cold);
   }
 
   ClusterMap.Node newEntry(int node, Signer key) {

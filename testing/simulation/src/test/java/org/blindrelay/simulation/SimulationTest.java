@@ -13,6 +13,7 @@ class SimulationTest {
   private static final int SEEDS_WITH_MOVES = 60;
   private static final int SEEDS_WITH_FENCES = 40;
   private static final int SEEDS_WITH_ERASURES = 40;
+  private static final int SEEDS_WITH_BUCKETS = 24;
 
   @Test
   void promisesHoldAndEveryKindOfFaultOccurs() {
@@ -140,6 +141,26 @@ class SimulationTest {
             "peer sync done");
   }
 
+  @Test
+  void promisesHoldWhileAttachmentsGoColdAndBucketsFail() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_BUCKETS, SEEDS_WITH_BUCKETS, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts())
+        .containsKeys(
+            "bucket emptied",
+            "bucket's pack rots",
+            "bucket: HANGS",
+            "bucket: RETURNS_WRONG_BYTES",
+            "bucket: DROPS_WRITES",
+            "cold tier: COLD_READ_BYTES",
+            "cold tier: COLD_MENDED_COPIES",
+            "move finished",
+            "replica rebuilt");
+  }
+
   /** In these, an old process and a lagging replica once set off a false warning of loss. */
   @ParameterizedTest
   @ValueSource(longs = {21730, 54418, 65693, 67386, 89673})
@@ -149,7 +170,10 @@ class SimulationTest {
 
   @ParameterizedTest
   @ValueSource(
-      longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 100000000, 100000001})
+      longs = {
+        1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 100000000, 100000001,
+        400000000
+      })
   void aSeedReplaysExactly(long seed) {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();

@@ -10,6 +10,7 @@ import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.replica.Quota;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.PartUses.Use;
 import org.blindrelay.store.Purge;
@@ -163,7 +164,7 @@ final class SpaceScrub {
     byte[] body = space.part(part);
     if (body != null && Part.isEncodingOf(part, body)) {
       checked(body);
-    } else {
+    } else if (new ColdParts(verifiedStore.store(), space.id()).packOf(part) == null) {
       space.markPartDamaged(part);
       events.measured(Measure.SCRUB_FINDS, 1);
     }

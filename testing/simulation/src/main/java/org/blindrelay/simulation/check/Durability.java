@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Violation;
+import org.jspecify.annotations.Nullable;
 
 /** P1, judged from what is on the replicas' disks. */
 public final class Durability {
@@ -22,11 +23,33 @@ public final class Durability {
     boolean everFsynced(ByteString body);
   }
 
+  /** The buckets, which stand in for a part on each replica that has the part's item. */
+  public interface ColdTier {
+    /** Whether both have it, or one does and a fault has destroyed the other's copy. */
+    boolean keeps(ByteString part);
+
+    boolean hasTwoCopies(ByteString part);
+  }
+
+  private @Nullable ColdTier cold;
   private final Function<Hash, List<? extends Replica>> replicasOf;
   private final Set<ByteString> rotted = new HashSet<>();
 
   public Durability(Function<Hash, List<? extends Replica>> replicasOf) {
     this.replicasOf = replicasOf;
+  }
+
+  public void use(ColdTier tier) {
+    cold = tier;
+  }
+
+  /** Whether a replica has one of an entry's bodies, on its disk or in the cold tier. */
+  public boolean has(Replica replica, Ledger.Entry entry, ByteString body) {
+    return replica.disk().bodies().contains(body) || isCold(replica, entry, body);
+  }
+
+  private boolean isCold(Replica replica, Ledger.Entry entry, ByteString body) {
+    return cold != null && cold.keeps(body) && replica.disk().bodies().contains(entry.body());
   }
 
   /** Rot goes unnoticed until it is read, so one sound copy is all that this body must keep. */
@@ -45,7 +68,7 @@ public final class Durability {
   /** Two replicas must have fsynced an item and its parts before its ack. */
   public void checkAck(Ledger.Entry entry) {
     for (ByteString body : entry.bodies()) {
-      long fsyncs = count(entry, replica -> replica.everFsynced(body));
+      long fsyncs = fsyncs(entry, body);
       if (fsyncs < 2) {
         throw new Violation("P1: " + entry.name() + " was acked after " + fsyncs + " fsyncs");
       }
@@ -56,10 +79,10 @@ public final class Durability {
   /** An acked item must exist, and survive the next lost disk once all replicas have caught up. */
   public void checkSurvival(Ledger.Entry entry) {
     for (ByteString body : entry.bodies()) {
-      if (count(entry, replica -> replica.disk().holdsIntact(body)) == 0) {
+      if (count(entry, r -> r.disk().holdsIntact(body) || isCold(r, entry, body)) == 0) {
         throw new Violation("P1: " + entry.name() + " was acked, and is on no replica");
       }
-      long lacking = count(entry, r -> !r.isRecovering() && !r.disk().bodies().contains(body));
+      long lacking = count(entry, r -> !r.isRecovering() && !has(r, entry, body));
       if (lacking > 1 && !rotted.contains(body)) {
         throw new Violation("P1: " + entry.name() + " was acked, but two sound replicas lack it");
       }
@@ -67,12 +90,19 @@ public final class Durability {
   }
 
   public boolean hasTwoFsyncs(Ledger.Entry entry) {
-    return entry.bodies().stream()
-        .allMatch(body -> count(entry, replica -> replica.everFsynced(body)) >= 2);
+    return entry.bodies().stream().allMatch(body -> fsyncs(entry, body) >= 2);
+  }
+
+  /** A replica that was told of a cold part has fsynced only where it is. */
+  private long fsyncs(Ledger.Entry entry, ByteString body) {
+    boolean isCold = cold != null && cold.keeps(body);
+    return count(entry, r -> r.everFsynced(body) || (isCold && r.everFsynced(entry.body())));
   }
 
   public boolean hasThreeCopies(Ledger.Entry entry) {
-    return count(entry, replica -> replica.disk().bodies().containsAll(entry.bodies())) == 3;
+    List<ByteString> hot = entry.bodies();
+    hot.removeIf(body -> cold != null && cold.hasTwoCopies(body));
+    return count(entry, replica -> replica.disk().bodies().containsAll(hot)) == 3;
   }
 
   private long count(Ledger.Entry entry, Predicate<Replica> test) {

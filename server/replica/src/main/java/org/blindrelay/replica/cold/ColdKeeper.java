@@ -1,0 +1,225 @@
+package org.blindrelay.replica.cold;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
+import org.blindrelay.host.Measure;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.replica.cold.BucketPair.Outcome;
+import org.blindrelay.replica.cold.BucketPair.Secured;
+import org.blindrelay.replica.cold.Stretch.Group;
+import org.blindrelay.store.ColdParts;
+import org.blindrelay.store.ColdParts.PackKey;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's work on the buckets, on its shard's loop: it deletes what was erased, moves what is
+ * old, and scrubs. It does one pack at a time, so none of its writes can undo one of its deletions.
+ *
+ * <p>A part's bytes leave this disk only after this replica has itself read them back from both
+ * buckets. It asks no peer, and a pack is deleted only after an erasure. So whatever an old disk or
+ * a backup says is cold is still there.
+ */
+public final class ColdKeeper {
+  private static final int REST_MILLIS = 1000;
+  private static final int DELETE_AGAIN_MILLIS = 10_000;
+  private static final int PARTS_PER_TASK = 4;
+
+  /** The replica that it works for. */
+  public interface Owner {
+    /** Once it is not, its store must not be touched. */
+    boolean isRunning();
+
+    boolean isVoting();
+
+    int slot();
+
+    void whenDurable(Runnable task);
+  }
+
+  private final ColdTier tier;
+  private final Store store;
+  private final Loop loop;
+  private final Owner owner;
+  private final Mover mover;
+  private final ColdScrub scrub;
+  private @Nullable PackKey lastCondemned;
+  private long deletesFrom = Long.MIN_VALUE;
+
+  public ColdKeeper(ColdTier tier, VerifiedStore verifiedStore, Loop loop, Owner owner) {
+    this.tier = tier;
+    this.store = verifiedStore.store();
+    this.loop = loop;
+    this.owner = owner;
+    this.mover = new Mover(verifiedStore, tier.policy);
+    this.scrub = new ColdScrub(verifiedStore, tier, owner::slot);
+  }
+
+  public void start() {
+    stepAfter(REST_MILLIS);
+  }
+
+  public long millisSinceScrub() {
+    return scrub.millisSincePass();
+  }
+
+  private void stepAfter(long millis) {
+    loop.after(millis, () -> ifRunning(this::step));
+  }
+
+  private void ifRunning(Runnable task) {
+    if (owner.isRunning()) {
+      task.run();
+    }
+  }
+
+  /** Call it from the tier's loop. */
+  private void backHere(Runnable task) {
+    loop.execute(() -> ifRunning(task));
+  }
+
+  private void step() {
+    boolean works = owner.isVoting() && tier.probe.pair() != null;
+    if (!works || !(deleteNext() || take(mover, tier.moves) || take(scrub, tier.scrubs))) {
+      stepAfter(REST_MILLIS);
+    }
+  }
+
+  private boolean take(Walk walk, Pacer pacer) {
+    Walk.Step step = walk.next();
+    if (step != null) {
+      secureNext(step, pacer, new ArrayList<>());
+    }
+    return step != null;
+  }
+
+  private void secureNext(Walk.Step step, Pacer pacer, List<Outcome> outcomes) {
+    boolean failed = outcomes.contains(Outcome.FAILED);
+    if (failed || outcomes.size() == step.groups().size()) {
+      step.done().accept(outcomes);
+      stepAfter(failed ? REST_MILLIS : 1);
+      return;
+    }
+    Group group = step.groups().get(outcomes.size());
+    Consumer<Secured> secured =
+        result -> {
+          record(group, result);
+          outcomes.add(result.outcome());
+          secureNext(step, pacer, outcomes);
+        };
+    BucketPair.Origin disk = done -> loop.execute(() -> readParts(group, new ArrayList<>(), done));
+    tier.loop.execute(
+        () ->
+            pacer.add(
+                ended ->
+                    tier.buckets.secure(
+                        group.key(),
+                        group.isCold(),
+                        disk,
+                        result -> {
+                          ended.accept(result.bytes());
+                          backHere(() -> secured.accept(result));
+                        })));
+  }
+
+  /** Reads a few at a time, so that the shard's requests get their turns. It always answers. */
+  private void readParts(Group group, List<Part> parts, Consumer<Optional<Pack>> done) {
+    int end = Math.min(group.parts().size(), parts.size() + PARTS_PER_TASK);
+    while (parts.size() < end) {
+      Part part = owner.isRunning() && !group.isCold() ? readPart(group, parts.size()) : null;
+      if (part == null) {
+        tier.loop.execute(() -> done.accept(Optional.empty()));
+        return;
+      }
+      parts.add(part);
+    }
+    if (end < group.parts().size()) {
+      loop.execute(() -> readParts(group, parts, done));
+    } else {
+      tier.loop.execute(() -> done.accept(Optional.of(new Pack(parts))));
+    }
+  }
+
+  private @Nullable Part readPart(Group group, int index) {
+    SpaceStore space = store.space(group.key().space());
+    Hash id = group.parts().get(index);
+    byte[] body = space.part(id);
+    if (body != null && !Part.isEncodingOf(id, body)) {
+      space.markPartDamaged(id);
+      return null;
+    }
+    return body == null ? null : Part.decode(body);
+  }
+
+  private void record(Group group, Secured result) {
+    PackKey key = group.key();
+    ColdParts cold = new ColdParts(store, key.space());
+    switch (result.outcome()) {
+      case SOUND, WRITTEN -> {
+        group.parts().forEach(part -> cold.moveOut(part, key.pack()));
+        Measure what = group.isCold() ? Measure.COLD_SCRUBBED_BYTES : Measure.COLD_MOVED_BYTES;
+        tier.events.measured(what, result.bytes());
+      }
+      case LOST ->
+          group.parts().stream()
+              .filter(part -> key.pack().equals(cold.packOf(part)))
+              .forEach(store.space(key.space())::markPartDamaged);
+      case FAILED -> {}
+    }
+  }
+
+  /** Goes round the condemned packs, so that one which cannot be deleted holds up nothing. */
+  private boolean deleteNext() {
+    if (loop.nowMillis() < deletesFrom) {
+      return false;
+    }
+    PackKey key = ColdParts.condemnedAfter(store, lastCondemned);
+    lastCondemned = key;
+    if (key != null) {
+      tier.loop.execute(
+          () ->
+              tier.moves.add(
+                  ended ->
+                      tier.buckets.readIfThere(
+                          key,
+                          copy -> {
+                            ended.accept(copy.pack() == null ? 0 : copy.pack().bytes());
+                            backHere(() -> delete(key, copy));
+                          })));
+    }
+    return key != null;
+  }
+
+  /** A part that was not erased with the rest of its pack first comes back to the disk. */
+  private void delete(PackKey key, Copy copy) {
+    if (copy.pack() == null && !copy.isBad()) {
+      deleted(key, false);
+      return;
+    }
+    ColdParts cold = new ColdParts(store, key.space());
+    for (Part part : copy.pack() == null ? List.<Part>of() : copy.pack().parts()) {
+      if (key.pack().equals(cold.packOf(part.id()))) {
+        store.space(key.space()).addPart(part);
+      }
+    }
+    owner.whenDurable(
+        () ->
+            tier.loop.execute(
+                () -> tier.buckets.delete(key, both -> backHere(() -> deleted(key, both)))));
+  }
+
+  private void deleted(PackKey key, boolean fromBoth) {
+    if (fromBoth) {
+      ColdParts.deleted(store, key);
+    } else {
+      deletesFrom = loop.nowMillis() + DELETE_AGAIN_MILLIS;
+    }
+    stepAfter(1);
+  }
+}

@@ -1,0 +1,59 @@
+package org.blindrelay.replica.cold;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.host.Bucket;
+import org.blindrelay.host.NodeEvents;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Wire;
+
+/**
+ * A node's two buckets, and what its replicas share of them. All of that belongs to one loop, which
+ * never waits for a bucket and hashes nothing that comes from one.
+ */
+public final class ColdTier {
+  private static final int MOVES_AT_ONCE = 4;
+
+  final ColdPolicy policy;
+  final Loop loop;
+  final NodeEvents events;
+  final BucketPair buckets;
+  final PackCache cache;
+  final Probe probe;
+  final Pacer moves;
+  final Pacer scrubs;
+  private final ByteString id;
+
+  public ColdTier(
+      Bucket first,
+      Bucket second,
+      ColdPolicy policy,
+      long cacheBytes,
+      Loop loop,
+      Random random,
+      NodeEvents events) {
+    this.policy = policy;
+    this.loop = loop;
+    this.events = events;
+    List<CheckedBucket> both =
+        Stream.of(first, second).map(bucket -> new CheckedBucket(bucket, loop, events)).toList();
+    this.buckets = new BucketPair(both, loop, events);
+    this.cache = new PackCache(buckets, loop, events, cacheBytes);
+    this.probe = new Probe(both, loop, random);
+    this.moves = new Pacer(loop, MOVES_AT_ONCE, policy.moveBytesPerSecond());
+    this.scrubs = new Pacer(loop, 1, policy.scrubBytesPerSecond());
+    Encoder names = Domain.BUCKETS.begin();
+    Stream.of(first.name(), second.name()).sorted().forEach(names::string);
+    this.id = Wire.bytes(names.hash());
+    loop.execute(probe::start);
+  }
+
+  /** The same on two nodes only if they have the same buckets. */
+  public ByteString id() {
+    return id;
+  }
+}

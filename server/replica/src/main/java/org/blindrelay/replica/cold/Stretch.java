@@ -1,0 +1,58 @@
+package org.blindrelay.replica.cold;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.ColdParts;
+import org.blindrelay.store.ColdParts.PackKey;
+import org.blindrelay.store.LogEntry;
+import org.blindrelay.store.SpaceStore;
+
+/**
+ * A few entries of a log, up to its next attachment, and the packs of that one.
+ *
+ * @param through the position of the last of them
+ */
+record Stretch(long through, List<Stretch.Group> groups) {
+  private static final int MAX_ENTRIES = 64;
+
+  /** Parts that are in one pack, or that are on this disk and would make one. */
+  record Group(PackKey key, List<Hash> parts, boolean isCold) {}
+
+  /** Previews stay on the disk, since even a device that fetches no photo wants them all. */
+  static Stretch after(VerifiedStore verifiedStore, Hash space, long position, long limit) {
+    SpaceStore stored = verifiedStore.store().space(space);
+    int count = (int) Math.min(MAX_ENTRIES, limit - position);
+    for (LogEntry entry : stored.log(position, count)) {
+      if (entry.isAttachment()
+          && verifiedStore.item(space, entry.position()) instanceof AttachmentHeader header
+          && !header.isPreview()) {
+        return new Stretch(entry.position(), groups(verifiedStore, header));
+      }
+    }
+    return new Stretch(position + count, List.of());
+  }
+
+  private static List<Group> groups(VerifiedStore verifiedStore, AttachmentHeader header) {
+    Hash space = header.space();
+    ColdParts cold = new ColdParts(verifiedStore.store(), space);
+    List<Group> groups = new ArrayList<>();
+    for (List<Hash> members : cold.intoPacks(verifiedStore.reachableParts(header))) {
+      Map<Hash, List<Hash>> byPack = new LinkedHashMap<>();
+      List<Hash> hot = new ArrayList<>();
+      for (Hash part : members) {
+        Hash pack = cold.packOf(part);
+        (pack == null ? hot : byPack.computeIfAbsent(pack, unused -> new ArrayList<>())).add(part);
+      }
+      byPack.forEach((pack, parts) -> groups.add(new Group(new PackKey(space, pack), parts, true)));
+      if (!hot.isEmpty()) {
+        groups.add(new Group(new PackKey(space, ColdParts.packId(hot)), hot, false));
+      }
+    }
+    return groups;
+  }
+}

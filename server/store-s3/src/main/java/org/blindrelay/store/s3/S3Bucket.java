@@ -1,0 +1,166 @@
+package org.blindrelay.store.s3;
+
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.blindrelay.host.Bucket;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/**
+ * A bucket behind the AWS SDK. Requests block only threads of its own, so a store that hangs holds
+ * up neither the node nor the other bucket. The SDK is loaded there too, at the first request.
+ */
+public final class S3Bucket implements Bucket, AutoCloseable {
+  private static final int THREADS = 16;
+  private static final int MAX_QUEUED = 256;
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final S3Address address;
+  private final Duration timeout;
+  private final ThreadPoolExecutor threads =
+      new ThreadPoolExecutor(
+          THREADS,
+          THREADS,
+          1,
+          TimeUnit.MINUTES,
+          new ArrayBlockingQueue<>(MAX_QUEUED),
+          task -> {
+            Thread thread = new Thread(task, "bucket");
+            thread.setDaemon(true);
+            return thread;
+          });
+  private @Nullable S3Client client;
+
+  public S3Bucket(S3Address address) {
+    this(address, TIMEOUT);
+  }
+
+  S3Bucket(S3Address address, Duration timeout) {
+    this.address = address;
+    this.timeout = timeout;
+    threads.allowCoreThreadTimeOut(true);
+  }
+
+  @Override
+  public String name() {
+    return address.toString();
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> get(String key, int maxBytes) {
+    return call(
+        s3 -> {
+          try {
+            return Optional.of(
+                s3.getObject(
+                    request -> request.bucket(address.bucket()).key(key),
+                    (response, body) -> body.readNBytes(maxBytes)));
+          } catch (NoSuchKeyException e) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<?> put(String key, byte[] bytes) {
+    return call(
+        s3 ->
+            s3.putObject(
+                request -> request.bucket(address.bucket()).key(key),
+                RequestBody.fromContentProvider(
+                    () -> new ByteArrayInputStream(bytes),
+                    bytes.length,
+                    "application/octet-stream")));
+  }
+
+  @Override
+  public CompletableFuture<?> delete(String key) {
+    return call(s3 -> s3.deleteObject(request -> request.bucket(address.bucket()).key(key)));
+  }
+
+  int busyThreads() {
+    return threads.getActiveCount();
+  }
+
+  /** The timeout includes the wait for a thread, and a request that is past it is not sent. */
+  private <T> CompletableFuture<T> call(Function<S3Client, T> request) {
+    try {
+      return CompletableFuture.supplyAsync(() -> request.apply(client()), threads)
+          .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(new IllegalStateException("too many requests wait"));
+    }
+  }
+
+  /**
+   * Every setting is given, so that no profile, variable, proxy or metadata service is consulted.
+   * The SDK's own checksums are off, since many stores reject them and the caller reads all back.
+   */
+  private synchronized S3Client client() {
+    if (client == null) {
+      ProxyConfiguration noProxy =
+          ProxyConfiguration.builder()
+              .useSystemPropertyValues(false)
+              .useEnvironmentVariablesValues(false)
+              .build();
+      client =
+          S3Client.builder()
+              .endpointOverride(address.endpoint())
+              .region(Region.of(address.region()))
+              .credentialsProvider(
+                  StaticCredentialsProvider.create(
+                      AwsBasicCredentials.create(address.accessKey(), address.secretKey())))
+              .defaultsMode(DefaultsMode.LEGACY)
+              .dualstackEnabled(false)
+              .fipsEnabled(false)
+              .disableS3ExpressSessionAuth(true)
+              .serviceConfiguration(
+                  s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
+              .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+              .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+              .httpClientBuilder(
+                  UrlConnectionHttpClient.builder()
+                      .connectionTimeout(timeout)
+                      .socketTimeout(timeout)
+                      .proxyConfiguration(noProxy))
+              .overrideConfiguration(
+                  calls ->
+                      calls
+                          .defaultProfileFile(ProfileFile.aggregator().build())
+                          .retryStrategy(
+                              AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                  .maxAttempts(2)
+                                  .build())
+                          .apiCallTimeout(timeout))
+              .build();
+    }
+    return client;
+  }
+
+  @Override
+  public synchronized void close() {
+    threads.shutdownNow();
+    if (client != null) {
+      client.close();
+    }
+  }
+}

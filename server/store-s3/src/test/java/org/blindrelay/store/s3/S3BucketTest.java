@@ -1,0 +1,102 @@
+package org.blindrelay.store.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a real store cannot be made to do. {@code ColdTierTest} has the rest. */
+class S3BucketTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private volatile HttpHandler handler = request -> {};
+
+  S3BucketTest() throws IOException {
+    server.createContext("/", request -> handler.handle(request));
+    server.setExecutor(threads);
+    server.start();
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+    threads.shutdown();
+  }
+
+  private S3Bucket open(Duration timeout) {
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    return new S3Bucket(new S3Address(endpoint, "here", "photos", "key", "secret"), timeout);
+  }
+
+  private void answer(int status, String text) {
+    handler =
+        request -> {
+          request.sendResponseHeaders(status, text.length());
+          request.getResponseBody().write(text.getBytes(UTF_8));
+          request.close();
+        };
+  }
+
+  @Test
+  void onlyAMissingKeyCountsAsAMissingObject() {
+    try (S3Bucket bucket = open(PATIENCE)) {
+      answer(404, "<Error><Code>NoSuchKey</Code></Error>");
+      assertThat(bucket.get("pack", 10).join()).isEmpty();
+
+      for (String other : List.of("<Error><Code>NoSuchBucket</Code></Error>", "a proxy's page")) {
+        answer(404, other);
+        assertThat(bucket.get("pack", 10)).failsWithin(PATIENCE);
+      }
+    }
+  }
+
+  @Test
+  void anObjectWithoutEndIsCutShort() {
+    handler =
+        request -> {
+          request.sendResponseHeaders(200, 0);
+          while (!threads.isShutdown()) {
+            request.getResponseBody().write(new byte[1000]);
+          }
+        };
+    try (S3Bucket bucket = open(PATIENCE)) {
+      assertThat(bucket.get("pack", 5000).join().orElseThrow()).hasSize(5000);
+    }
+  }
+
+  @Test
+  void aStoreThatHangsFailsEveryRequestAndKeepsNoThread() {
+    try (S3Bucket bucket = open(Duration.ofSeconds(2))) {
+      byte[] pack = new byte[16 << 20];
+      List<CompletableFuture<?>> requests =
+          IntStream.range(0, 400)
+              .<CompletableFuture<?>>mapToObj(
+                  i -> i % 2 == 0 ? bucket.put("pack", pack) : bucket.get("pack", 10))
+              .toList();
+      assertThat(requests).allSatisfy(request -> assertThat(request).failsWithin(PATIENCE));
+
+      long deadline = System.nanoTime() + PATIENCE.toNanos();
+      while (bucket.busyThreads() > 0 && System.nanoTime() < deadline) {
+        LockSupport.parkNanos(10_000_000);
+      }
+      assertThat(bucket.busyThreads()).isZero();
+    }
+  }
+}

@@ -1,0 +1,316 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.check.Ledger;
+import org.blindrelay.simulation.machine.ObjectStore;
+import org.blindrelay.simulation.machine.ObjectStore.Fault;
+import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.LogTails;
+import org.blindrelay.store.PartUses;
+import org.blindrelay.store.Store;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Old photos go to two buckets, and nothing that one bucket does loses any. Times are simulated.
+ */
+class ColdStoriesTest {
+  private static final int AFTER_SECONDS = 40;
+  private static final int PHOTO_BYTES = 700_000;
+
+  private final Quay quay = new Quay(Scenario.Host.HONEST, 3, 60 * MILLI);
+  private final World world = quay.world;
+  private final Hash space = quay.found(quay.anna, quay.ben);
+  private final Buckets buckets =
+      new Buckets(world, 80 * MILLI, AFTER_SECONDS * 1000, TimeUnit.DAYS.toMillis(90));
+  private final List<byte[]> photos = new ArrayList<>();
+
+  ColdStoriesTest() {
+    world.scrubs = false;
+    world.use(buckets);
+    world.servers.forEach(Server::restartNow);
+    quay.awaitVoting();
+    world.tablets.forEach(quay::upToDate);
+  }
+
+  @Test
+  void aPhotoLeavesTheDisksOnceItIsOldAndAReaderStillGetsIt() {
+    photograph(PHOTO_BYTES, 9_000_000, 10);
+    quay.scheduler.sleep((AFTER_SECONDS - 10) * SECOND);
+    assertThat(buckets.first.packs()).isEmpty();
+
+    awaitCold();
+
+    assertThat(buckets.first.packs()).hasSize(1 + 3 + 1).isEqualTo(buckets.second.packs());
+    assertThat(bytesOn(world.servers.get(0))).as("previews stay").isBetween(3000L, 30_000L);
+    long before = bucketReads();
+    assertReads(quay.ben);
+    assertThat(bucketReads() - before).as("each pack once").isLessThan(9_800_000);
+    assertThat(world.counts).doesNotContainKeys(alert("FAULTS"), alert("BAD_COPIES"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Fault.class)
+  void aBadBucketRaisesAnAlertAndDelaysOnlyOldPhotos(Fault fault) {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    long end = quay.scheduler.now() + 200 * SECOND;
+    buckets.first.fail(fault, end);
+
+    assertThat(millisOf(() -> assertReads(quay.ben))).isLessThan(2500);
+    photograph(PHOTO_BYTES);
+    quay.scheduler.sleep(end - quay.scheduler.now() - 10 * SECOND);
+
+    assertThat(world.counts.keySet()).containsAnyOf(alert("FAULTS"), alert("BAD_COPIES"));
+    if (fault != Fault.SLOW) {
+      assertThat(world.servers).allMatch(server -> bytesOn(server) > PHOTO_BYTES);
+    }
+    awaitCold();
+    assertReads(quay.ben);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DOWN", "HANGS"})
+  void textFlowsWhileNeitherBucketIsOfUseAndThePhotosFollow(Fault fault) {
+    photograph(PHOTO_BYTES, PHOTO_BYTES);
+    awaitCold();
+    long usual = millisOf(this::saveAnEdit);
+    long end = quay.scheduler.now() + 100 * SECOND;
+    List.of(buckets.first, buckets.second).forEach(bucket -> bucket.fail(fault, end));
+
+    List<SyncResult> bens = new ArrayList<>();
+    Uplink.sync(quay.ben.run(), SyncOptions.defaults(), bens::add);
+    quay.scheduler.sleep(SECOND);
+    assertThat(report(quay.ben).attachments()).hasSize(2);
+    assertThat(report(quay.ben).preview("0")).isPresent();
+    assertThat(millisOf(this::saveAnEdit)).isLessThan(2 * usual);
+    await(80, () -> !bens.isEmpty());
+    assertThat(bens.get(0).upToDate()).isFalse();
+    assertThat(bens.get(0).problems()).anyMatch(one -> one.contains("can be read just now"));
+
+    quay.scheduler.sleep(end - quay.scheduler.now() + 5 * SECOND);
+    assertReads(quay.ben);
+  }
+
+  @Test
+  void whatBothBucketsGarbleForAWhileComesBackByItself() {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    long end = quay.scheduler.now() + 30 * SECOND;
+    buckets.first.fail(Fault.RETURNS_WRONG_BYTES, end);
+    buckets.second.fail(Fault.RETURNS_WRONG_BYTES, end);
+
+    assertThat(quay.sync(quay.ben).problems()).anyMatch(one -> one.contains("can be read just"));
+
+    quay.scheduler.sleep(end - quay.scheduler.now() + 15 * SECOND);
+    assertReads(quay.ben);
+    assertThat(quay.upToDate(quay.anna).bytesSent()).as("no damage is left").isLessThan(10_000);
+  }
+
+  @Test
+  void aRebuildCopiesNothingColdAndNeedsNoBucket() {
+    photograph(PHOTO_BYTES, 5_000_000);
+    awaitCold();
+    long end = quay.scheduler.now() + 100 * SECOND;
+    List.of(buckets.first, buckets.second).forEach(bucket -> bucket.fail(Fault.DOWN, end));
+
+    world.servers.forEach(this::rebuild);
+
+    assertThat(quay.scheduler.now()).isLessThan(end);
+    assertThat(world.servers).allMatch(server -> bytesOn(server) < 30_000);
+    quay.scheduler.sleep(end - quay.scheduler.now() + 5 * SECOND);
+    assertReads(quay.ben);
+  }
+
+  @Test
+  void aNodeWithoutTheseBucketsIsSentTheBytes() {
+    photograph(PHOTO_BYTES, 5_000_000);
+    awaitCold();
+
+    world.servers.forEach(server -> server.usesBuckets = false);
+    rebuild(world.servers.get(0));
+    rebuild(world.servers.get(1));
+    rebuild(world.servers.get(2));
+
+    assertThat(world.servers).allMatch(server -> server.disk().bodies().containsAll(chunks()));
+    assertReads(quay.ben);
+  }
+
+  @Test
+  void backupsFromBeforeAndAfterTheMoveBothRestoreThePhoto() {
+    photograph(PHOTO_BYTES);
+    Runnable whileHot = quay.backUp();
+    awaitCold();
+    Runnable whileCold = quay.backUp();
+
+    quay.comeBackFrom(whileCold);
+    assertReads(quay.ben);
+    quay.comeBackFrom(whileHot);
+    awaitCold();
+    assertReads(quay.admin);
+  }
+
+  @Test
+  void aBucketThatIsEmptiedIsFilledAgainWithoutWaitingForTheNextScrub() {
+    photograph(10, 20, 30, 40, 50, 60, PHOTO_BYTES);
+    awaitCold();
+    world.servers.get(2).kill(quay.scheduler.now() + 300 * SECOND);
+
+    for (ObjectStore bucket : List.of(buckets.first, buckets.second)) {
+      buckets.destroy(bucket, true);
+      await(60, () -> chunks().stream().allMatch(buckets::hasTwoCopies));
+    }
+
+    assertThat(world.counts).containsKeys(alert("BAD_COPIES"), alert("MENDED_COPIES"));
+    assertReads(quay.ben);
+  }
+
+  @Test
+  void whatBothBucketsLoseComesBackFromATabletThatHasIt() {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    buckets.destroy(buckets.first, true);
+    buckets.second.packs().forEach(buckets.second::rot);
+    world.durability.rotted(chunks().get(0));
+
+    assertThat(quay.sync(quay.ben).upToDate()).isFalse();
+    assertThat(quay.upToDate(quay.anna).bytesSent()).isGreaterThan(PHOTO_BYTES);
+
+    assertReads(quay.ben);
+  }
+
+  @Test
+  void nothingMovesToOneBucketUnderTwoNames() {
+    world.use(new Buckets(world, buckets.first, buckets.first, buckets.policy));
+    world.servers.forEach(Server::restartNow);
+    quay.awaitVoting();
+    photograph(PHOTO_BYTES);
+
+    quay.scheduler.sleep(3 * AFTER_SECONDS * SECOND);
+
+    assertThat(buckets.first.packs()).isEmpty();
+    assertThat(world.counts).containsKey(alert("FAULTS"));
+  }
+
+  @Test
+  void destroyedPartsLeaveBothBucketsAndOneThatIsSparedComesBack() {
+    photograph(PHOTO_BYTES);
+    List<ByteString> doomed = chunks();
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    ByteString spared = doomed.remove(0);
+    buckets.second.fail(Fault.DOWN, quay.scheduler.now() + 30 * SECOND);
+
+    for (Server server : world.servers) {
+      server.kill(quay.scheduler.now() + SECOND);
+      Engine engine = server.disk().open(new Program(quay.scheduler, "bench", 1));
+      new PartUses(new Store(engine, 0, new LogTails(0)), space)
+          .destroy(doomed.stream().map(body -> Part.decode(body.toByteArray()).id()).toList());
+      engine.sync();
+    }
+
+    await(60, () -> buckets.first.packs().size() + buckets.second.packs().size() == 2);
+    assertThat(doomed).noneMatch(buckets.first::holdsIntact).noneMatch(buckets.second::holdsIntact);
+    assertThat(world.servers).anyMatch(server -> server.disk().holdsIntact(spared));
+  }
+
+  private void photograph(int... sizes) {
+    for (int bytes : sizes) {
+      byte[] photo = quay.scheduler.bytes(bytes);
+      report(quay.anna)
+          .attach("" + photos.size(), new ByteArrayInputStream(photo), quay.scheduler.bytes(1000));
+      photos.add(photo);
+    }
+    quay.upToDate(quay.anna);
+  }
+
+  private void saveAnEdit() {
+    quay.edit(quay.anna, space, 1);
+    quay.upToDate(quay.anna);
+  }
+
+  private Document report(Tablet tablet) {
+    return Reader.open(tablet.run(), new Edits.Place(space, "hull"));
+  }
+
+  private void assertReads(Tablet tablet) {
+    quay.upToDate(tablet);
+    for (int i = 0; i < photos.size(); i++) {
+      ByteArrayOutputStream read = new ByteArrayOutputStream();
+      report(tablet).attachment("" + i, read);
+      assertThat(Arrays.equals(read.toByteArray(), photos.get(i))).isTrue();
+    }
+  }
+
+  /** The parts that hold the photos' ciphertext. */
+  private List<ByteString> chunks() {
+    List<ByteString> chunks = new ArrayList<>();
+    for (Ledger.Entry entry : world.ledger.entries()) {
+      if (entry.item() instanceof AttachmentHeader header && !header.isPreview()) {
+        chunks.addAll(entry.parts());
+      }
+    }
+    chunks.removeIf(body -> !Part.decode(body.toByteArray()).children().isEmpty());
+    return chunks;
+  }
+
+  private void awaitCold() {
+    List<ByteString> chunks = chunks();
+    await(
+        2 * AFTER_SECONDS,
+        () ->
+            world.servers.stream()
+                .noneMatch(server -> chunks.stream().anyMatch(server.disk().bodies()::contains)));
+    assertThat(chunks).isNotEmpty().allMatch(buckets::hasTwoCopies);
+  }
+
+  private void rebuild(Server server) {
+    server.replaceDisk(world.newDisk(), quay.scheduler.now());
+    await(30, () -> !server.isRecovering() && server.isCaughtUp());
+  }
+
+  private static long bytesOn(Server server) {
+    return server.disk().bodies().stream().mapToLong(ByteString::size).sum();
+  }
+
+  private long bucketReads() {
+    return buckets.first.bytesRead() + buckets.second.bytesRead();
+  }
+
+  private static String alert(String measure) {
+    return "cold tier: COLD_" + measure;
+  }
+
+  private long millisOf(Runnable action) {
+    long start = quay.scheduler.now();
+    action.run();
+    return (quay.scheduler.now() - start) / MILLI;
+  }
+
+  private void await(int seconds, BooleanSupplier condition) {
+    for (int tenths = 0; !condition.getAsBoolean(); tenths++) {
+      assertThat(tenths).as("tenths of a second waited").isLessThan(10 * seconds);
+      quay.scheduler.sleep(SECOND / 10);
+    }
+  }
+}
