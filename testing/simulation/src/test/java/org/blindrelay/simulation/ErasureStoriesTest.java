@@ -86,6 +86,13 @@ class ErasureStoriesTest {
     quay.upToDate(admin);
   }
 
+  private Item eraseUnsentMemo() {
+    quay.meet(anna, admin);
+    erase(MEMO);
+    List<Item> items = Quay.inOrder(admin, space);
+    return items.get(items.size() - 1);
+  }
+
   private ErasurePlan plan(Tablet tablet, String... names) {
     return core(tablet).with(parts -> parts.erasures(space).plan(List.of(names)));
   }
@@ -293,9 +300,9 @@ class ErasureStoriesTest {
 
   @Test
   void itDoesNotReturnFromATabletThatUploadsItAfterTheErasure() {
-    quay.meet(anna, admin);
-    erase(MEMO);
-    quay.sync(admin, SyncOptions.defaults().withAccessOnly(true));
+    Item erasure = eraseUnsentMemo();
+    core(ben).run(() -> core(ben).outbox().publish(erasure, new Batch()));
+    quay.upToDate(ben);
 
     quay.upToDate(anna);
 
@@ -305,11 +312,9 @@ class ErasureStoriesTest {
 
   @Test
   void aFileBringsTheErasuresThatItsItemsName() {
-    quay.meet(anna, admin);
-    erase(MEMO);
-    quay.meet(anna, admin);
-    quay.sync(admin, SyncOptions.defaults().withAccessOnly(true));
-    quay.sync(anna, SyncOptions.defaults().withAccessOnly(true));
+    admit(anna, eraseUnsentMemo());
+    core(anna).afterDownload();
+    core(anna).run(() -> core(anna).outbox().saved().vouchForAll(space));
 
     read(ben, fileOf(anna, List.of()));
 
