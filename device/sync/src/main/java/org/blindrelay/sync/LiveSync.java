@@ -34,6 +34,12 @@ public final class LiveSync {
   /** Lets a burst of pushes, and the three copies of each, share one sync. */
   private static final int GATHER_MILLIS = 10;
 
+  /**
+   * How long a pushed bundle of several changes waits for others to share its fsync. It has waited
+   * at its author already, often for weeks. A single change is someone typing, and never waits.
+   */
+  private static final int BACKLOG_COMMIT_MILLIS = 500;
+
   /** A gateway says nothing until it has a whole frame, and a longer one may take its time. */
   private static final int MAX_DOUBTED_BYTES = 16 << 10;
 
@@ -74,6 +80,7 @@ public final class LiveSync {
   private @Nullable ClusterSync running;
   private @Nullable PriorityUpload priorityUpload;
   private Loop.@Nullable Timer next;
+  private Loop.@Nullable Timer backlogCommit;
   private long startedAt;
   private long changesSynced;
   private boolean runningUnasked;
@@ -167,11 +174,20 @@ public final class LiveSync {
 
   /** Tells the listeners of what has been stored so far. */
   public void report() {
+    cancelBacklogCommit();
     arrivals.report();
+  }
+
+  private void cancelBacklogCommit() {
+    if (backlogCommit != null) {
+      backlogCommit.cancel();
+      backlogCommit = null;
+    }
   }
 
   /** Disconnects, without touching the store. */
   public void stop() {
+    cancelBacklogCommit();
     if (running != null) {
       running.abandon();
     }
@@ -417,7 +433,11 @@ public final class LiveSync {
     }
     verifiedStore.add(verified, host.outbox().attachments().adding(item, false, new Batch()));
     pushed.stored(item);
-    environment.loop().execute(pushed::makeDurable); // Pushes that have arrived share an fsync.
+    if (item.changeCount() == 1) {
+      environment.loop().execute(pushed::makeDurable); // Pushes that have arrived share an fsync.
+    } else if (backlogCommit == null) {
+      backlogCommit = environment.loop().after(BACKLOG_COMMIT_MILLIS, this::report);
+    }
     return true;
   }
 }
