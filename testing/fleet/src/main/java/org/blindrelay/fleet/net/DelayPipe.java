@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class DelayPipe extends OutputStream {
   private static final int SEGMENT_BYTES = 8 * 1024;
 
-  /** How far a writer may run ahead of the line. */
+  /** How far a writer runs ahead of the line, on average. */
   private static final int QUEUE_BYTES = 64 * 1024;
+
+  /** A writer that has to wait gets that far ahead, and waits until it is as far behind. */
+  private static final int QUEUE_SWING_BYTES = 24 * 1024;
+
+  /** A reader in mid-stream sleeps so much longer, to take several segments at one wake-up. */
+  private static final long COALESCE_NANOS = 3_000_000;
 
   /** How much may be on its way or unread, like a TCP window. */
   private static final int WINDOW_BYTES = 6 * 1024 * 1024;
@@ -59,9 +65,11 @@ final class DelayPipe extends OutputStream {
         if (ended) {
           throw new SocketException("Socket closed");
         }
-        long early = lastDeparture - pacer.nanosFor(QUEUE_BYTES) - System.nanoTime();
-        if (early > 0 || heldBytes >= WINDOW_BYTES) {
-          await(early > 0 ? early : Long.MAX_VALUE);
+        long ahead = lastDeparture - System.nanoTime();
+        if (ahead > pacer.nanosFor(QUEUE_BYTES + QUEUE_SWING_BYTES)) {
+          await(ahead - pacer.nanosFor(QUEUE_BYTES - QUEUE_SWING_BYTES));
+        } else if (heldBytes >= WINDOW_BYTES) {
+          await(Long.MAX_VALUE);
         } else {
           int to = Math.min(end, from + SEGMENT_BYTES);
           enqueue(Arrays.copyOfRange(bytes, from, to));
@@ -116,11 +124,22 @@ final class DelayPipe extends OutputStream {
         if (left <= 0) {
           throw new SocketTimeoutException("Read timed out");
         }
-        await(next == null ? left : Math.min(left, next.due - now));
+        await(next == null ? left : Math.min(left, lastDueBy(next.due + COALESCE_NANOS) - now));
       }
     } finally {
       lock.unlock();
     }
+  }
+
+  private long lastDueBy(long moment) {
+    long due = moment;
+    for (Segment segment : segments) {
+      if (segment.due - moment > 0) {
+        break;
+      }
+      due = segment.due;
+    }
+    return due;
   }
 
   private int take(ByteBuffer bytes, byte[] into, int offset, int length) throws IOException {
@@ -145,7 +164,9 @@ final class DelayPipe extends OutputStream {
     lastDeparture = pacer.reserve(bytes.length, System.nanoTime());
     heldBytes += bytes.length;
     segments.add(new Segment(ByteBuffer.wrap(bytes), lastDeparture + delayNanos));
-    changed.signalAll();
+    if (segments.size() == 1 || ended) {
+      changed.signalAll(); // Otherwise the reader already waits for an earlier segment.
+    }
   }
 
   private void checkIntact() throws SocketException {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the kernel; on an unthrottled one there are no pipes and no threads.
  */
 final class LinkSocket extends Socket {
-  private static final int PUMP_BYTES = 16 * 1024;
+  private static final int PUMP_BYTES = 48 * 1024;
   private static final String RESET = "Connection reset";
   private static final ExecutorService PUMPS =
       Executors.newCachedThreadPool(Daemons.named("fleet-link"));
@@ -198,7 +198,11 @@ final class LinkSocket extends Socket {
 
   private void pumpDown(DelayPipe down) {
     try {
-      super.getInputStream().transferTo(down);
+      InputStream kernel = super.getInputStream();
+      byte[] buffer = new byte[PUMP_BYTES];
+      for (int count; (count = kernel.read(buffer)) >= 0; ) {
+        down.write(buffer, 0, count);
+      }
       down.end(null);
     } catch (IOException e) {
       down.end(RESET);
