@@ -1,5 +1,7 @@
 package org.blindrelay.store;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers writes, and passes on the last one of each row, table by table, in one batch. It also
- * answers repeated lookups in the index. Storing an item looks up the same few rows many times, and
+ * answers repeated lookups in the index, and those of absent private rows. Storing an item looks up the same few rows many times, and
  * rewrites its space's head.
  *
  * <p>What is passed on is always a run of whole batches, so a crash still keeps a prefix. A write
@@ -23,8 +25,11 @@ public final class BufferedEngine extends ForwardingEngine {
 
   private final Map<Table, Map<ByteBuffer, Batch.Write>> unwritten = new EnumMap<>(Table.class);
 
-  /** Rows of the index, as the writes that would make them what they are. */
+  /** Rows of the index that were looked up, as the writes that would make them what they are. */
   private final Map<ByteBuffer, Batch.Write> known = new HashMap<>();
+
+  /** Private rows that were looked up in vain. */
+  private final Set<ByteBuffer> absent = new HashSet<>();
 
   private final EmptyRanges empty = new EmptyRanges();
   private long unwrittenBytes;
@@ -41,7 +46,7 @@ public final class BufferedEngine extends ForwardingEngine {
     if (row == null && table == Table.INDEX) {
       row = known.get(name);
     }
-    if (row == null && table == Table.PRIVATE && empty.rulesOut(key)) {
+    if (row == null && table == Table.PRIVATE && (absent.contains(name) || empty.rulesOut(key))) {
       return null;
     } else if (row == null) {
       try {
@@ -73,8 +78,11 @@ public final class BufferedEngine extends ForwardingEngine {
       ByteBuffer name = ByteBuffer.wrap(row.key());
       unwritten.computeIfAbsent(row.table(), unused -> new LinkedHashMap<>()).put(name, row);
       unwrittenBytes += ROW_OVERHEAD_BYTES + row.bytes();
-      remember(name, row);
-      if (row.table() == Table.PRIVATE) {
+      if (row.table() == Table.INDEX) {
+        Batch.Write old = known.replace(name, row);
+        knownBytes += old == null ? 0 : row.bytes() - old.bytes();
+      } else if (row.table() == Table.PRIVATE) {
+        absent.remove(name);
         empty.written(row.key());
       }
     }
@@ -105,7 +113,7 @@ public final class BufferedEngine extends ForwardingEngine {
     try {
       flushThen(() -> {});
     } finally {
-      known.clear();
+      forgetKnown();
       super.close();
     }
   }
@@ -135,6 +143,7 @@ public final class BufferedEngine extends ForwardingEngine {
 
   private void forgetKnown() {
     known.clear();
+    absent.clear();
     empty.clear();
     knownBytes = 0;
   }
@@ -145,12 +154,16 @@ public final class BufferedEngine extends ForwardingEngine {
   }
 
   private void remember(ByteBuffer name, Batch.Write row) {
-    if (row.table() == Table.INDEX) {
-      if (knownBytes > MAX_KNOWN_BYTES) {
-        forgetKnown();
-      }
-      known.put(name, row);
-      knownBytes += ROW_OVERHEAD_BYTES + row.bytes();
+    if (knownBytes > MAX_KNOWN_BYTES) {
+      forgetKnown();
     }
+    if (row.table() == Table.INDEX) {
+      known.put(name, row);
+    } else if (row.table() == Table.PRIVATE && row.value() == null) {
+      absent.add(name);
+    } else {
+      return;
+    }
+    knownBytes += ROW_OVERHEAD_BYTES + row.bytes();
   }
 }

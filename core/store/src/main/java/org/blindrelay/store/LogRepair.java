@@ -3,7 +3,7 @@ package org.blindrelay.store;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
-import static org.blindrelay.store.TopicIndex.positionIn;
+import static org.blindrelay.store.TopicRow.positionIn;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +34,7 @@ public final class LogRepair {
     this.store = store;
     this.engine = store.engine();
     this.id = space;
+    store.dropTails();
   }
 
   private SpaceStore space() {
@@ -79,18 +80,7 @@ public final class LogRepair {
       delete(table, Row.LOG, key -> positionIn(key) > last);
     }
     delete(INDEX, Row.ID, key -> !isKept(key, last));
-    delete(
-        INDEX,
-        Row.TOPIC,
-        key -> {
-          long position = positionIn(key);
-          if (unreadable.contains(position)) {
-            cutTopics
-                .computeIfAbsent(position, unused -> new ArrayList<>())
-                .add(suffix(key).topic());
-          }
-          return position > last;
-        });
+    delete(INDEX, Row.TOPIC, key -> cutTopicRow(key, last, unreadable));
     delete(INDEX, Row.CACHE, key -> !space().knows(suffix(key).hash()));
     for (Row row : List.of(Row.MOVED, Row.CURSOR, Row.BRANCH, Row.ROOT)) {
       delete(INDEX, row, key -> true);
@@ -102,6 +92,24 @@ public final class LogRepair {
     }
     space().endAt(kept);
     store.reload();
+  }
+
+  /** Returns whether nothing is left of it. */
+  private boolean cutTopicRow(byte[] key, long last, Set<Long> unreadable) {
+    byte[] value = engine.get(INDEX, key);
+    TopicRow row = value == null ? new TopicRow(positionIn(key)) : new TopicRow(key, value);
+    row.forEach(
+        position -> {
+          if (unreadable.contains(position)) {
+            cutTopics
+                .computeIfAbsent(position, unused -> new ArrayList<>())
+                .add(suffix(key).topic());
+          }
+        });
+    if (row.first <= last && row.cutAfter(last)) {
+      engine.write(new Batch().put(INDEX, key, row.value()));
+    }
+    return row.first > last;
   }
 
   /** Whether bodies may lie under the keys of other positions. */

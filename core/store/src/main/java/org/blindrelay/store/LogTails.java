@@ -16,8 +16,16 @@ public final class LogTails {
 
   /** It takes that much of the heap, and as much again outside it for bodies. */
   public LogTails(long maxBytes) {
-    this.bodies = new BodyRing(maxBytes);
+    this(maxBytes, maxBytes);
+  }
+
+  private LogTails(long maxBytes, long maxBodyBytes) {
+    this.bodies = new BodyRing(maxBodyBytes);
     this.maxBytes = maxBytes;
+  }
+
+  static LogTails withoutBodies(long maxBytes) {
+    return new LogTails(maxBytes, 0);
   }
 
   boolean hasMemory() {

@@ -26,7 +26,7 @@ enum Row {
   ID('I'),
   /** The id of an item that is only a cache. */
   CACHE('H'),
-  /** A topic and a position. */
+  /** A topic and a position, to later ones: a {@link TopicRow}. */
   TOPIC('T'),
   /** A position, to those of its item's topics that have no rows of their own yet. */
   UNSORTED('W'),

@@ -66,7 +66,7 @@ public final class SpaceStore {
     this.engine = store.engine();
     this.id = id;
     this.tails = tails;
-    this.topics = new TopicIndex(this, engine, store.isServers);
+    this.topics = new TopicIndex(this, engine, store.isServers());
     byte[] head = engine.get(INDEX, headKey());
     if (head != null) {
       Decoder in = new Decoder(head);
@@ -112,7 +112,7 @@ public final class SpaceStore {
       for (byte[] row : logRows(after, last)) {
         entries.add(LogEntry.decode(after + 1 + entries.size(), new Decoder(row)));
       }
-      if (!store.isServers && entries.size() != last - after) {
+      if (!store.isServers() && entries.size() != last - after) {
         throw gap("has a gap");
       }
     }
@@ -154,7 +154,7 @@ public final class SpaceStore {
   }
 
   private StoreException gap(String what) {
-    String cure = store.isServers ? "" : "; run 'device salvage'";
+    String cure = store.isServers() ? "" : "; run 'device salvage'";
     return new StoreException("the log of space " + id.brief() + " " + what + cure);
   }
 
@@ -293,7 +293,8 @@ public final class SpaceStore {
     Invariant.hold(item.space().equals(id), "an item is stored in its own space");
     long position = position(item.id());
     boolean mends = position != 0 && isDamaged(item.id());
-    if (position == 0) {
+    boolean isNew = position == 0;
+    if (isNew) {
       position = append(batch, item.id(), item.encoded().length, item.parts().size());
     } else {
       // One that was given its place while missing had no size, and seemed to have no parts.
@@ -302,7 +303,11 @@ public final class SpaceStore {
       batch.put(INDEX, logKey(position), entry.encode());
       tail.clear();
     }
-    topics.add(batch, item.topics(), position);
+    if (isNew && store.isDevices()) {
+      topics.append(batch, item.topics(), position);
+    } else {
+      topics.add(batch, item.topics(), position);
+    }
     if (item.isCache()) {
       batch.put(INDEX, key(Row.CACHE, item.id()), EMPTY);
       if (cacheFilter != null) {

@@ -29,6 +29,7 @@ public final class Store {
   private static final int TIDY_LAG_ENTRIES = 512;
   private static final int MAX_FAILED_READS = 1024;
   private static final String COLD_PARTS = "cold parts";
+  private static final int DEVICE_TAIL_BYTES = 1 << 20;
   private static final String COUNTERS = "counters";
   private static final String FORGOTTEN = "forgotten spaces";
 
@@ -38,11 +39,18 @@ public final class Store {
   /** An item or part that should be here but cannot be read. */
   public record Damage(Hash space, Hash id, boolean isPart) {}
 
-  final boolean isServers;
+  private enum Owner {
+    SERVER,
+    DEVICE,
+    /** It writes only such rows as both of the others do. */
+    TOOL
+  }
+
+  private final Owner owner;
 
   private final Engine engine;
   private final int namespace;
-  private final LogTails tails;
+  private LogTails tails;
   private final Map<Hash, SpaceStore> cache = new LinkedHashMap<>(16, 0.75f, true);
   private final Deque<Damage> failedReads = new ArrayDeque<>();
   private int logsMended;
@@ -60,16 +68,21 @@ public final class Store {
 
   /** Stores with different namespaces, from 0 to 65,535, can share an engine. */
   public Store(Engine engine, int namespace) {
-    this(engine, namespace, new LogTails(0), false);
+    this(engine, namespace, new LogTails(0), Owner.TOOL);
   }
 
   /** A server's store. It keeps the ends of busy logs in that memory, and indexes topics late. */
   public Store(Engine engine, int namespace, LogTails tails) {
-    this(engine, namespace, tails, true);
+    this(engine, namespace, tails, Owner.SERVER);
   }
 
-  private Store(Engine engine, int namespace, LogTails tails, boolean isServers) {
-    this.isServers = isServers;
+  /** A device's store. It keeps the ends of the logs that it has lately used in memory. */
+  public static Store ofDevice(Engine engine) {
+    return new Store(engine, 0, LogTails.withoutBodies(DEVICE_TAIL_BYTES), Owner.DEVICE);
+  }
+
+  private Store(Engine engine, int namespace, LogTails tails, Owner owner) {
+    this.owner = owner;
     this.engine = engine;
     this.tails = tails;
     this.namespace = namespace;
@@ -135,6 +148,22 @@ public final class Store {
     spaceCount = in.varint(Integer.MAX_VALUE);
     feedEnd = in.varint();
     feedEndSeen = true;
+  }
+
+  /** From now on every answer comes from the rows, so that a repair sees what they say. */
+  void dropTails() {
+    if (tails.hasMemory()) {
+      tails = new LogTails(0);
+      cache.clear();
+    }
+  }
+
+  boolean isServers() {
+    return owner == Owner.SERVER;
+  }
+
+  boolean isDevices() {
+    return owner == Owner.DEVICE;
   }
 
   public Engine engine() {

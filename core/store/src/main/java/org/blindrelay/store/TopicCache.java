@@ -66,8 +66,14 @@ final class TopicCache {
         Engine.Table.INDEX,
         prefix,
         (key, value) -> {
-          put(all, Store.rest(key, prefix).topic(), TopicIndex.positionIn(key));
-          return ++count[0] <= maxRows;
+          Topic topic = Store.rest(key, prefix).topic();
+          new TopicRow(key, value)
+              .forEach(
+                  position -> {
+                    put(all, topic, position);
+                    count[0]++;
+                  });
+          return count[0] <= maxRows;
         });
     return count[0] <= maxRows ? all : null;
   }

@@ -1,6 +1,7 @@
 package org.blindrelay.store;
 
-import static java.util.stream.Collectors.toList;
+import static org.blindrelay.store.TopicRow.positionIn;
+import java.util.HashMap;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
 
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Topic;
 
@@ -20,9 +20,13 @@ import org.blindrelay.format.Topic;
  * <p>A server is asked for single documents in few of its spaces. So it gives a bundle of several
  * documents one row that lists them, and sorts those lists into rows by topic only when asked. Each
  * question sorts a bounded share and searches the rest, so that none waits for a whole history.
+ *
+ * <p>A device is asked for all its documents. It writes rows by topic at once, but items that
+ * arrive close together share a {@link TopicRow}.
  */
 final class TopicIndex {
   private static final int MAX_SORTED_AT_ONCE = 1024;
+  private static final int MAX_OPEN_ROWS = 128;
   private static final byte[] EMPTY = {};
 
   /** What the topics of access records and snapshots start with. They are never put off. */
@@ -32,6 +36,11 @@ final class TopicIndex {
   private final Engine engine;
   private final boolean putsOff;
   private final TopicCache cache = new TopicCache();
+
+  /** Rows that were written for the log's last block, and so can take more. */
+  private final Map<Topic, TopicRow> open = new HashMap<>();
+
+  private long openBlock;
   private boolean mayHaveUnsorted = true;
 
   TopicIndex(SpaceStore space, Engine engine, boolean putsOff) {
@@ -40,6 +49,29 @@ final class TopicIndex {
     this.putsOff = putsOff;
   }
 
+  /** For the new last item of a device's log. */
+  void append(Batch batch, List<Topic> topics, long position) {
+    if (openBlock != TopicRow.startOfBlock(position)) {
+      openBlock = TopicRow.startOfBlock(position);
+      open.clear();
+    }
+    for (Topic topic : topics) {
+      byte[] bytes = topic.toBytes();
+      TopicRow row = open.get(topic);
+      if (row != null) {
+        row.add(position);
+      } else {
+        row = new TopicRow(position);
+        if (open.size() < MAX_OPEN_ROWS && !isReserved(bytes)) {
+          open.put(topic, row);
+        }
+      }
+      batch.put(INDEX, key(bytes, row.first), row.value());
+      cache.add(topic, position);
+    }
+  }
+
+  /** For any item, even one that has its rows already. */
   void add(Batch batch, List<Topic> topics, long position) {
     Encoder unsorted = new Encoder();
     for (Topic topic : topics) {
@@ -47,7 +79,10 @@ final class TopicIndex {
       if (putsOff && topics.size() > 1 && !isReserved(bytes)) {
         unsorted.raw(bytes);
       } else {
-        batch.put(INDEX, key(bytes, position), EMPTY);
+        byte[] key = key(bytes, position);
+        if (putsOff || engine.get(INDEX, key) == null) {
+          batch.put(INDEX, key, EMPTY);
+        }
         cache.add(topic, position);
       }
     }
@@ -76,18 +111,21 @@ final class TopicIndex {
 
   private List<Long> search(Topic topic, long after, int limit) {
     byte[] sought = topic.toBytes();
-    NavigableSet<Long> unsorted = sortSome(sought, MAX_SORTED_AT_ONCE);
-    List<Long> positions = new ArrayList<>();
+    NavigableSet<Long> found = sortSome(sought, MAX_SORTED_AT_ONCE);
+    boolean mayShareRows = !putsOff && !isReserved(sought);
+    int[] rows = {0};
     engine.scan(
         INDEX,
-        key(sought, after + 1),
+        key(sought, mayShareRows ? TopicRow.startOfBlock(after + 1) : after + 1),
         Keys.after(space.key(Row.TOPIC).raw(sought).toBytes()),
-        (key, value) -> positions.add(positionIn(key)) && positions.size() < limit);
-    if (unsorted.isEmpty()) {
-      return positions;
-    }
-    unsorted.addAll(positions);
-    return new ArrayList<>(unsorted.tailSet(after, false).stream().limit(limit).collect(toList()));
+        (key, value) -> {
+          TopicRow row = new TopicRow(key, value);
+          row.forEach(found::add);
+          return row.first <= after || ++rows[0] < limit;
+        });
+    List<Long> positions = new ArrayList<>(found.tailSet(after, false));
+    positions.subList(Math.min(limit, positions.size()), positions.size()).clear();
+    return positions;
   }
 
   List<Topic> topics(byte[] start, int limit) {
@@ -112,16 +150,19 @@ final class TopicIndex {
   /** Adds to the batch the move of items from some positions to others. For devices only. */
   void move(Batch batch, Map<Long, Long> moves) {
     cache.clear();
+    open.clear();
     List<byte[]> added = new ArrayList<>();
     byte[] prefix = space.key(Row.TOPIC).toBytes();
     engine.scan(
         INDEX,
         prefix,
         (key, value) -> {
-          Long to = moves.get(positionIn(key));
-          if (to != null) {
+          List<Long> positions = new ArrayList<>();
+          new TopicRow(key, value).forEach(positions::add);
+          if (positions.stream().anyMatch(moves::containsKey)) {
             batch.delete(INDEX, key);
-            added.add(key(Store.rest(key, prefix).topic().toBytes(), to));
+            byte[] topic = Store.rest(key, prefix).topic().toBytes();
+            positions.forEach(old -> added.add(key(topic, moves.getOrDefault(old, old))));
           }
           return true;
         });
@@ -171,10 +212,6 @@ final class TopicIndex {
 
   private static boolean isReserved(byte[] topic) {
     return Keys.startsWith(topic, RESERVED);
-  }
-
-  static long positionIn(byte[] key) {
-    return new Decoder(key, key.length - POSITION_BYTES, POSITION_BYTES).fixed(POSITION_BYTES);
   }
 
   private byte[] key(byte[] topic, long position) {

@@ -77,6 +77,38 @@ class TopicIndexTest {
   }
 
   @Test
+  void sharedRowsAnswerAsSingleOnesThroughReopeningsMendsAndMoves() {
+    topics.subList(8, topics.size()).clear();
+    Engine sharedRows = new MemoryEngine();
+    TopicIndex shared = open(sharedRows, false);
+    for (long end = 1; end <= 2000; end++) {
+      add(end, 3);
+      Batch batch = new Batch();
+      shared.append(batch, items.get(end), end);
+      sharedRows.write(batch);
+      long old = Math.max(1, end - random.nextInt(80));
+      batch = new Batch();
+      if (end % 13 == 0) {
+        shared.add(batch, items.get(old), old);
+      } else if (end % 97 == 0) {
+        Map<Long, Long> swap = Map.of(old - 1, end, end, old - 1);
+        items.put(end, items.put(old - 1, items.get(end)));
+        Batch single = new Batch();
+        eager.move(single, swap);
+        eagerRows.write(single);
+        shared.move(batch, swap);
+      }
+      sharedRows.write(batch);
+      shared = end % 151 == 0 ? open(sharedRows, false) : shared;
+      Topic topic = any();
+      int limit = random.nextBoolean() ? Integer.MAX_VALUE : 1 + random.nextInt(20);
+      assertThat(shared.positions(topic, old - 1, limit))
+          .isEqualTo(eager.positions(topic, old - 1, limit));
+    }
+    assertThat(rows(sharedRows)).isLessThan(rows(eagerRows) * 2 / 3);
+  }
+
+  @Test
   void aBundleCostsOneRowUntilADocumentIsAskedForAndThenABoundedShare() {
     topics.remove(Topic.ACCESS);
     for (int position = 1; position <= 500; position++) {

@@ -2,10 +2,8 @@ package org.blindrelay.client.sync;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.io.BufferedReader;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.time.Instant;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -29,6 +27,7 @@ final class LeaseClock {
   private static final long MIN_DOUBTED_JUMP_MILLIS = 20;
 
   private static final String UPTIME = "/proc/uptime";
+  private static final int UPTIME_BYTES = 64;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final @Nullable Platform platform;
@@ -103,9 +102,9 @@ final class LeaseClock {
 
   /** Zero on a system that does not say. */
   private static long readUptime() {
-    try (BufferedReader in =
-        new BufferedReader(new InputStreamReader(new FileInputStream(UPTIME), US_ASCII))) {
-      String seconds = String.valueOf(in.readLine()).split(" ", 2)[0];
+    try (FileInputStream in = new FileInputStream(UPTIME)) {
+      byte[] line = new byte[UPTIME_BYTES];
+      String seconds = new String(line, 0, Math.max(0, in.read(line)), US_ASCII).split(" ", 2)[0];
       return Math.round(1000 * Double.parseDouble(seconds));
     } catch (IOException | NumberFormatException e) {
       return 0;
