@@ -13,9 +13,10 @@ public final class PublicKey extends FixedBytes<PublicKey> {
   public static final int BYTES = 32;
   public static final int SIGNATURE_BYTES = 64;
 
-  /** Validation costs as much as a signature check, so whoever checks many keeps one instance. */
-  private volatile Ed25519.@Nullable PublicPoint validated;
+  /** Finding that out costs a third of a signature check, so whoever checks many keeps one key. */
+  private volatile boolean hasFullOrder;
 
+  private volatile Ed25519.@Nullable PublicPoint decoded;
   private volatile java.security.@Nullable PublicKey parsed;
 
   /**
@@ -41,15 +42,9 @@ public final class PublicKey extends FixedBytes<PublicKey> {
   }
 
   boolean signed(Hash hash, byte[] signature, ValidKeys valid) {
-    Ed25519.PublicPoint point = validated;
-    if (point == null) {
-      point = validate(valid);
-      validated = point;
-    }
-    return point != null
+    return validate(valid)
         && signature.length == SIGNATURE_BYTES
-        && (isAcceptedNatively(hash, signature)
-            || Ed25519.verify(signature, 0, point, hash.bytes, 0, Hash.BYTES));
+        && (isAcceptedNatively(hash, signature) || isAcceptedInJava(hash, signature));
   }
 
   private boolean isAcceptedNatively(Hash hash, byte[] signature) {
@@ -64,15 +59,26 @@ public final class PublicKey extends FixedBytes<PublicKey> {
     return Primitives.accepts(key, hash, signature);
   }
 
-  /** The partial validation decodes the same point, and leaves out only the test of its order. */
-  private Ed25519.@Nullable PublicPoint validate(ValidKeys valid) {
-    if (valid.contains(this)) {
-      return Ed25519.validatePublicKeyPartialExport(bytes, 0);
+  /** The partial validation decodes the point, and leaves out only the test of its order. */
+  private boolean isAcceptedInJava(Hash hash, byte[] signature) {
+    Ed25519.PublicPoint point = decoded;
+    if (point == null) {
+      point = Ed25519.validatePublicKeyPartialExport(bytes, 0);
+      decoded = point;
     }
-    Ed25519.PublicPoint point = Ed25519.validatePublicKeyFullExport(bytes, 0);
-    if (point != null) {
-      valid.add(this);
+    return point != null && Ed25519.verify(signature, 0, point, hash.bytes, 0, Hash.BYTES);
+  }
+
+  private boolean validate(ValidKeys valid) {
+    if (!hasFullOrder) {
+      if (!valid.contains(this)) {
+        if (!SubgroupCheck.isOfFullOrder(bytes)) {
+          return false;
+        }
+        valid.add(this);
+      }
+      hasFullOrder = true;
     }
-    return point;
+    return true;
   }
 }
