@@ -66,7 +66,7 @@ public final class SpaceStore {
     this.engine = store.engine();
     this.id = id;
     this.tails = tails;
-    this.topics = new TopicIndex(this, engine, store.isServers());
+    this.topics = new TopicIndex(this, engine, store.isServers);
     byte[] head = engine.get(INDEX, headKey());
     if (head != null) {
       Decoder in = new Decoder(head);
@@ -112,7 +112,7 @@ public final class SpaceStore {
       for (byte[] row : logRows(after, last)) {
         entries.add(LogEntry.decode(after + 1 + entries.size(), new Decoder(row)));
       }
-      if (!store.isServers() && entries.size() != last - after) {
+      if (!store.isServers && entries.size() != last - after) {
         throw gap("has a gap");
       }
     }
@@ -154,7 +154,7 @@ public final class SpaceStore {
   }
 
   private StoreException gap(String what) {
-    String cure = store.isServers() ? "" : "; run 'device salvage'";
+    String cure = store.isServers ? "" : "; run 'device salvage'";
     return new StoreException("the log of space " + id.brief() + " " + what + cure);
   }
 
@@ -303,7 +303,7 @@ public final class SpaceStore {
       batch.put(INDEX, logKey(position), entry.encode());
       tail.clear();
     }
-    if (isNew && store.isDevices()) {
+    if (isNew && store.isDevices) {
       topics.append(batch, item.topics(), position);
     } else {
       topics.add(batch, item.topics(), position);

@@ -46,7 +46,8 @@ public final class Store {
     TOOL
   }
 
-  private final Owner owner;
+  final boolean isServers;
+  final boolean isDevices;
 
   private final Engine engine;
   private final int namespace;
@@ -82,7 +83,8 @@ public final class Store {
   }
 
   private Store(Engine engine, int namespace, LogTails tails, Owner owner) {
-    this.owner = owner;
+    this.isServers = owner == Owner.SERVER;
+    this.isDevices = owner == Owner.DEVICE;
     this.engine = engine;
     this.tails = tails;
     this.namespace = namespace;
@@ -156,14 +158,6 @@ public final class Store {
       tails = new LogTails(0);
       cache.clear();
     }
-  }
-
-  boolean isServers() {
-    return owner == Owner.SERVER;
-  }
-
-  boolean isDevices() {
-    return owner == Owner.DEVICE;
   }
 
   public Engine engine() {
