@@ -38,7 +38,7 @@ final class DeviceTraining {
       Output.print(Report.toJson(admin.status()) + admin.space("s").document("d").json());
       SyncOptions briefly = SyncOptions.defaults().withTimeout(Duration.ofSeconds(10));
       tablet.syncWithPeer("127.0.0.1:" + server.port(), briefly);
-      Preload.tls();
+      Preload.conscrypt(true);
       if (Commands.HAS_SERVER) {
         admin.connect(NodeTraining.start(dir.resolve("c"), admin.organizationJson()).clusterJson());
         admin.sync(briefly);
@@ -46,5 +46,7 @@ final class DeviceTraining {
         tablet.syncWithPeer("127.0.0.1:" + server.port(), briefly);
       }
     }
+    Device.open(dir.resolve("t"), unlock, options).close(); // Now with Conscrypt's ciphers.
+    Main.run("sync", "--help");
   }
 }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IFactory;
@@ -40,12 +39,14 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    CompletableFuture<Void> loading =
-        Commands.HAS_DEVICE
-            ? Preload.start(word(args, 0))
-            : CompletableFuture.completedFuture(null);
-    int status = run(args);
-    loading.join();
+    if (!Commands.HAS_DEVICE) {
+      System.exit(run(args));
+    }
+    Preload loading = new Preload(word(args, 0));
+    CommandLine parser = parser(args);
+    loading.awaitProviders();
+    int status = Exit.execute(parser, args);
+    loading.awaitAll();
     System.exit(status);
   }
 

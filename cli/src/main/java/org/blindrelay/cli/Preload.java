@@ -18,13 +18,29 @@ final class Preload {
           "org", "device", "space", "doc", "index", "query", "search", "feed", "import", "export",
           "sync", "file", "status");
 
-  private Preload() {}
+  /** The launcher denies it the optimizing compiler, without which the JDK's ciphers are slow. */
+  private static final String NATIVE_CRYPTO_COMMAND = "sync";
 
-  /** Exiting before the result completes would leave a file behind. */
-  static CompletableFuture<Void> start(String command) {
-    return CompletableFuture.allOf(
-        startIf(CONNECTING_COMMANDS.contains(command), Preload::tls),
-        startIf(DEVICE_COMMANDS.contains(command), Preload::store));
+  private final boolean hasNativeCrypto;
+  private final CompletableFuture<Void> tls;
+  private final CompletableFuture<Void> store;
+
+  Preload(String command) {
+    hasNativeCrypto = command.equals(NATIVE_CRYPTO_COMMAND);
+    tls = startIf(CONNECTING_COMMANDS.contains(command), () -> conscrypt(hasNativeCrypto));
+    store = startIf(DEVICE_COMMANDS.contains(command), () -> store(!hasNativeCrypto));
+  }
+
+  /** Call it before a device is opened, whose ciphers keep the provider that they begin with. */
+  void awaitProviders() {
+    if (hasNativeCrypto) {
+      tls.join();
+    }
+  }
+
+  /** Exiting sooner would leave a file behind. */
+  void awaitAll() {
+    CompletableFuture.allOf(tls, store).join();
   }
 
   private static CompletableFuture<Void> startIf(boolean needed, Runnable load) {
@@ -34,18 +50,21 @@ final class Preload {
   }
 
   /**
-   * Gives this process's devices the TLS that Android has, which is quicker than the JDK's. It goes
-   * last among the providers, so that nothing but links uses it.
+   * Gives this process's devices the TLS that Android has, which is quicker than the JDK's.
+   *
+   * @param first whether it also does AES and SHA-256, as on Android. Otherwise only links use it.
    */
-  static void tls() {
+  static void conscrypt(boolean first) {
     if (Conscrypt.isAvailable()) {
-      Security.addProvider(Conscrypt.newProvider());
+      Security.insertProviderAt(Conscrypt.newProvider(), first ? 1 : Integer.MAX_VALUE);
     }
   }
 
-  private static void store() {
+  private static void store(boolean withCipher) {
     try {
-      Cipher.getInstance("AES/GCM/NoPadding");
+      if (withCipher) {
+        Cipher.getInstance("AES/GCM/NoPadding");
+      }
       SqliteEngine.preload();
     } catch (GeneralSecurityException | SQLException e) {
       // Opening the device meets the same failure, and reports it.
