@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import java.security.Security;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ final class DeviceTraining {
       Output.print(Report.toJson(admin.status()) + admin.space("s").document("d").json());
       SyncOptions briefly = SyncOptions.defaults().withTimeout(Duration.ofSeconds(10));
       tablet.syncWithPeer("127.0.0.1:" + server.port(), briefly);
-      Preload.conscrypt(true);
+      Preload.conscrypt(false);
       if (Commands.HAS_SERVER) {
         admin.connect(NodeTraining.start(dir.resolve("c"), admin.organizationJson()).clusterJson());
         admin.sync(briefly);
@@ -46,7 +47,9 @@ final class DeviceTraining {
         tablet.syncWithPeer("127.0.0.1:" + server.port(), briefly);
       }
     }
-    Device.open(dir.resolve("t"), unlock, options).close(); // Now with Conscrypt's ciphers.
+    Security.removeProvider("Conscrypt");
+    Preload.conscrypt(true);
+    Device.open(dir.resolve("t"), unlock, options).close();
     Main.run("sync", "--help");
   }
 }

@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.GeneralSecurityException;
 import java.security.Security;
 import java.sql.SQLException;
@@ -21,18 +22,24 @@ final class Preload {
   /** The launcher denies it the optimizing compiler, without which the JDK's ciphers are slow. */
   private static final String NATIVE_CRYPTO_COMMAND = "sync";
 
+  /** These run long enough to repay the loading of the quickest verifier. */
+  private static final Set<String> LONG_COMMANDS = Set.of("app", "chaos", "fleet");
+
   private final boolean hasNativeCrypto;
+  private final CompletableFuture<Void> verifier;
   private final CompletableFuture<Void> tls;
   private final CompletableFuture<Void> store;
 
   Preload(String command) {
     hasNativeCrypto = command.equals(NATIVE_CRYPTO_COMMAND);
+    verifier = startIf(LONG_COMMANDS.contains(command), Preload::awsLc);
     tls = startIf(CONNECTING_COMMANDS.contains(command), () -> conscrypt(hasNativeCrypto));
     store = startIf(DEVICE_COMMANDS.contains(command), () -> store(!hasNativeCrypto));
   }
 
-  /** Call it before a device is opened, whose ciphers keep the provider that they begin with. */
+  /** Call it before a device is opened, which keeps the providers that it begins with. */
   void awaitProviders() {
+    verifier.join();
     if (hasNativeCrypto) {
       tls.join();
     }
@@ -57,6 +64,14 @@ final class Preload {
   static void conscrypt(boolean first) {
     if (Conscrypt.isAvailable()) {
       Security.insertProviderAt(Conscrypt.newProvider(), first ? 1 : Integer.MAX_VALUE);
+    }
+  }
+
+  /** It checks a signature in 0.6 of Conscrypt's time. The jar has it for Linux on x86-64 alone. */
+  static void awsLc() {
+    System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
+    if (AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null) {
+      Security.addProvider(AmazonCorrettoCryptoProvider.INSTANCE);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.format;
 
+import java.util.List;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.MessageDigest;
@@ -46,15 +47,17 @@ public final class Primitives {
   }
 
   /**
-   * Has Conscrypt check signatures, if the application has installed a version with Ed25519. It
-   * does not sign, so that no thread keeps the key of a device that has been closed.
+   * Has AWS-LC or BoringSSL check signatures, if the application has installed a provider of it
+   * that has Ed25519. It does not sign, so that no thread keeps the key of a closed device.
    */
-  public static synchronized void checkWithInstalledConscrypt() {
-    Provider installed = provider == null ? Security.getProvider("Conscrypt") : null;
-    if (installed != null
-        && installed.getService("Signature", ED25519) != null
-        && installed.getService("KeyFactory", ED25519) != null) {
-      provider = installed;
+  public static synchronized void checkWithInstalledProvider() {
+    for (String name : List.of("AmazonCorrettoCryptoProvider", "Conscrypt")) {
+      Provider installed = provider == null ? Security.getProvider(name) : null;
+      if (installed != null
+          && installed.getService("Signature", ED25519) != null
+          && installed.getService("KeyFactory", ED25519) != null) {
+        provider = installed;
+      }
     }
   }
 

@@ -1,5 +1,9 @@
 package org.blindrelay.server;
 
+import java.security.spec.X509EncodedKeySpec;
+import java.security.KeyFactory;
+import java.security.Signature;
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import static java.math.BigInteger.ONE;
 import static java.math.BigInteger.TWO;
 import static java.math.BigInteger.ZERO;
@@ -63,6 +67,7 @@ class NativeVerifierTest {
   @BeforeAll
   static void loadAsANodeDoes() {
     BoringSsl.load();
+    System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
   }
 
   @Test
@@ -103,10 +108,25 @@ class NativeVerifierTest {
     byte[] flipped = plain.clone();
     flipped[random.nextInt(flipped.length)] ^= (byte) (1 << random.nextInt(8));
     for (byte[] signature : List.of(plain, flipped, concatenate(r, bytes(s.add(L))))) {
-      assertThat(author.publicKey().signed(hash, signature))
-          .isEqualTo(Ed25519.verify(signature, 0, key, 0, hash.toBytes(), 0, Hash.BYTES));
+      boolean isValid = Ed25519.verify(signature, 0, key, 0, hash.toBytes(), 0, Hash.BYTES);
+      assertThat(author.publicKey().signed(hash, signature)).isEqualTo(isValid);
+      assertThat(isValid || !awsLcAccepts(key, hash, signature)).isTrue();
     }
     return author.publicKey().signed(hash, plain);
+  }
+
+  /** A device may ask this one first. Where it cannot be loaded, none does. */
+  private static boolean awsLcAccepts(byte[] key, Hash hash, byte[] signature) throws Exception {
+    AmazonCorrettoCryptoProvider provider = AmazonCorrettoCryptoProvider.INSTANCE;
+    if (provider.getLoadingError() != null) {
+      return false;
+    }
+    byte[] encoded = concatenate(FixedBytes.unhex("302a300506032b6570032100"), key);
+    Signature checking = Signature.getInstance("Ed25519", provider);
+    checking.initVerify(
+        KeyFactory.getInstance("Ed25519", provider).generatePublic(new X509EncodedKeySpec(encoded)));
+    checking.update(hash.toBytes());
+    return checking.verify(signature);
   }
 
   private static BigInteger secret(Signer signer) throws Exception {

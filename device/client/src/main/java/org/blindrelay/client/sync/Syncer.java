@@ -36,7 +36,7 @@ public final class Syncer {
   public Syncer(LoopHost host, Dialer dialer) {
     this.host = host;
     this.dialer = dialer;
-    Primitives.checkWithInstalledConscrypt();
+    Primitives.checkWithInstalledProvider();
   }
 
   /** Syncs with the cluster, retrying until it is up to date or has to give up. */
