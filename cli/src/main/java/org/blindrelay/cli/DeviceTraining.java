@@ -1,9 +1,9 @@
 package org.blindrelay.cli;
 
-import java.security.Security;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;

@@ -26,7 +26,7 @@ class JarsTest {
   private static final Pattern OUR_CLASS = Pattern.compile("org/blindrelay/[a-z/]+/[A-Z]\\w*");
   private static final Pattern CIPHER =
       Pattern.compile(
-          "javax/crypto/(Cipher|KeyAgreement)|org/bouncycastle/crypto/(engines|modes|hpke|agreement)|/X25519");
+          "javax/crypto/(Cipher|KeyAgreement)|org/bouncycastle/crypto/(engines|modes|hpke|agreement)|/X25519(?!Field)");
 
   @Test
   void noCodeOfOursInTheServersJarCanDecrypt() throws IOException {

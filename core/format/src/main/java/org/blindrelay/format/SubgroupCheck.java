@@ -17,8 +17,8 @@ final class SubgroupCheck {
   private static final int A = 486_662;
 
   /**
-   * On Y^2 = X (X - A - 2)(X - A + 2), the slope of the tangent at the point of order 4 whose pairing
-   * is 1 on the isogeny's kernel. It is a root of A + 2, less 2.
+   * On Y^2 = X (X - A - 2)(X - A + 2), the slope of the tangent at the point of order 4 whose
+   * pairing is 1 on the isogeny's kernel. It is a root of A + 2, less 2.
    */
   private static final int[] SLOPE =
       decode(FixedBytes.unhex("1344889cef48a2e963934a28c7115a63efa6f4d77aa71fc2afc2a9f997f4e46b"));

@@ -1,12 +1,12 @@
 package org.blindrelay.store;
 
-import static org.blindrelay.store.TopicRow.positionIn;
-import java.util.HashMap;
 import static org.blindrelay.store.Engine.Table.INDEX;
 import static org.blindrelay.store.Store.POSITION_BYTES;
+import static org.blindrelay.store.TopicRow.positionIn;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;

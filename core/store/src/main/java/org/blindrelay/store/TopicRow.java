@@ -40,7 +40,9 @@ final class TopicRow {
     later.set((int) (position - first - 1));
   }
 
-  /** Drops the positions after this one, which is not before the first. Returns whether it had any. */
+  /**
+   * Drops the positions after this one, which is not before the first. Returns whether it had any.
+   */
   boolean cutAfter(long last) {
     int kept = (int) Math.min(last - first, BLOCK_POSITIONS);
     boolean had = later.length() > kept;

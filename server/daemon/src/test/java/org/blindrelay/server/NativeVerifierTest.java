@@ -1,9 +1,5 @@
 package org.blindrelay.server;
 
-import java.security.spec.X509EncodedKeySpec;
-import java.security.KeyFactory;
-import java.security.Signature;
-import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import static java.math.BigInteger.ONE;
 import static java.math.BigInteger.TWO;
 import static java.math.BigInteger.ZERO;
@@ -11,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.bouncycastle.util.Arrays.concatenate;
 import static org.bouncycastle.util.Arrays.reverse;
 
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.math.BigInteger;
+import java.security.KeyFactory;
 import java.security.MessageDigest;
+import java.security.Signature;
+import java.security.spec.X509EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -124,7 +124,8 @@ class NativeVerifierTest {
     byte[] encoded = concatenate(FixedBytes.unhex("302a300506032b6570032100"), key);
     Signature checking = Signature.getInstance("Ed25519", provider);
     checking.initVerify(
-        KeyFactory.getInstance("Ed25519", provider).generatePublic(new X509EncodedKeySpec(encoded)));
+        KeyFactory.getInstance("Ed25519", provider)
+            .generatePublic(new X509EncodedKeySpec(encoded)));
     checking.update(hash.toBytes());
     return checking.verify(signature);
   }

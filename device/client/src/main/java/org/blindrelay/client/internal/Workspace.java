@@ -61,7 +61,8 @@ public final class Workspace {
     this.organization = organization;
     this.random = random;
     knownKeys = new KnownKeys(engine);
-    verifiedStore = new VerifiedStore(Store.ofDevice(engine), organization, new Verifier(knownKeys));
+    verifiedStore =
+        new VerifiedStore(Store.ofDevice(engine), organization, new Verifier(knownKeys));
     outbox = new Outbox(verifiedStore, identity.id());
     revocations = new RevocationStore(verifiedStore);
     trust = new Trust(verifiedStore, revocations, identity.id());
