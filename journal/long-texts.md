@@ -1,4 +1,4 @@
-# Reviewing the merges of a long text (text-1, partly fixed)
+# Reviewing the merges of a long text (text-1)
 
 A first read writes a snapshot, which reviews every past merge of a text. Each review read the whole passage, and a text with no sentence
 ends is one passage. So the time grew as the merges times the length.
@@ -31,7 +31,7 @@ The replay fell from 71,459 to 10,650, but the listing only from 1,844 to 639. O
 Checksums of the snapshots and outcomes equal the old code's in every run here, and in 1,500 random stories of two to six authors with 1,526 conflicts.
 At step 3 the stories also agreed with every passage forced to count as long. `LongSentenceCostTest` allows six times the questions for four times the merges. The old code took 16 times.
 
-## Still slow
+## What was still slow
 
 | 1,000 turns | Snapshot before | After step 3 | First listing before | After step 3 |
 | --- | --: | --: | --: | --: |
@@ -39,6 +39,35 @@ At step 3 the stories also agreed with every passage forced to count as long. `L
 | A stop in 20,000 characters | 96.5 | 38.5 | 12.3 | 11.6 |
 | A stop in 40 characters | 43.7 | 31.2 | 18.7 | 18.5 |
 
-The last two rows were not profiled. A passage is still read whole if a side gained or lost a sentence end in it, or if the lengths coincide.
+The second row was still quadratic. `SentenceLengths` gave up where a side had gained or lost a sentence end, so each merge read most of the text, once for each side.
 
-The script in `known-bugs/` has short lines, and still fails. Half of its time is the review, mostly `Passages.around`. The other half is listing the outcomes, mostly `LaterTyping`.
+## A long passage is not compared
+
+Every further proof by lengths would have left another case to read. So the rule changed: a passage with more than 2,048 unedited characters is judged by which of its
+edited characters each side shows, and never by its text. That can only add conflicts, and only in such passages. `SentenceLengths` and the walk for a long passage's last splices are gone.
+
+`ManyAuthors`, among the merge module's tests, is this method as a program. It adds a shape in which all insert whole lines. These are CPU seconds at 1,000 turns, as snapshot + first listing.
+Each is a single run on a busy machine, where repeats differ by up to a third.
+
+| Step, each on top of the last | No stops | A stop in 20,000 | A stop in 40 | Lines |
+| --- | --: | --: | --: | --: |
+| Before | 2.4 + 2.3 | 40.7 + 6.0 | 12.6 + 11.6 | 9.2 + 4.3 |
+| 5. The rule above; no word-by-word outcomes past 16,384 characters; a tree of minima to skip later runs; no joining of sections that one branch has whole | 1.9 + 0.2 | 2.8 + 0.5 | 8.4 + 0.9 | 6.0 + 2.4 |
+| 6. `Stops` knows each stop's run, and one scan finds a section and its changed ends | 2.1 + 0.3 | 3.2 + 0.8 | 6.3 + 1.1 | 3.3 + 0.4 |
+| 7. Copy whole runs; search for a repeated sentence before splitting; `Repairs` compares lengths first | 2.4 + 0.4 | 2.8 + 0.9 | 5.7 + 1.2 | 3.4 + 0.5 |
+| The same at 250 turns | 0.8 + 0.2 | 0.7 + 0.2 | 1.5 + 0.2 | 0.8 + 0.1 |
+| The same at 2,000 turns | 4.0 + 0.7 | 6.0 + 1.8 | 8.4 + 2.4 | 7.5 + 0.9 |
+
+The parts of step 5 were not timed apart. By the profile, the rule is the second column's gain, and the limit on outcomes is the listing's. Step 5 had a quadratic of my own in the last column:
+`BitSet.nextClearBit` ran to the end of the text for every sentence. Step 7 is within the noise here; its last part is for short texts with many small disputes.
+
+Where no passage is long, the answers are the same: every listing and the last snapshot agree with the old code's in 3,000 random stories of two to six authors.
+`LongSentenceCostTest` now also bounds the ancestry questions for each turn of 20 authors. They stay at 55,000; before, they grew from 67,000 at 120 turns to 334,000 at 480.
+
+## What is left
+
+Time now grows as the edits do, but each edit is examined at every merge that lacks it in some branch, so about once for each author. The script in `known-bugs/` wants a text within four
+times the cost of a list, and measures seven to eight. Its profile is flat: joining sections takes a quarter, and no other part more than a fifth.
+
+Two ways to lose the factor were rejected on paper. Skipping a passage because another merge has examined it makes a snapshot depend on which merge arrived first. Remembering verdicts needs a key of
+each nearby splice's branches, which costs about as much as the verdict.

@@ -1,7 +1,8 @@
 package org.blindrelay.merge;
 
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.blindrelay.merge.Stops.Stop;
 
 /**
  * A passage in which one merge broke the {@link SentenceRule}.
@@ -21,10 +22,11 @@ record Dispute(int from, int to, List<Frontier> sides) {
 
   /** The sentences that it lies in now. */
   Range extent(Transcript transcript, Frontier present) {
-    IntPredicate isEnd = index -> transcript.endsSentence(index, present);
-    int end = transcript.findStop(to - 1, 1, present, isEnd);
+    Stops stops = transcript.stops;
+    Predicate<Stop> isEnd = stop -> transcript.endsSentence(stop, present);
+    Stop before = stops.find(stops.numberAt(from) - 1, -1, present, isEnd);
+    Stop end = stops.find(stops.numberAt(to - 1), 1, present, isEnd);
     return new Range(
-        transcript.findStop(from - 1, -1, present, isEnd) + 1,
-        end < 0 ? transcript.size() : end + 1);
+        before == null ? 0 : before.index() + 1, end == null ? transcript.size() : end.index() + 1);
   }
 }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -49,42 +48,18 @@ final class EditGraph {
     return merges;
   }
 
-  /** Reports the edits that one version has and another lacks, and visits no others. */
-  void forEachMissing(Frontier version, IntPredicate other, IntConsumer action) {
-    walkBack(
-        version,
-        edit -> {
-          boolean isMissing = !other.test(edit);
-          if (isMissing) {
-            action.accept(edit);
-          }
-          return isMissing;
-        });
-  }
-
-  /** The last of a version's edits that pass a test. It visits none in their past. */
-  Frontier last(Frontier version, IntPredicate test) {
-    Frontier[] found = {Frontier.empty(history)};
-    walkBack(
-        version,
-        edit -> {
-          if (!found[0].test(edit) && test.test(edit)) {
-            found[0] = found[0].with(Frontier.of(edit, history));
-          }
-          return !found[0].test(edit);
-        });
-    return found[0];
-  }
-
-  /** Visits each edit once, the highest first, and goes behind those that pass the test. */
-  private void walkBack(Frontier version, IntPredicate goesOn) {
+  /** The edits that one version has and another lacks, the highest first. It visits no others. */
+  IntList missing(Frontier version, IntPredicate other) {
+    IntList missing = new IntList();
     NavigableSet<Integer> open = new TreeSet<>();
     version.forEachHead(open::add);
     for (Integer edit = open.pollLast(); edit != null; edit = open.pollLast()) {
-      if (goesOn.test(edit)) {
+      if (!other.test(edit)) {
+        missing.add(edit);
         before(edit).forEachHead(open::add);
       }
     }
+    return missing;
   }
 
   private Frontier before(int node) {

@@ -38,6 +38,15 @@ final class IntList {
     values[size++] = value;
   }
 
+  /** Adds a range of another list. */
+  void addAll(IntList other, int from, int to) {
+    if (size + to - from > values.length) {
+      values = Arrays.copyOf(values, 2 * size + to - from);
+    }
+    other.copy(from, values, size, to - from);
+    size += to - from;
+  }
+
   void addCodePoints(String text) {
     for (int i = 0; i < text.length(); i += Character.charCount(last())) {
       add(text.codePointAt(i));

@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.blindrelay.merge.WordDiff.Splice;
 
 /**
@@ -16,6 +15,9 @@ import org.blindrelay.merge.WordDiff.Splice;
  * choosing that need not drop it. A wording is given as indexes in the {@link Transcript}.
  */
 final class LaterTyping {
+  /** In a longer passage only whole sentences are carried over, since comparing words is slow. */
+  private static final int MAX_COMPARED = 1 << 14;
+
   private final Transcript transcript;
   private final History history;
   private final BitSet merged;
@@ -33,6 +35,9 @@ final class LaterTyping {
     if (merged.equals(present)) {
       return transcript.text(wording);
     }
+    if (Math.max(merged.cardinality(), present.cardinality()) > MAX_COMPARED) {
+      return withNewSentences(wording);
+    }
     BitSet continued = continuedWords(wording, node);
     String base = transcript.text(union(merged, continued));
     String own = transcript.text(union(wording, continued));
@@ -49,7 +54,9 @@ final class LaterTyping {
     boolean keepsNewSentences =
         newSentences(union(merged, wording)).stream()
             .filter(sentence -> isStop(sentence.to() - 1))
-            .allMatch(sentence -> sentences.containsAll(Sentences.in(text(present, sentence))));
+            .allMatch(
+                sentence ->
+                    sentences.containsAll(Sentences.in(transcript.text(present, sentence))));
     return keepsNewSentences && written.containsAll(Words.split(result))
         ? result
         : withNewSentences(wording);
@@ -59,19 +66,19 @@ final class LaterTyping {
   String withNewSentences(BitSet wording) {
     Deque<Range> waiting = newSentences(union(merged, wording));
     Set<String> had = new HashSet<>(Sentences.in(transcript.text(wording)));
-    waiting.removeIf(sentence -> had.contains(text(present, sentence).trim()));
+    waiting.removeIf(sentence -> had.contains(transcript.text(present, sentence).trim()));
     StringBuilder text = new StringBuilder();
     boolean followsNew = false;
     for (Range own : transcript.sentences(wording)) {
-      int start =
-          IntStream.range(own.from(), own.to())
-              .filter(i -> wording.get(i) && !isBlank(i))
-              .findFirst()
-              .orElse(own.to());
+      int start = own.from();
+      while (start >= 0 && start < own.to() && isBlank(start)) {
+        start = wording.nextSetBit(start + 1);
+      }
+      start = start < 0 ? own.to() : Math.min(start, own.to());
       for (; !waiting.isEmpty() && goesBefore(waiting.getFirst(), start); followsNew = true) {
         appendNew(waiting.removeFirst(), text);
       }
-      String sentence = text(wording, own);
+      String sentence = transcript.text(wording, own);
       text.append(followsNew ? spaced(sentence, text) : sentence);
       followsNew = false;
     }
@@ -119,17 +126,24 @@ final class LaterTyping {
   private Deque<Range> newSentences(BitSet old) {
     Deque<Range> found = new ArrayDeque<>();
     for (Range sentence : transcript.sentences(present)) {
-      int[] letters =
-          IntStream.range(sentence.from(), sentence.to())
-              .filter(i -> present.get(i) && !isBlank(i) && !isStop(i))
-              .toArray();
-      if (letters.length == 0
-          ? !old.get(sentence.to() - 1) && isBlank(sentence.to() - 1)
-          : IntStream.of(letters).noneMatch(old::get)) {
+      if (isNew(sentence, old)) {
         found.add(sentence);
       }
     }
     return found;
+  }
+
+  private boolean isNew(Range sentence, BitSet old) {
+    boolean hasLetter = false;
+    for (int i = sentence.from(); i >= 0 && i < sentence.to(); i = present.nextSetBit(i + 1)) {
+      if (!isBlank(i) && !isStop(i)) {
+        if (old.get(i)) {
+          return false;
+        }
+        hasLetter = true;
+      }
+    }
+    return hasLetter || (!old.get(sentence.to() - 1) && isBlank(sentence.to() - 1));
   }
 
   /** With the stop before it, if the text so far lacks one. */
@@ -142,7 +156,7 @@ final class LaterTyping {
     if (stop >= 0 && last >= 0 && !Sentences.isStop(text.charAt(last))) {
       text.appendCodePoint(transcript.codePointAt(stop));
     }
-    text.append(spaced(text(present, sentence), text));
+    text.append(spaced(transcript.text(present, sentence), text));
   }
 
   /** A sentence with the space that it needs after a text. */
@@ -153,14 +167,6 @@ final class LaterTyping {
             || Sentences.isCertainStop(last)
             || Sentences.isBlank(sentence.charAt(0));
     return isApart ? sentence : " " + sentence;
-  }
-
-  private String text(BitSet shown, Range range) {
-    StringBuilder text = new StringBuilder();
-    IntStream.range(range.from(), range.to())
-        .filter(shown::get)
-        .forEachOrdered(i -> text.appendCodePoint(transcript.codePointAt(i)));
-    return text.toString();
   }
 
   private static BitSet union(BitSet some, BitSet more) {

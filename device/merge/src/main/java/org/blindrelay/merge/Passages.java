@@ -1,82 +1,176 @@
 package org.blindrelay.merge;
 
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import org.blindrelay.merge.Stops.Stop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a merged text into the passages that are judged one by one. A passage is usually a sentence.
  * Only the sentence ends count that the merge and all its branches share.
  */
 final class Passages {
+  /**
+   * A passage is long if it has more characters than this that no branch edited, erased ones
+   * included. Those are never read, so that a merge costs only as much as its own edits.
+   */
+  static final int MAX_READ = 2048;
+
+  /** What lies between two shared ends. Either is null at the text's edge. */
+  private record Section(
+      @Nullable Stop before, @Nullable Stop end, Range range, boolean gainedOrLostEnd) {}
+
+  /** The nearest shared end, and whether the branches differ about a stop on the way to it. */
+  private record Scan(@Nullable Stop end, boolean gainedOrLostEnd) {}
+
   private final Transcript transcript;
   private final Frontier merge;
   private final List<Frontier> branches;
+  private final UnsharedRuns unshared;
 
-  /** Outside these characters, every branch reads as the merge does. */
-  private final BitSet unshared;
-
-  Passages(Transcript transcript, Frontier merge, List<Frontier> branches, BitSet unshared) {
+  Passages(Transcript transcript, Frontier merge, List<Frontier> branches, UnsharedRuns unshared) {
     this.unshared = unshared;
     this.transcript = transcript;
     this.merge = merge;
     this.branches = branches;
   }
 
-  /** The passage that holds a character. */
-  Range around(int index) {
-    Range first = betweenEnds(index);
-    Range last = first;
-    while (first.from() > 0) {
-      Range previous = betweenEnds(first.from() - 1);
-      if (!belongTogether(previous, first)) {
+  /** Those of which every branch lacks a splice, in the text's order. */
+  List<Range> contested() {
+    List<Range> found = new ArrayList<>();
+    int done = 0;
+    for (Run run : unshared.all) {
+      // Any branch would do here. The latest usually lacks least.
+      while (done < run.to && lacksSplice(branches.get(0), run)) {
+        List<Section> near = sectionsNear(Math.max(done, run.from), done);
+        done = near.get(near.size() - 1).range.to();
+        if (isContested(new Range(near.get(0).range.from(), done))) {
+          joined(near).stream().filter(this::isContested).forEachOrdered(found::add);
+        }
+      }
+    }
+    return found;
+  }
+
+  boolean isLong(Range passage) {
+    int[] length = {0};
+    return passage.to() - passage.from() > MAX_READ
+        && !transcript.allRuns(
+            passage.from(),
+            passage.to(),
+            merge,
+            run ->
+                unshared.touch(run.from, run.to) || (length[0] += run.to - run.from) <= MAX_READ);
+  }
+
+  private boolean isContested(Range range) {
+    List<Run> runs = unshared.overlapping(range.from(), range.to());
+    for (Frontier branch : branches) {
+      int had = 0;
+      while (had < runs.size() && !lacksSplice(branch, runs.get(had))) {
+        had++;
+      }
+      if (had == runs.size()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean lacksSplice(Frontier branch, Run run) {
+    return run.hasSplice(splice -> !branch.test(splice) && merge.test(splice));
+  }
+
+  /** The sections that may be in one passage with a character. None starts before the limit. */
+  private List<Section> sectionsNear(int index, int limit) {
+    int next = transcript.stops.numberAt(index);
+    Section own = section(scan(next - 1, -1), scan(next, 1));
+    List<Section> near = new ArrayList<>();
+    for (Section first = own; first.before != null && first.range.from() > limit; near.add(first)) {
+      Section previous =
+          section(scan(first.before.number() - 1, -1), new Scan(first.before, false));
+      if (!previous.gainedOrLostEnd && !first.gainedOrLostEnd) {
         break;
       }
       first = previous;
     }
-    while (last.to() < transcript.size()) {
-      Range next = betweenEnds(last.to());
-      if (!belongTogether(last, next)) {
+    Collections.reverse(near);
+    near.add(own);
+    for (Section last = own;
+        last.end != null && last.range.to() < transcript.size();
+        near.add(last)) {
+      Section following = section(new Scan(last.end, false), scan(last.end.number() + 1, 1));
+      if (!last.gainedOrLostEnd && !following.gainedOrLostEnd) {
         break;
       }
-      last = next;
+      last = following;
     }
-    return new Range(first.from(), last.to());
+    return near;
   }
 
-  private Range betweenEnds(int index) {
-    int before = transcript.findStop(index - 1, -1, merge, this::isSharedEnd);
-    int end = transcript.findStop(index, 1, merge, this::isSharedEnd);
-    return new Range(before + 1, end < 0 ? transcript.size() : end + 1);
+  private List<Range> joined(List<Section> sections) {
+    List<Range> passages = new ArrayList<>();
+    int from = sections.get(0).range.from();
+    for (int i = 0; i < sections.size(); i++) {
+      if (i + 1 == sections.size() || !belongTogether(sections.get(i), sections.get(i + 1))) {
+        passages.add(new Range(from, sections.get(i).range.to()));
+        from = sections.get(i).range.to();
+      }
+    }
+    return passages;
   }
 
-  private boolean isSharedEnd(int index) {
-    return transcript.endsSentence(index, merge) && branchesAgree(index, true);
+  private Section section(Scan back, Scan on) {
+    Range range =
+        new Range(
+            back.end == null ? 0 : back.end.index() + 1,
+            on.end == null ? transcript.size() : on.end.index() + 1);
+    return new Section(back.end, on.end, range, back.gainedOrLostEnd || on.gainedOrLostEnd);
   }
 
-  /** Given whether a character ends a sentence in the merge. */
-  private boolean branchesAgree(int index, boolean isEnd) {
-    int next = unshared.nextSetBit(index);
-    return next < 0
-        || next > transcript.lastThatDecidesEnd(index, merge)
-        || branches.stream().allMatch(branch -> transcript.endsSentence(index, branch) == isEnd);
+  private Scan scan(int number, int step) {
+    boolean[] differs = {false};
+    Stop end =
+        transcript.stops.find(
+            number,
+            step,
+            merge,
+            stop -> {
+              boolean isEnd = transcript.endsSentence(stop, merge);
+              boolean isShared = branchesAgree(stop, isEnd);
+              differs[0] |= !isShared;
+              return isEnd && isShared;
+            });
+    return new Scan(end, differs[0]);
+  }
+
+  /** Given whether a stop ends a sentence in the merge. */
+  private boolean branchesAgree(Stop stop, boolean isEnd) {
+    if (unshared.touch(stop.index(), transcript.lastThatDecidesEnd(stop, merge) + 1)) {
+      // The earliest is the likeliest to differ.
+      for (int i = branches.size() - 1; i >= 0; i--) {
+        if (transcript.endsSentence(stop, branches.get(i)) != isEnd) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /**
-   * A sentence can be added or erased on either side of a stop, with the same result. So two edits
-   * of one sentence may lie on different sides.
+   * Given that one of them gained or lost an end. A sentence can be added or erased on either side
+   * of a stop, with the same result. So two edits of one sentence may lie on different sides.
    */
-  private boolean belongTogether(Range one, Range other) {
-    boolean first = gainedOrLostEnd(one);
-    boolean second = gainedOrLostEnd(other);
-    return (first && second)
-        || ((first || second)
-            && (!Collections.disjoint(sentences(one), sentences(other))
-                || wereRewrittenTogether(one, other)
-                || mayRestoreSentence(new Range(one.from(), other.to()))));
+  private boolean belongTogether(Section one, Section other) {
+    return (one.gainedOrLostEnd && other.gainedOrLostEnd)
+        || isLong(one.range)
+        || isLong(other.range)
+        || (one.gainedOrLostEnd ? repeats(one.range, other.range) : repeats(other.range, one.range))
+        || wereRewrittenTogether(one.range, other.range)
+        || mayRestoreSentence(new Range(one.range.from(), other.range.to()));
   }
 
   /** Whether two branches each edited both in one change, as going back to a version does. */
@@ -84,13 +178,14 @@ final class Passages {
     Set<Integer> both = splices(one);
     both.retainAll(splices(other));
     both.removeIf(splice -> branches.stream().allMatch(branch -> branch.test(splice)));
-    return branches.stream().filter(branch -> both.stream().anyMatch(branch::test)).count() > 1;
+    return !both.isEmpty()
+        && branches.stream().filter(branch -> both.stream().anyMatch(branch::test)).count() > 1;
   }
 
   private Set<Integer> splices(Range passage) {
     Set<Integer> splices = new HashSet<>();
-    transcript
-        .runs(passage.from(), passage.to(), merge)
+    unshared
+        .overlapping(passage.from(), passage.to())
         .forEach(run -> run.forEachSplice(splices::add));
     return splices;
   }
@@ -100,25 +195,26 @@ final class Passages {
    * sentence back by rewording its neighbour, as a comparison of whole texts can.
    */
   private boolean mayRestoreSentence(Range range) {
-    return hasStop(range, i -> branches.stream().allMatch(branch -> isErased(i, branch)))
-        && hasStop(range, i -> transcript.endsSentence(i, merge) && !branchesAgree(i, true));
+    return transcript.stops.any(range, merge, stop -> isErasedInAll(stop.run()))
+        && transcript.stops.any(
+            range,
+            merge,
+            stop -> transcript.endsSentence(stop, merge) && !branchesAgree(stop, true));
   }
 
-  private boolean isErased(int index, Frontier version) {
-    Run run = transcript.runAt(index);
-    return !run.isShown() && version.test(run.inserter()) && !run.showsIn(version);
+  private boolean isErasedInAll(Run run) {
+    return !run.isShown()
+        && branches.stream().allMatch(each -> each.test(run.inserter()) && !run.showsIn(each));
   }
 
-  private boolean gainedOrLostEnd(Range passage) {
-    return hasStop(passage, i -> !branchesAgree(i, transcript.endsSentence(i, merge)));
+  /** Whether some sentences include one that reads like another range, which holds at most one. */
+  private boolean repeats(Range sentences, Range other) {
+    String sentence = text(other).trim();
+    String text = sentence.isEmpty() ? "" : text(sentences);
+    return text.contains(sentence) && Sentences.in(text).contains(sentence);
   }
 
-  private boolean hasStop(Range range, IntPredicate test) {
-    return transcript.hasStop(range, merge, test);
-  }
-
-  private Set<String> sentences(Range passage) {
-    List<Run> runs = transcript.runs(passage.from(), passage.to(), merge);
-    return new HashSet<>(Sentences.in(transcript.text(runs, merge)));
+  private String text(Range range) {
+    return transcript.text(transcript.runs(range.from(), range.to(), merge), merge);
   }
 }

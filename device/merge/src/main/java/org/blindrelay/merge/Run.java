@@ -57,6 +57,15 @@ final class Run {
     return !isSeed() && erasers.length == 1 && erasers[0] == inserter();
   }
 
+  /** Whether a change that typed or erased it passes a test. */
+  boolean hasSplice(IntPredicate test) {
+    boolean has = !isSeed() && test.test(inserter());
+    for (int i = 0; !has && i < erasers.length; i++) {
+      has = test.test(erasers[i]);
+    }
+    return has;
+  }
+
   /** Reports the changes that typed or erased it. */
   void forEachSplice(IntConsumer action) {
     if (!isSeed()) {

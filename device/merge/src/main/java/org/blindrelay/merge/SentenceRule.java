@@ -20,11 +20,17 @@ final class SentenceRule {
 
   private final Transcript transcript;
   private final List<Run> runs;
+  private final boolean isLong;
   private final List<Frontier> sides;
   private final String merged;
 
-  /** The runs are those of the passage that the merge has. */
-  SentenceRule(Transcript transcript, List<Run> runs, Frontier merge, List<Frontier> sides) {
+  /**
+   * The runs are those of the passage that the merge has; of a {@linkplain Passages#MAX_READ long}
+   * one, only the unshared. Its versions read alike only if they have the very same characters.
+   */
+  SentenceRule(
+      Transcript transcript, List<Run> runs, boolean isLong, Frontier merge, List<Frontier> sides) {
+    this.isLong = isLong;
     this.transcript = transcript;
     this.runs = runs;
     this.sides = sides;
@@ -32,7 +38,7 @@ final class SentenceRule {
   }
 
   boolean isBroken() {
-    return (!readsAsAllLeftIt() && !addsWholeSentences()) || anyPairBreaksIt();
+    return (!readsAsAllLeftIt() && (isLong || !addsWholeSentences())) || anyPairBreaksIt();
   }
 
   /** So that a third author's arrival ends no conflict between two. */
@@ -40,7 +46,7 @@ final class SentenceRule {
     for (int a = 0; sides.size() > 2 && sides.size() <= MAX_COMPARED && a < sides.size(); a++) {
       for (Frontier other : sides.subList(0, a)) {
         List<Frontier> pair = List.of(sides.get(a), other);
-        if (new SentenceRule(transcript, runs, Frontier.union(pair), pair).isBroken()) {
+        if (new SentenceRule(transcript, runs, isLong, Frontier.union(pair), pair).isBroken()) {
           return true;
         }
       }
@@ -85,20 +91,8 @@ final class SentenceRule {
     if (runs.stream().anyMatch(run -> isErasedStop(run, common))) {
       return false; // Each side may be bringing that sentence back, in other words.
     }
-    return !isOneSentenceThatTwoChanged(common)
-        && combinesWholeSentences(text(common), sides.stream().map(this::text), merged)
+    return combinesWholeSentences(text(common), sides.stream().map(this::text), merged)
         && keepsChosenSentences();
-  }
-
-  /**
-   * This only spares reading every side of a long passage that has no stop. Of three wordings, at
-   * most one is the common one.
-   */
-  private boolean isOneSentenceThatTwoChanged(IntPredicate common) {
-    return sides.size() > 2
-        && runs.stream().noneMatch(this::hasStop)
-        && runs.stream().anyMatch(run -> !transcript.text(List.of(run), common).trim().isEmpty())
-        && sides.stream().map(side -> text(side).trim()).distinct().limit(3).count() == 3;
   }
 
   private boolean hasStop(Run run) {
@@ -137,7 +131,12 @@ final class SentenceRule {
   }
 
   private String text(IntPredicate version) {
-    return transcript.text(runs, version);
+    if (!isLong) {
+      return transcript.text(runs, version);
+    }
+    StringBuilder shown = new StringBuilder(runs.size());
+    runs.forEach(run -> shown.append(run.showsIn(version) ? '1' : '0'));
+    return shown.toString();
   }
 
   /** How often each sentence occurs. */

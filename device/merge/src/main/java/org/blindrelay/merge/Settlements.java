@@ -1,18 +1,13 @@
 package org.blindrelay.merge;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The three ways in which a {@link Dispute} ends. Typing on is not one of them. */
 final class Settlements {
-  /** So many splices after a merge are asked whether they restored an author's wording. */
-  private static final int MAX_REPAIRS = 64;
-
   private final Transcript transcript;
   private final History history;
 
@@ -76,39 +71,7 @@ final class Settlements {
 
   /** Whether someone has made it read as one author left it, even if they then typed on. */
   boolean isRepaired(Dispute dispute, Frontier present) {
-    Range extent = dispute.extent(transcript, present);
-    List<Run> runs = transcript.runs(extent.from(), extent.to(), present);
-    Set<String> wordings = new HashSet<>();
-    dispute.sides().stream()
-        .limit(Clash.MAX_SIDES)
-        .forEach(side -> wordings.add(transcript.text(runs, side)));
-    wordings.remove(transcript.text(runs, dispute.merge()));
-    Set<Integer> splices = new HashSet<>();
-    runs.forEach(run -> run.forEachSplice(splices::add));
-    String now = transcript.text(runs, present);
-    return (wordings.contains(now) && dropsNoWording(dispute, runs, splices, now))
-        || splices.stream()
-            .filter(dispute::isSeenBy)
-            .sorted(history::compare)
-            .limit(MAX_REPAIRS)
-            .map(splice -> transcript.text(runs, Frontier.of(splice, history)))
-            .anyMatch(wordings::contains);
-  }
-
-  /**
-   * A merge can come to read as one side by chance, as when a third author's undo arrives. That
-   * repairs it only if each other side has been edited here since, by someone who had it.
-   */
-  private boolean dropsNoWording(
-      Dispute dispute, List<Run> runs, Set<Integer> splices, String now) {
-    Frontier merge = dispute.merge();
-    int[] later = splices.stream().mapToInt(Integer::intValue).filter(merge.negate()).toArray();
-    return dispute.sides().stream()
-        .limit(Clash.MAX_SIDES)
-        .allMatch(
-            side ->
-                IntStream.of(later).anyMatch(side::isSeenBy)
-                    || transcript.text(runs, side).equals(now));
+    return new Repairs(dispute, present, transcript, history).any();
   }
 
   private boolean isBlank(Run run) {

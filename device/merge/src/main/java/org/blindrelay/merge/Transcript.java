@@ -7,8 +7,8 @@ import java.util.NavigableMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.blindrelay.merge.Erasures.Piece;
+import org.blindrelay.merge.Stops.Stop;
 
 /**
  * A text's characters in order, the erased ones too, so that it can be read as of any version.
@@ -17,19 +17,20 @@ import org.blindrelay.merge.Erasures.Piece;
  * <p>Where its runs are cut depends on the order in which changes arrived. No answer may.
  */
 final class Transcript {
-  /** So many runs are passed over at once, if they were all typed after a version. */
-  private static final int BLOCK = 32;
-
   final List<Run> runs = new ArrayList<>();
 
   /** The changes whose characters were overwritten. */
   final IntList overwritten = new IntList();
 
+  final Stops stops;
   private final IntList codePoints;
   private final IntList starts = new IntList();
-  private final IntList stops = new IntList();
-  private final IntList runOfStop = new IntList();
-  private final IntList lowestInserterOfBlock = new IntList();
+
+  /** The changes that typed the runs, for passing over what a version lacks. */
+  private final MinimumTree runInserters;
+
+  /** Most questions are about the same run as the last. */
+  private int lastRun;
 
   Transcript(Sequence sequence, IntList content, NavigableMap<Long, Piece> erased) {
     codePoints = new IntList(content.size());
@@ -49,22 +50,13 @@ final class Transcript {
       }
       noteOverwritten(next, span.id + span.length);
     }
+    runInserters = new MinimumTree(runs.size(), run -> runs.get(run).inserter());
+    stops = new Stops(runs, codePoints);
   }
 
   private void add(long id, String text, int[] erasers) {
     starts.add(size());
     codePoints.addCodePoints(text);
-    for (int i = starts.last(); i < size(); i++) {
-      if (Sentences.isStop(codePointAt(i))) {
-        stops.add(i);
-        runOfStop.add(runs.size());
-      }
-    }
-    int block = runs.size() / BLOCK;
-    if (block == lowestInserterOfBlock.size()) {
-      lowestInserterOfBlock.add(Ids.node(id));
-    }
-    lowestInserterOfBlock.set(block, Math.min(lowestInserterOfBlock.get(block), Ids.node(id)));
     runs.add(new Run(id, starts.last(), size(), erasers));
   }
 
@@ -84,7 +76,16 @@ final class Transcript {
   }
 
   Run runAt(int index) {
-    return runs.get(starts.floor(index));
+    return runs.get(runIndex(index));
+  }
+
+  private int runIndex(int index) {
+    if (lastRun + 1 < runs.size() && index == runs.get(lastRun).to) {
+      lastRun++;
+    } else if (index < runs.get(lastRun).from || index >= runs.get(lastRun).to) {
+      lastRun = starts.floor(index);
+    }
+    return lastRun;
   }
 
   long idAt(int index) {
@@ -95,19 +96,26 @@ final class Transcript {
   /** The runs in a range that a version has, whether shown or erased. */
   List<Run> runs(int from, int to, Frontier version) {
     List<Run> found = new ArrayList<>();
-    for (int r = skipLater(starts.floor(from), 1, version);
+    boolean unused = allRuns(from, to, version, found::add);
+    return found;
+  }
+
+  /** Whether all of those pass a test. It stops at the first that fails. */
+  boolean allRuns(int from, int to, Frontier version, Predicate<Run> test) {
+    for (int r = skipLater(runIndex(from), 1, version);
         r < runs.size() && runs.get(r).from < to;
         r = skipLater(r + 1, 1, version)) {
-      if (runs.get(r).to > from && version.test(runs.get(r).inserter())) {
-        found.add(runs.get(r).within(from, to));
+      Run run = runs.get(r);
+      if (run.to > from && version.test(run.inserter()) && !test.test(run.within(from, to))) {
+        return false;
       }
     }
-    return found;
+    return true;
   }
 
   /** All the runs that overlap a range, which must not be empty. They are not cut at its ends. */
   List<Run> overlapping(int from, int to) {
-    return runs.subList(starts.floor(from), starts.floor(to - 1) + 1);
+    return runs.subList(runIndex(from), runIndex(to - 1) + 1);
   }
 
   /** Whether a run holds a space that {@link Editor#touch} typed and erased. */
@@ -121,32 +129,52 @@ final class Transcript {
   }
 
   String text(BitSet indexes) {
+    return text(indexes, new Range(0, size()));
+  }
+
+  /** Those of these characters that lie in a range. */
+  String text(BitSet indexes, Range range) {
     StringBuilder text = new StringBuilder();
-    indexes.stream().forEachOrdered(index -> text.appendCodePoint(codePointAt(index)));
+    for (int i = indexes.nextSetBit(range.from()); i >= 0 && i < range.to(); ) {
+      text.appendCodePoint(codePointAt(i));
+      i = i + 1 < range.to() ? indexes.nextSetBit(i + 1) : -1;
+    }
     return text.toString();
   }
 
   /** The sentences that these characters make, each from its first index to after its last. */
   List<Range> sentences(BitSet shown) {
-    int[] indexes = shown.stream().toArray();
-    BitSet ends = Sentences.ends(IntStream.of(indexes).map(this::codePointAt).toArray());
     List<Range> sentences = new ArrayList<>();
-    for (int first = 0, last; first < indexes.length; first = last + 1) {
-      last = ends.nextSetBit(first) < 0 ? indexes.length - 1 : ends.nextSetBit(first);
-      sentences.add(new Range(indexes[first], indexes[last] + 1));
+    int[] at = {0};
+    IntSupplier following =
+        () -> {
+          at[0] = shown.nextSetBit(at[0] + 1);
+          return at[0] < 0 ? Sentences.NOTHING : codePointAt(at[0]);
+        };
+    int from = shown.nextSetBit(0);
+    int end = shown.length();
+    for (Stop stop : stops.within(new Range(Math.max(from, 0), end))) {
+      at[0] = stop.index();
+      if (shown.get(at[0]) && Sentences.isEnd(codePointAt(at[0]), following)) {
+        sentences.add(new Range(from, stop.index() + 1));
+        from = shown.nextSetBit(stop.index() + 1);
+      }
+    }
+    if (from >= 0) {
+      sentences.add(new Range(from, end));
     }
     return sentences;
   }
 
   /** How some runs read in a version. */
   String text(List<Run> some, IntPredicate version) {
-    StringBuilder text = new StringBuilder();
+    IntList text = new IntList(64);
     for (Run run : some) {
-      for (int i = run.showsIn(version) ? run.from : run.to; i < run.to; i++) {
-        text.appendCodePoint(codePointAt(i));
+      if (run.showsIn(version)) {
+        text.addAll(codePoints, run.from, run.to);
       }
     }
-    return text.toString();
+    return text.codePoints(0, text.size());
   }
 
   /** The indexes in a range, which must not be empty, that show in a version. */
@@ -160,36 +188,6 @@ final class Transcript {
     return shown;
   }
 
-  /**
-   * Searches forwards (step 1) or backwards (-1) for a stop that passes a test. It may pass over
-   * those that the version lacks. Returns its index, or -1.
-   */
-  int findStop(int from, int step, Frontier version, IntPredicate test) {
-    for (int s = nearestStop(from, step); s >= 0 && s < stops.size(); ) {
-      int r = skipLater(runOfStop.get(s), step, version);
-      if (r < 0 || r >= runs.size()) {
-        break;
-      } else if (r != runOfStop.get(s)) {
-        s = nearestStop(step > 0 ? runs.get(r).from : runs.get(r).to - 1, step);
-      } else if (test.test(stops.get(s))) {
-        return stops.get(s);
-      } else {
-        s += step;
-      }
-    }
-    return -1;
-  }
-
-  private int nearestStop(int from, int step) {
-    return step > 0 ? stops.floor(from - 1) + 1 : stops.floor(from);
-  }
-
-  /** Whether {@link #findStop} finds one within a range. */
-  boolean hasStop(Range range, Frontier version, IntPredicate test) {
-    int found = findStop(range.from(), 1, version, i -> i >= range.to() || test.test(i));
-    return found >= 0 && found < range.to();
-  }
-
   /** A range, from the first to the last of a version's runs that pass a test. One there must. */
   Range trim(Range range, Frontier version, Predicate<Run> test) {
     return new Range(
@@ -198,36 +196,37 @@ final class Transcript {
   }
 
   private Run findRun(int from, int step, Frontier version, Predicate<Run> test) {
-    int r = starts.floor(from);
+    int r = runIndex(from);
     while (!test.test(runs.get(r))) {
       r = skipLater(r + step, step, version);
     }
     return runs.get(r);
   }
 
-  /** Whether a character shows in a version, and ends a sentence there. */
-  boolean endsSentence(int index, Frontier version) {
-    return endsSentence(index, version, new int[] {index});
+  /** Whether a stop shows in a version, and ends a sentence there. */
+  boolean endsSentence(Stop stop, Frontier version) {
+    return stop.run().showsIn(version)
+        && (stop.isCertain() || isEnd(new int[] {stop.index()}, version));
   }
 
   /** The index of the last character that {@link #endsSentence} reads. */
-  int lastThatDecidesEnd(int index, Frontier version) {
-    int[] at = {index};
-    boolean unused = endsSentence(index, version, at);
+  int lastThatDecidesEnd(Stop stop, Frontier version) {
+    int[] at = {stop.index()};
+    boolean unused = !stop.isCertain() && stop.run().showsIn(version) && isEnd(at, version);
     return at[0];
   }
 
-  private boolean endsSentence(int index, Frontier version, int[] at) {
+  private boolean isEnd(int[] at, Frontier version) {
     IntSupplier following =
         () -> {
           at[0] = nextShown(at[0] + 1, version);
           return at[0] < size() ? codePointAt(at[0]) : Sentences.NOTHING;
         };
-    return runAt(index).showsIn(version) && Sentences.isEnd(codePointAt(index), following);
+    return Sentences.isEnd(codePointAt(at[0]), following);
   }
 
   private int nextShown(int from, Frontier version) {
-    for (int r = starts.floor(from); r < runs.size(); r = skipLater(r + 1, 1, version)) {
+    for (int r = runIndex(from); r < runs.size(); r = skipLater(r + 1, 1, version)) {
       if (runs.get(r).showsIn(version)) {
         return Math.max(runs.get(r).from, from);
       }
@@ -237,14 +236,6 @@ final class Transcript {
 
   /** The nearest run, from this one on, that may be old enough for a version to have it. */
   private int skipLater(int run, int step, Frontier version) {
-    int highest = version.highestNode();
-    int r = run;
-    while (r >= 0 && r < runs.size() && runs.get(r).inserter() > highest) {
-      if (lowestInserterOfBlock.get(r / BLOCK) > highest) {
-        r = r / BLOCK * BLOCK + (step > 0 ? BLOCK - 1 : 0);
-      }
-      r += step;
-    }
-    return r;
+    return runInserters.nearest(run, step, version.highestNode());
   }
 }

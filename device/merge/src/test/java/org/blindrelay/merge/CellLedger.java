@@ -84,12 +84,13 @@ final class CellLedger {
   }
 
   /**
-   * Whether a user who had every write of a cell has changed it by hand. Only that edit is owed.
+   * Whether a user who had every write of a cell has changed it, or gone back over it. Only that is
+   * owed.
    */
   boolean wasReplaced(Device device, String cell) {
     List<Act> last =
         last(knownTo(device).stream().filter(act -> act.wrote.containsKey(cell)).toList());
-    return last.size() == 1 && last.get(0).kind == Kind.EDIT;
+    return last.size() == 1 && last.get(0).kind != Kind.UNDO;
   }
 
   /** Checks what an act left on its author's device, and remembers that if it passes. */

@@ -12,6 +12,19 @@ class LongSentenceCostTest {
     assertThat(questionsForSnapshot(400)).isLessThan(6 * questionsForSnapshot(100));
   }
 
+  // text-1
+  @Test
+  void aMergeOfTwentyAuthorsCostsNoMoreInALongerText() {
+    assertThat(questionsPerTurn(300)).isLessThan(3 * questionsPerTurn(100) / 2);
+  }
+
+  private static long questionsPerTurn(int turns) {
+    Document replayed = Device.replay(ManyAuthors.changes(ManyAuthors.Shape.LONG_SENTENCES, turns));
+    long before = replayed.history.questions();
+    replayed.snapshot();
+    return (replayed.history.questions() - before) / turns;
+  }
+
   private static long questionsForSnapshot(int rounds) {
     List<Device> crew = Device.sharing(3, "{'t':'frame'}");
     Random random = new Random(1);

@@ -211,6 +211,21 @@ class SentenceConflictTest extends TwoTypists {
     a.pull(b);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'Gap 1/4 ', 'Gap 3/8 ', 1",
+    "'Gap 3/4 ', 'Bow ok. Gap 3/4 ', 0",
+    "'Gap 1/4 ', 'Bow ok. Gap 3/4 ', 1",
+    "'Gap 4 ', 'Gap 4 ', 0"
+  })
+  void differentEditsOfALongSentenceAlwaysConflict(String first, String second, int conflicts) {
+    String rest = "wide ".repeat(Passages.MAX_READ / 4);
+    diverge("Gap 3/4 " + rest, first + rest, second + rest, Style.SPLICE);
+    assertThat(a.conflicts())
+        .hasSize(conflicts)
+        .allSatisfy(conflict -> assertThat(texts(conflict)).contains(first + rest, second + rest));
+  }
+
   @Test
   void eachSentenceIsAConflictOfItsOwn() {
     diverge("Bow 1. Keel 1.", "Bow 2. Keel 2.", "Bow 3. Keel 3.", Style.SAVE);
