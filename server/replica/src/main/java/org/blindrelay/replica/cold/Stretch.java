@@ -20,7 +20,7 @@ import org.blindrelay.store.SpaceStore;
 record Stretch(long through, List<Stretch.Group> groups) {
   private static final int MAX_ENTRIES = 64;
 
-  /** Parts that are in one pack, or that are on this disk and would make one. */
+  /** Parts that are in one pack, or that would make one and of which some are on this disk. */
   record Group(PackKey key, List<Hash> parts, boolean isCold) {}
 
   /** Previews stay on the disk, since even a device that fetches no photo wants them all. */
@@ -43,14 +43,19 @@ record Stretch(long through, List<Stretch.Group> groups) {
     List<Group> groups = new ArrayList<>();
     for (List<Hash> members : cold.intoPacks(verifiedStore.reachableParts(header))) {
       Map<Hash, List<Hash>> byPack = new LinkedHashMap<>();
-      List<Hash> hot = new ArrayList<>();
+      boolean anyIsHot = false;
       for (Hash part : members) {
         Hash pack = cold.packOf(part);
-        (pack == null ? hot : byPack.computeIfAbsent(pack, unused -> new ArrayList<>())).add(part);
+        if (pack == null) {
+          anyIsHot = true;
+        } else {
+          byPack.computeIfAbsent(pack, unused -> new ArrayList<>()).add(part);
+        }
       }
       byPack.forEach((pack, parts) -> groups.add(new Group(new PackKey(space, pack), parts, true)));
-      if (!hot.isEmpty()) {
-        groups.add(new Group(new PackKey(space, ColdParts.packId(hot)), hot, false));
+      if (anyIsHot) {
+        // No other replica could name a pack of only the hot ones, and so no erasure might find it.
+        groups.add(new Group(new PackKey(space, ColdParts.packId(members)), members, false));
       }
     }
     return groups;
