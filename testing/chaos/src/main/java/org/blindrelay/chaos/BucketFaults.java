@@ -2,9 +2,7 @@ package org.blindrelay.chaos;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
-import com.google.gson.JsonParser;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,17 +10,18 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.blindrelay.chaos.FaultyBucket.Fault;
+import org.blindrelay.chaos.load.Remains;
 import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.RecordFile;
-import org.blindrelay.server.Disk;
-import org.blindrelay.server.LocalCluster;
+import org.blindrelay.format.Hash;
 
 /**
  * A cold tier that takes attachments within a second or two, and its faults. One bucket at a time
@@ -35,23 +34,21 @@ final class BucketFaults implements AutoCloseable {
   private static final int MAX_CALM_MILLIS = 4000;
 
   private final List<FaultyBucket> buckets = List.of(new FaultyBucket(), new FaultyBucket());
-  private final LocalCluster cluster;
+  private final Optional<Hash> spaceWithErasures;
   private final RecordFile record;
   private final Consumer<String> progress;
   private final Set<String> destroyed = new HashSet<>();
   private int victim;
 
-  BucketFaults(LocalCluster cluster, RecordFile record, Consumer<String> progress)
+  BucketFaults(Optional<Hash> spaceWithErasures, RecordFile record, Consumer<String> progress)
       throws IOException {
-    this.cluster = cluster;
+    this.spaceWithErasures = spaceWithErasures;
     this.record = record;
     this.progress = progress;
-    cluster.present().forEach(this::configure);
   }
 
-  /** Puts the buckets in a node's settings, for its next start. */
-  void configure(int node) {
-    Path file = cluster.dataDir(node).resolveSibling("node.json");
+  /** A node's setting "cold". */
+  JsonObject settings() {
     JsonArray both = new JsonArray();
     buckets.forEach(bucket -> both.add(bucket.settings()));
     JsonObject cold = new JsonObject();
@@ -59,10 +56,7 @@ final class BucketFaults implements AutoCloseable {
     cold.addProperty("after_days", DAYS_PER_SECOND / 2);
     cold.addProperty("scrub_every_days", 5 * DAYS_PER_SECOND);
     cold.addProperty("scrub_mib_per_second", 16);
-    JsonObject settings = JsonParser.parseString(Disk.read(file)).getAsJsonObject();
-    settings.add("cold", cold);
-    settings.addProperty("compact_after_seconds", 2);
-    Disk.write(file, settings.toString());
+    return cold;
   }
 
   /** Deals faults from a shuffled pack for as long as {@code meanwhile} runs. */
@@ -118,8 +112,21 @@ final class BucketFaults implements AutoCloseable {
   }
 
   private boolean isMended() {
-    destroyed.removeIf(this::isInBoth);
+    destroyed.removeIf(path -> isInBoth(path) || mayBeErased(path));
     return destroyed.isEmpty();
+  }
+
+  private boolean mayBeErased(String path) {
+    return spaceWithErasures.filter(space -> path.contains(space.toString())).isPresent()
+        && buckets.stream().noneMatch(bucket -> bucket.objects.containsKey(path));
+  }
+
+  List<String> objectsWith(Remains remains) {
+    return buckets.stream()
+        .flatMap(bucket -> bucket.objects.entrySet().stream())
+        .filter(object -> remains.areIn(object.getValue()))
+        .map(object -> "erased bytes in " + object.getKey())
+        .toList();
   }
 
   /** With all faults lifted, the nodes must move something, and mend all that was lost. */

@@ -1,5 +1,7 @@
 package org.blindrelay.chaos;
 
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.blindrelay.chaos.check.Verdict;
@@ -24,6 +28,7 @@ import org.blindrelay.server.Disk;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.Operator;
 import org.blindrelay.transport.ClusterMapJson;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One fault test, all in one directory: {@code cluster/}, {@code devices/} and the {@code record}.
@@ -80,15 +85,16 @@ public final class Chaos {
     try (RecordFile record = new RecordFile(recordFile());
         Load load = new Load(homes(), record);
         Audit audit = new Audit(clusterDir(), record);
-        BucketFaults buckets = cold ? new BucketFaults(cluster, record, progress) : null;
+        BucketFaults buckets =
+            cold ? new BucketFaults(load.spaceWithErasures(), record, progress) : null;
         FirstVotes firstVotes =
             extras && !moves ? new FirstVotes(cluster, clusterDir(), record) : null) {
+      IntConsumer configure = node -> configure(cluster, node, buckets);
+      cluster.present().forEach(configure::accept);
       cluster.up();
       Random random = new Random(seed);
       Faults faults = new Faults(cluster, audit, firstVotes, record, new Random(random.nextLong()));
-      if (buckets != null) {
-        faults.beforeAdmitting(buckets::configure);
-      }
+      faults.beforeAdmitting(configure);
       faults.backUpAll();
       try (Placements unusedPlacements = moves ? new Placements(clusterDir(), record) : null;
           Operator operator = new Operator(clusterDir())) {
@@ -112,8 +118,8 @@ public final class Chaos {
         buckets.audit();
       }
       boolean settled = finish(load, audit);
-      if (settled && !moves) {
-        load.remains().ifPresent(remains -> search(cluster, remains, record));
+      if (settled) {
+        load.remains().ifPresent(remains -> search(cluster, buckets, remains, record));
       }
       if (settled && moves) {
         try (Absence absence = load.absence(random)) {
@@ -178,17 +184,36 @@ public final class Chaos {
     return audit.everyReplica();
   }
 
-  /** A node purges its files a few seconds after an erasure, or after it has left a partition. */
-  private void search(LocalCluster cluster, Remains remains, RecordFile record) {
-    progress.accept("searching the nodes' files for erased bytes");
+  /**
+   * Changes a node's settings for its next start, so that what it deletes soon leaves its files.
+   */
+  private void configure(LocalCluster cluster, int node, @Nullable BucketFaults buckets) {
+    if (extras || buckets != null) {
+      Path file = cluster.dataDir(node).resolveSibling("node.json");
+      JsonObject settings = JsonParser.parseString(Disk.read(file)).getAsJsonObject();
+      settings.addProperty("compact_after_seconds", 2);
+      if (buckets != null) {
+        settings.add("cold", buckets.settings());
+      }
+      Disk.write(file, settings.toString());
+    }
+  }
+
+  private void search(
+      LocalCluster cluster, @Nullable BucketFaults buckets, Remains remains, RecordFile record) {
+    progress.accept("searching the host's files for erased bytes");
     cluster.refresh();
     for (int node : cluster.present()) {
-      Path data = cluster.dataDir(node);
-      Waiting.until(Audit.RECOVERY_LIMIT, () -> remains.filesUnder(data).isEmpty());
-      List<String> found = remains.filesUnder(data);
-      record.add(
-          new Viewed(record.now(), "node " + node, "archive", "files after erasures", found));
+      search("node " + node, () -> remains.filesUnder(cluster.dataDir(node)), record);
     }
+    if (buckets != null) {
+      search("the cold tier", () -> buckets.objectsWith(remains), record);
+    }
+  }
+
+  private static void search(String where, Supplier<List<String>> finds, RecordFile record) {
+    Waiting.until(Audit.RECOVERY_LIMIT, () -> finds.get().isEmpty());
+    record.add(new Viewed(record.now(), where, "archive", "files after erasures", finds.get()));
   }
 
   private void create(UnaryOperator<String> host) throws IOException {

@@ -10,6 +10,7 @@ import org.blindrelay.client.ErasurePlan;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.simulation.machine.ObjectStore;
 import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.Violation;
 
@@ -146,6 +147,11 @@ final class Erasures {
           }
           done.run();
         });
+    Buckets cold = world.buckets;
+    for (ObjectStore bucket :
+        cold == null ? List.<ObjectStore>of() : List.of(cold.first, cold.second)) {
+      calm.await(() -> sought.in(bucket).isEmpty(), () -> bucket + " keeps " + sought.in(bucket));
+    }
     if (!erased.isEmpty()) {
       world.note("disks searched for erased bytes", space.brief());
     }

@@ -19,6 +19,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.ObjectStore;
 
 /** All that was ever written to some documents, to be looked for on disks. */
 final class Sought {
@@ -62,6 +63,17 @@ final class Sought {
             !disk.wasWrittenLate(chunk)
                 && header.parts().stream()
                     .allMatch(part -> chunks.containsKey(part) || values.contains(part)));
+  }
+
+  Set<String> in(ObjectStore bucket) {
+    Set<String> found = new TreeSet<>();
+    for (String pack : bucket.packs()) {
+      Set<ByteString> parts = bucket.partsOf(pack);
+      parts.stream()
+          .filter(chunks::containsKey)
+          .forEach(chunk -> found.add(pack + ", with " + parts.size() + " chunks"));
+    }
+    return found;
   }
 
   private Set<String> on(Disk disk, BiPredicate<ByteString, Ledger.Entry> counts) {

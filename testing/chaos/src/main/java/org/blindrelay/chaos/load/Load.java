@@ -14,6 +14,7 @@ import org.blindrelay.chaos.record.Event.Failed;
 import org.blindrelay.chaos.record.Event.Settled;
 import org.blindrelay.chaos.record.RecordFile;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
 
 /** All the devices of a run. It carries on from whatever the record already holds. */
 public final class Load implements AutoCloseable {
@@ -115,6 +116,10 @@ public final class Load implements AutoCloseable {
         .forEach(CompletableFuture::join);
     logbook.ifPresent(book -> book.settle(SETTLE_LIMIT));
     remains = archive.map(memos -> memos.settle(SETTLE_LIMIT));
+  }
+
+  public Optional<Hash> spaceWithErasures() {
+    return archive.map(unused -> office.admin.device().space(Archive.NAME).id());
   }
 
   /** What no node may keep once the devices have settled, if they erased anything. */

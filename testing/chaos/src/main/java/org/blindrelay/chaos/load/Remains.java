@@ -32,7 +32,7 @@ public final class Remains {
     return (int) start & 0xfffff;
   }
 
-  boolean areIn(byte[] bytes) {
+  public boolean areIn(byte[] bytes) {
     ByteBuffer words = ByteBuffer.wrap(bytes);
     for (int at = 0; at + Long.BYTES <= bytes.length; at++) {
       long word = words.getLong(at);

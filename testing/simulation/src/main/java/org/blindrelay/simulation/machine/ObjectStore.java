@@ -119,6 +119,7 @@ public final class ObjectStore implements Bucket {
       parts.add(ByteString.copyFrom(in.bytes()));
     }
     Stored stored = new Stored(ByteString.copyFrom(bytes), parts);
+    scheduler.log(() -> name + " is sent " + key + ", with " + parts.size() + " parts");
     return request(
         timeLeft(Fault.FULL) > 0,
         () -> timeLeft(Fault.DROPS_WRITES) > 0 || objects.put(key, stored) == null);
@@ -126,6 +127,7 @@ public final class ObjectStore implements Bucket {
 
   @Override
   public CompletableFuture<?> delete(String key) {
+    scheduler.log(() -> name + " is told to delete " + key);
     return request(false, () -> objects.remove(key) == null);
   }
 
