@@ -39,5 +39,33 @@ Single runs in the library, in milliseconds, on four cores of a busy machine. Th
 | The local API reads a document under one lock. It used to start again whenever a key landed between two reads. | Beside typing in 20,000 rows, the slowest read went from 7.7 s to 0.9 s. |
 | The page keeps its rows' keys while only typing changes the list | None that we could tell from the noise. We had guessed that this was the cost of a key. |
 
-With 20,000 rows the page holds under 40 of them. A key there still takes the page 50 to 150 ms, which we have not profiled, and an edit waits about 0.4 s
-to be stored, while the list's query runs after each one.
+## Typing in a table of 20,000 rows
+
+A key waited 0.35 s to be stored. We had blamed the list's query. A profile showed it to be 15% of the device's work; 57% was the event stream's listener,
+which indexed the whole report after each key, under the lock that the next key needed. The page also fetched and parsed the whole value after each edit.
+
+| `TableBenchmark`, one run each on a busy machine, in ms | Painted: median, p90 | Stored: median, p90, slowest |
+| --- | --- | --- |
+| Before | 45, 76 | 347, 523, 732 |
+| After | 37, 44 | 39, 50, 268 |
+| After, at a higher load | 44, 61 | 47, 87, 447 |
+
+Four changes went in together, and were not measured apart. Listeners wait for a pause in the device's own edits, of eight times what they last cost. The form's check does the same.
+The page says which version it has, and gets no value if that is current. Folding ASCII words uses no streams.
+
+The slowest key is the one that comes just after a pause, while the indexing runs. Indexing only the changed rows would end that, but needs terms to be counted by row, and was not built.
+Each key still writes the whole report into the browser's draft.
+
+## Files as people save them
+
+Three CSV samples, a roster and a form were saved again in 48 to 68 ways each.
+
+| Input | Found | Now |
+| --- | --- | --- |
+| CSV without a form | `3.5E+00`, `TRUE` and `45,210` became text, and a row of units with the key `-` became a document, all in silence | The first two are read, and the others refused with the cause |
+| | A key heading in another case was refused, and any other would have made a second field | The key is found, and the row is refused |
+| CSV with a form | Dates that can be read in only one way were refused | They are read |
+| Roster | `NORTH` and `north.` were teams of their own, so their members got no role | The plan warns |
+| Form | Nothing was misread, and each refusal named its place | |
+
+Left: without a form, `n/a` in a column of numbers and any date stay text, since a column such as `12, 12A` is legitimately mixed. Full-width digits are not read, because the folding that reads them also makes `10²` into 102.

@@ -43,3 +43,13 @@ three of the others were not caught in the first 600 seeds.
 **Checking copies, not losses.** Waiting for an acked item to vanish would need a second lost disk at
 just the right time. The checker instead fails as soon as two replicas that claim to have caught up
 lack it. That is why ignoring incarnations shows in the first few seeds.
+
+## Rosters and the feed of all spaces
+
+| Planted fault | First seed |
+| --- | --- |
+| A roster removes nobody | 3 |
+| The feed looks at only one of the spaces that were written to | 6 |
+| The feed ignores a change of approvers | None of the first 300, so its patch was not kept. It needs a sign-off that its withdrawal has not seen, on a device that follows the feed. |
+
+The check of rosters first failed on 10 of 300 seeds through a fault of its own: a restored administrator named a space that it no longer knew, and the roster founded a namesake.

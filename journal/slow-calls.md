@@ -127,3 +127,35 @@ Two changes did it. Their ratios are from single runs at half the size, in the s
 
 Remembering only the last topic asked for, which the first row includes, showed no gain and was dropped. Half of the first list is now writing rows, each with its mirror and its check for a
 rotten key. Those guard against damage, and stay.
+
+## Bulk work again, and the smaller gaps
+
+On a quiet machine, three alternating runs of 100,000 reports, in wall seconds:
+
+| | f9c3d0b0 | With the first three changes below |
+| --- | --- | --- |
+| Import | 6.4, 6.6, 8.3 | 8.1, 8.2, 10.5 |
+| First list | 4.5, 4.2, 4.8 | 5.2, 5.5, 6.0 |
+| Export | 3.9, 3.9, 4.5 | 4.0, 3.9, 3.5 |
+
+| Change | Gain |
+| --- | --- |
+| Commit 1,024 documents at once, not 256 | None that showed, and taken out. A profile that had lost most of its Java samples had made commits look like half of the time; they are a tenth. |
+| Keep 16 MB of an import's names in the heap; look for no attachments in a space that has none | Not measured apart, and small |
+| Drop each new document from the cache once it is imported; derive its id from its name once less | Import went from 7.9 to 5.8 s in single runs. The collector had been copying the cache. |
+| Steps of 2,048 documents in the first list; not counting rewritten rows against the write buffer | None in one run. Not kept. |
+
+The final code was run only on a busy machine (load 36), alternating. Import took 8.2, 7.9 and 8.2 s against 8.4, 8.3 and 7.5, with about 1.1 times the caller's CPU.
+The first list took 5.6, 4.9 and 6.4 against 5.8, 5.3 and 4.6, and export 3.3, 3.5 and 3.9 against 4.3, 4.3 and 4.2. So import is about level, and the first list should
+still be taken as 1.2 times slower. It makes six SQLite statements for each document, which are two fifths of its time. Packing small entries into pages would spare half of them.
+
+After an edit of the long report, on the quiet machine, the last five of 15 reads through the local API took 60 to 84 ms in one process and 77 to 87 in another, for an answer of 8.2 MB. Listing took 26 to 45.
+The first five took 106 to 196, after a first of 4 to 5.5 s. A third process took 330 to 380 ms, and 100 to 120 to list, for a reason that we did not find.
+Nothing was changed for this: half of a read is printing the conflicts' texts.
+
+| Gap, in single runs on the busy machine | Before | After |
+| --- | --: | --: |
+| In a heap of 256 MB, a cell's edit after a look at a small report. The large document is now held softly. | 73 ms | 0.6 ms |
+| A long document's read after the removal of a member who wrote nothing. A state with nothing held stays good while no bundle of it is held. | 547 ms | 73 ms |
+
+`put` already returned at once for an equal list. A page of history still reads all of it (0.4 to 0.7 s), since its answer has the total and the tips. The hashes of a list's ids were not touched.
