@@ -22,9 +22,20 @@ class ColdTierTest {
   @TempDir Path dir;
   private final int port = LocalCluster.freeBasePort(20);
 
+  /** Moves the guide's two stores to the twenty ports from this one. */
+  static String onPorts(String commands, int port) {
+    return Pattern.compile("91([01]0)")
+        .matcher(commands)
+        .replaceAll(found -> String.valueOf(port + Integer.parseInt(found.group(1))));
+  }
+
   @AfterEach
   void stop() {
     Harbour.stop(dir);
+    stopStores(dir, port);
+  }
+
+  static void stopStores(Path dir, int port) {
     new Shell(dir).run("cat store-*.pid | xargs -r kill");
     // SeaweedFS leaves a socket for each port behind.
     new Shell(dir).run("rm -f /tmp/seaweedfs-*-{%d..%d}.sock".formatted(port, port + 19));
@@ -36,9 +47,7 @@ class ColdTierTest {
     assumeTrue(shell.run("type weed jq").status() == 0, "it needs SeaweedFS and jq");
     shell.ok(Harbour.example());
     shell.ok(
-        Pattern.compile("91([01]0)")
-                .matcher(GuidesTest.commandsOf("cold-tier.md"))
-                .replaceAll(found -> String.valueOf(port + Integer.parseInt(found.group(1))))
+        onPorts(GuidesTest.commandsOf("cold-tier.md"), port)
             + ("rm store-" + port + ".pid"));
 
     LocalCluster cluster = LocalCluster.open(dir.resolve("c"));

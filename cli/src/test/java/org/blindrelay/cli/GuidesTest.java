@@ -36,7 +36,7 @@ class GuidesTest {
     return String.join("", blocksOf(guide));
   }
 
-  private static List<String> blocksOf(String guide) throws IOException {
+  static List<String> blocksOf(String guide) throws IOException {
     return blocksOf(guide, "sh");
   }
 

@@ -23,7 +23,7 @@ class FleetRunTest {
   @Test
   @Timeout(value = 8, unit = TimeUnit.MINUTES)
   void theSmokeWorkloadPassesEveryCheck(@TempDir Path other) throws IOException {
-    String ashore = "'board': {'writers': 1, 'interval_s': 1}, 'desks': 1, 'idle_followers': 1";
+    String ashore = "'board': {'writers': 1, 'interval_s': 1}, 'desks': 1, 'idle_followers': 1, 'photo_ships': {'ships': 1, 'photos': 2}";
     Path workload = Files.writeString(other.resolve("smoke.json"), Workloads.smokeText(ashore));
     FleetReport report = FleetRun.run(workload, new FleetRun.Options(null, false, dir), System.err);
 
@@ -36,6 +36,7 @@ class FleetRunTest {
     assertThat(count(json.getAsJsonObject("live"), "acked")).isPositive();
     assertThat(count(json.getAsJsonObject("board"), "acked")).isPositive();
     assertThat(count(json.getAsJsonObject("board"), "stored_on_follower")).isPositive();
+    assertThat(count(json, "returning_on_other_ships")).isBetween(1, count(json, "returning") - 1);
     assertThat(count(json.getAsJsonObject("desks"), "lag")).isPositive();
     assertThat(json.getAsJsonObject("desks").get("never_stored_on_follower").getAsInt()).isZero();
     assertThat(json.getAsJsonArray("faults")).hasSize(4);

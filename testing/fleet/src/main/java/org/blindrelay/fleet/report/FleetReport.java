@@ -1,5 +1,6 @@
 package org.blindrelay.fleet.report;
 
+import java.util.ArrayList;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonArray;
@@ -46,6 +47,11 @@ public final class FleetReport {
     restarts = servers.restarts();
     long zero = records.get(0).zero();
     json.add("returning", returning.upToDate());
+    if (fleet.workload().voyage().photoShips().ships() > 0) {
+      List<DeviceRecord> others = new ArrayList<>(devices(fleet, records, Role.RETURNING));
+      others.removeIf(device -> fleet.isPhotoShip(fleet.ship(device.device())));
+      json.add("returning_on_other_ships", new ArrivalResults(others).upToDate());
+    }
     json.addProperty("server_cpu_ms_per_device", perDevice(servers.cpuMillis(), arrivals));
     json.add("server_work", servers.work(Math.max(1, arrivals)));
     json.add("faults", faults(records, returning, zero));

@@ -19,7 +19,7 @@ final class Editor {
   private final Tablet tablet;
   private final Draws draws;
   private final EditStream stream;
-  private final long total;
+  private long total;
   private int made;
   private int leftInBurst;
   private int space;
@@ -52,7 +52,21 @@ final class Editor {
       document = burst.document();
       leftInBurst = burst.length();
     }
-    Edit.Kind kind = stream.kind();
+    return make(stream.kind());
+  }
+
+  /** Attaches photos to documents of the home space, ahead of its other edits. */
+  void photograph(int photos) {
+    for (int i = 0; i < photos; i++) {
+      space = fleet.ship(tablet.number());
+      document = stream.burstIn(space, 1).document();
+      leftInBurst = 1;
+      make(Edit.Kind.PHOTO);
+    }
+    total += photos;
+  }
+
+  private SpaceLog make(Edit.Kind kind) {
     if (kind == Edit.Kind.CREATE) {
       document = Names.createdDocument(tablet.number(), made);
     }

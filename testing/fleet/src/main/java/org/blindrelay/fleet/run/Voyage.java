@@ -34,6 +34,9 @@ final class Voyage {
         editors.add(
             new Editor(fleet, tablet, draws, workload.voyage().backlogChanges().draw(draws)));
       }
+      if (fleet.isPhotoShip(ship)) {
+        editors.forEach(editor -> editor.photograph(workload.voyage().photoShips().photos()));
+      }
       for (int leg = 0; leg < legs; leg++) {
         for (Editor editor : editors) {
           editor.finishLeg(leg, legs);

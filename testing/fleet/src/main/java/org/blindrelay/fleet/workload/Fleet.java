@@ -124,6 +124,10 @@ public final class Fleet {
     return workload.voyage().devices() / population.crewSize();
   }
 
+  public boolean isPhotoShip(int ship) {
+    return ship < returningShips() && ship >= returningShips() - workload.voyage().photoShips().ships();
+  }
+
   /** The number of a space's original documents. */
   public int documents(int space) {
     return (int) dealt(workload.history().documents(), spaces(), space);
@@ -212,7 +216,7 @@ public final class Fleet {
     Storm storm = workload.storm();
     Draws ship = workload.draws("ship", ship(device));
     double slotSeconds = (storm.windowSeconds() - storm.crewSpreadSeconds()) / storm.curve().size();
-    int slot = Weights.of(storm.curve()).draw(ship);
+    int slot = isPhotoShip(ship(device)) ? 0 : Weights.of(storm.curve()).draw(ship);
     return (slot + ship.uniform()) * slotSeconds
         + workload.draws("arrival", device).uniform() * storm.crewSpreadSeconds();
   }

@@ -61,7 +61,10 @@ public record Workload(
       double sharedShare) {}
 
   /** What happened at sea. */
-  public record Voyage(int devices, Range backlogChanges, int peerSyncs, int lostPerShip) {}
+  public record Voyage(int devices, Range backlogChanges, int peerSyncs, int lostPerShip, PhotoShips photoShips) {}
+
+  /** The last so many returning ships, each of whose devices takes so many photos more. */
+  public record PhotoShips(int ships, int photos) {}
 
   /** Who syncs when, in the timed phase. */
   public record Storm(

@@ -1,5 +1,6 @@
 package org.blindrelay.fleet.workload;
 
+import org.blindrelay.fleet.workload.Workload.PhotoShips;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,6 +45,7 @@ final class WorkloadParser {
        "value_bytes": [4, 200], "photo_bytes": [50000, 200000], "burst_changes": [1, 40],
        "doc_skew": 1.0, "shared_edit_share": 0.02, "returning_devices": 20000,
        "backlog_changes": [2000, 2000], "peer_syncs": 2, "lost_per_ship": 0,
+       "photo_ships": {"ships": 0, "photos": 0},
        "arrival": {"window_s": 3600, "curve": [1, 2, 3, 2, 1], "crew_spread_s": 300},
        "resync_s": 600, "new_devices": 100, "live": {"devices": 400, "interval_s": 5},
        "live_sync": "whole", "board": null, "desks": 0, "idle_followers": 0,
@@ -139,11 +141,16 @@ final class WorkloadParser {
   }
 
   private static Voyage voyage(Setting file, Population population) {
+    int devices = crews(file.get("returning_devices"), population.crewSize(), 0, population.devices());
+    Setting photoShips = file.get("photo_ships").object("ships", "photos");
     return new Voyage(
-        crews(file.get("returning_devices"), population.crewSize(), 0, population.devices()),
+        devices,
         file.get("backlog_changes").range(MAX_COUNT),
         file.get("peer_syncs").count(0, MAX_PEER_SYNCS),
-        file.get("lost_per_ship").count(0, population.crewSize()));
+        file.get("lost_per_ship").count(0, population.crewSize()),
+        new PhotoShips(
+            photoShips.get("ships").count(0, devices / population.crewSize()),
+            photoShips.get("photos").count(0, MAX_COUNT)));
   }
 
   private static Storm storm(Setting file, Population population, Voyage voyage) {
