@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
-import java.io.IOException;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +50,7 @@ class ColdBenchmark {
 
       List<Device> authors =
           IntStream.range(0, SHIPS).mapToObj(ship -> photograph(port, "ship" + ship)).toList();
+      measure("rebuild while empty", this::rebuild);
       measure("upload", () -> authors.stream().skip(1).forEach(Port::sync));
       measure("download while hot", () -> download(port));
       measure("rebuild while hot", this::rebuild);
@@ -57,10 +58,12 @@ class ColdBenchmark {
 
       restartWith(settings);
       measure("move", () -> await(node -> total(node, "cold_moved_bytes") - OLD_BYTES));
-      measure("give room back", () -> await(node -> OLD_BYTES / 20 - bytesIn(cluster.dataDir(node))));
+      measure(
+          "give room back", () -> await(node -> OLD_BYTES / 20 - bytesIn(cluster.dataDir(node))));
       say("node 1 keeps %,d bytes for %,d cold", bytesIn(cluster.dataDir(1)), OLD_BYTES);
       settings.getAsJsonObject("cold").addProperty("after_days", 30);
       restartWith(settings);
+      measure("rebuild with all cold", this::rebuild);
       Port.sync(authors.get(0));
       measure("download while cold", () -> download(port));
       measure("rebuild with 90% cold", this::rebuild);
@@ -92,9 +95,12 @@ class ColdBenchmark {
 
   private void rebuild() {
     cluster.wipe(0);
+    long before = cluster.cpuMillis(0);
     cluster.start(0);
     cluster.awaitServing(0, PATIENCE);
-    say("node 0 received %,d bytes, in %,d ms of CPU", total(0, "bytes_received"), cluster.cpuMillis(0));
+    say(
+        "node 0 received %,d bytes, in %,d ms of CPU",
+        total(0, "bytes_received"), cluster.cpuMillis(0) - before);
   }
 
   /** Counts the files that are new, since a backup may also delete some. */
@@ -136,7 +142,8 @@ class ColdBenchmark {
                 PATIENCE,
                 () -> {
                   Waiting.sleep(Duration.ofMillis(500));
-                  return cluster.present().stream().allMatch(node -> surplus.applyAsLong(node) >= 0);
+                  return cluster.present().stream()
+                      .allMatch(node -> surplus.applyAsLong(node) >= 0);
                 }))
         .isTrue();
   }

@@ -23,7 +23,8 @@ class FleetRunTest {
   @Test
   @Timeout(value = 8, unit = TimeUnit.MINUTES)
   void theSmokeWorkloadPassesEveryCheck(@TempDir Path other) throws IOException {
-    String ashore = "'board': {'writers': 1, 'interval_s': 1}, 'desks': 1, 'idle_followers': 1, 'photo_ships': {'ships': 1, 'photos': 2}";
+    String ashore =
+        "'board': {'writers': 1, 'interval_s': 1}, 'desks': 1, 'idle_followers': 1, 'photo_ships': {'ships': 1, 'photos': 2}";
     Path workload = Files.writeString(other.resolve("smoke.json"), Workloads.smokeText(ashore));
     FleetReport report = FleetRun.run(workload, new FleetRun.Options(null, false, dir), System.err);
 

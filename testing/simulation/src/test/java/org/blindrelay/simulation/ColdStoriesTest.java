@@ -63,6 +63,7 @@ class ColdStoriesTest {
 
     assertThat(buckets.first.packs()).hasSize(1 + 3 + 1).isEqualTo(buckets.second.packs());
     assertThat(bytesOn(world.servers.get(0))).as("previews stay").isBetween(3000L, 30_000L);
+    assertThat(buckets.first.bytesWritten()).as("one replica writes").isLessThan(9_800_000);
     long before = bucketReads();
     assertReads(quay.ben);
     assertThat(bucketReads() - before).as("each pack once").isLessThan(9_800_000);

@@ -45,8 +45,11 @@ final class Ages {
         MIN_STEP_MILLIS, Math.min(MAX_STEP_MILLIS, policy.afterMillis() / STEPS_PER_WAIT));
   }
 
-  /** Notes the log's end, and returns the position up to which it is old enough. */
-  long due(long end, ColdPolicy policy) {
+  /**
+   * Notes the log's end, and returns the position up to which it is old enough. Each replica waits
+   * a step longer than the one before it, and so finds the packs written.
+   */
+  long due(long end, ColdPolicy policy, int slot) {
     long now = policy.clock().getAsLong();
     long step = stepMillis(policy);
     long time = Math.floorDiv(now + step - 1, step) * step;
@@ -55,7 +58,7 @@ final class Ages {
       endByTime.put(time, end);
       save();
     }
-    Map.Entry<Long, Long> old = endByTime.floorEntry(now - policy.afterMillis());
+    Map.Entry<Long, Long> old = endByTime.floorEntry(now - policy.afterMillis() - slot * step);
     return old == null ? moved : Math.min(end, old.getValue());
   }
 

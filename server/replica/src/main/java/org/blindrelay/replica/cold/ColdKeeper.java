@@ -57,7 +57,7 @@ public final class ColdKeeper {
     this.store = verifiedStore.store();
     this.loop = loop;
     this.owner = owner;
-    this.mover = new Mover(verifiedStore, tier.policy);
+    this.mover = new Mover(verifiedStore, tier.policy, owner::slot);
     this.scrub = new ColdScrub(verifiedStore, tier, owner::slot);
   }
 

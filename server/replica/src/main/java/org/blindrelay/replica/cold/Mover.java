@@ -1,6 +1,7 @@
 package org.blindrelay.replica.cold;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.replica.cold.BucketPair.Outcome;
@@ -14,10 +15,12 @@ final class Mover implements Walk {
   private final VerifiedStore verifiedStore;
   private final Store store;
   private final ColdPolicy policy;
+  private final IntSupplier slot;
   private @Nullable Hash space;
   private long lastPass = Long.MIN_VALUE;
 
-  Mover(VerifiedStore verifiedStore, ColdPolicy policy) {
+  Mover(VerifiedStore verifiedStore, ColdPolicy policy, IntSupplier slot) {
+    this.slot = slot;
     this.verifiedStore = verifiedStore;
     this.store = verifiedStore.store();
     this.policy = policy;
@@ -35,7 +38,7 @@ final class Mover implements Walk {
       return null;
     }
     Ages ages = new Ages(store, current);
-    long due = ages.due(store.space(current).end().position(), policy);
+    long due = ages.due(store.space(current).end().position(), policy, slot.getAsInt());
     if (due <= ages.moved) {
       space = store.spaceAfter(current);
       return Step.NOTHING;

@@ -1,11 +1,11 @@
 package org.blindrelay.fleet.report;
 
-import java.util.ArrayList;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.blindrelay.fleet.check.RunCheck;

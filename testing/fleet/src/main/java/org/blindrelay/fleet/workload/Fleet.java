@@ -125,7 +125,8 @@ public final class Fleet {
   }
 
   public boolean isPhotoShip(int ship) {
-    return ship < returningShips() && ship >= returningShips() - workload.voyage().photoShips().ships();
+    return ship < returningShips()
+        && ship >= returningShips() - workload.voyage().photoShips().ships();
   }
 
   /** The number of a space's original documents. */

@@ -61,7 +61,8 @@ public record Workload(
       double sharedShare) {}
 
   /** What happened at sea. */
-  public record Voyage(int devices, Range backlogChanges, int peerSyncs, int lostPerShip, PhotoShips photoShips) {}
+  public record Voyage(
+      int devices, Range backlogChanges, int peerSyncs, int lostPerShip, PhotoShips photoShips) {}
 
   /** The last so many returning ships, each of whose devices takes so many photos more. */
   public record PhotoShips(int ships, int photos) {}

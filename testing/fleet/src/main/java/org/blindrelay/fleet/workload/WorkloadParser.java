@@ -1,6 +1,5 @@
 package org.blindrelay.fleet.workload;
 
-import org.blindrelay.fleet.workload.Workload.PhotoShips;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import org.blindrelay.fleet.workload.Workload.Edits;
 import org.blindrelay.fleet.workload.Workload.Fault;
 import org.blindrelay.fleet.workload.Workload.History;
 import org.blindrelay.fleet.workload.Workload.Link;
+import org.blindrelay.fleet.workload.Workload.PhotoShips;
 import org.blindrelay.fleet.workload.Workload.Population;
 import org.blindrelay.fleet.workload.Workload.Storm;
 import org.blindrelay.fleet.workload.Workload.Voyage;
@@ -141,7 +141,8 @@ final class WorkloadParser {
   }
 
   private static Voyage voyage(Setting file, Population population) {
-    int devices = crews(file.get("returning_devices"), population.crewSize(), 0, population.devices());
+    int devices =
+        crews(file.get("returning_devices"), population.crewSize(), 0, population.devices());
     Setting photoShips = file.get("photo_ships").object("ships", "photos");
     return new Voyage(
         devices,

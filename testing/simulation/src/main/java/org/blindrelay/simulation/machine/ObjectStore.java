@@ -42,6 +42,7 @@ public final class ObjectStore implements Bucket {
   private final Map<String, Stored> objects = new TreeMap<>();
   private final Map<Fault, Long> faultyUntil = new EnumMap<>(Fault.class);
   private long bytesRead;
+  private long bytesWritten;
 
   public ObjectStore(Scheduler scheduler, String name, long latency) {
     this.scheduler = scheduler;
@@ -89,6 +90,10 @@ public final class ObjectStore implements Bucket {
     return bytes;
   }
 
+  public long bytesWritten() {
+    return bytesWritten;
+  }
+
   public long bytesRead() {
     return bytesRead;
   }
@@ -118,6 +123,7 @@ public final class ObjectStore implements Bucket {
     for (Decoder in = new Decoder(bytes); key.startsWith("packs/") && in.remaining() > 0; ) {
       parts.add(ByteString.copyFrom(in.bytes()));
     }
+    bytesWritten += bytes.length;
     Stored stored = new Stored(ByteString.copyFrom(bytes), parts);
     scheduler.log(() -> name + " is sent " + key + ", with " + parts.size() + " parts");
     return request(
