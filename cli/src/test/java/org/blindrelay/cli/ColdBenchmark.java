@@ -42,7 +42,8 @@ class ColdBenchmark {
       Shell shell = new Shell(dir);
       shell.ok(ColdTierTest.onPorts(guide.get(0), storesPort));
       JsonObject settings =
-          JsonParser.parseString(ColdTierTest.onPorts(guide.get(1), storesPort).split("END'?", 3)[1])
+          JsonParser.parseString(
+                  ColdTierTest.onPorts(guide.get(1), storesPort).split("END'?", 3)[1])
               .getAsJsonObject();
       settings.getAsJsonObject("cold").addProperty("move_mib_per_second", 10_000);
       settings.getAsJsonObject("cold").addProperty("scrub_mib_per_second", 0.1);

@@ -24,6 +24,7 @@ class BlindnessTest {
             "access",
             "store",
             "store-rocksdb",
+            "store-s3",
             "reconcile",
             "host",
             "gateway",
