@@ -53,3 +53,4 @@ lack it. That is why ignoring incarnations shows in the first few seeds.
 | The feed ignores a change of approvers | None of the first 300, so its patch was not kept. It needs a sign-off that its withdrawal has not seen, on a device that follows the feed. |
 
 The check of rosters first failed on 10 of 300 seeds through a fault of its own: a restored administrator named a space that it no longer knew, and the roster founded a namesake.
+Seed 400,000,210 did the same at 2c4fe07c, with a space that a clone had just founded. The check now lists the spaces before it names them.

@@ -22,6 +22,8 @@ final class Rosters {
   static void set(Tablet.Run admin, Hash space, Tablet member, @Nullable Role role) {
     admin.core.run(
         () -> {
+          // A space that a clone has just founded has no name here until the spaces are listed.
+          admin.core.workspace().spaces().list();
           Map<Seat, Role> wanted = position(admin);
           wanted.compute(new Seat(space, member.name), (seat, old) -> role);
           Roster roster = rosterOf(admin, wanted);
