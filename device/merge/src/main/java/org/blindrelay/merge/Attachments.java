@@ -105,7 +105,8 @@ public final class Attachments {
 
   /** Maps a name to a stored file's reference. It is not for applications, which have none. */
   public static void attach(Transaction edit, String name, byte[] reference) {
-    edit.attach(name, reference);
+    Editor editor = Editor.of(edit);
+    editor.atomically(() -> attach(editor, Json.checkText(name), reference));
   }
 
   static void attach(Editor editor, String name, byte[] reference) {

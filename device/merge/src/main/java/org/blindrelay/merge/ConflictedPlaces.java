@@ -27,28 +27,13 @@ final class ConflictedPlaces {
   ConflictedPlaces(Document version, Predicate<String> keys, Past past, ExcerptReader reader) {
     Predicate<Path> within =
         path -> path.length == 0 || keys.test(requireNonNull(path.prefix(1).key));
-    for (Finding finding : findEvenIfDeleted(version, past, within)) {
+    for (Finding finding : version.findingsEvenIfDeleted(past, within)) {
       if (finding.isOfFile()) {
         files.add(Attachments.listed(requireNonNull(finding.path().key)));
       } else if (within.test(finding.path())) {
         add(finding, version, reader);
       }
     }
-  }
-
-  /** A version's conflicts, with those that its deletion hides. */
-  static List<Finding> findEvenIfDeleted(Document version, Past past, Predicate<Path> within) {
-    State state = version.state();
-    List<Finding> found =
-        new ArrayList<>(ConflictFinder.find(state, version.history, past, within));
-    if (state.isDeleted()) {
-      version.edit(
-          trial -> {
-            trial.undelete();
-            found.addAll(ConflictFinder.find(state, version.history, past, within));
-          });
-    }
-    return found;
   }
 
   private void add(Finding finding, Document version, ExcerptReader reader) {

@@ -56,7 +56,7 @@ public final class Differ {
   public static void list(Document document, JsonObject wanted, Listener listener) {
     document.edit(
         transaction -> {
-          Editor editor = transaction.editor;
+          Editor editor = Editor.of(transaction);
           new Differ(editor, listener, null).update(editor.root(), wanted);
           editor.operations().clear();
         });

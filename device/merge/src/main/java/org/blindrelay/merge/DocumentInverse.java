@@ -95,7 +95,7 @@ final class DocumentInverse {
     if (old == null) {
       target.steps().addSmall(edit -> edit.detach(name));
     } else {
-      target.steps().addSmall(edit -> edit.attach(name, old.reference().toBytes()));
+      target.steps().addSmall(edit -> Attachments.attach(edit, name, old.reference().toBytes()));
       attached.put(name, old);
     }
   }

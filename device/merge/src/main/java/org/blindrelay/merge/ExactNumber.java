@@ -1,5 +1,6 @@
 package org.blindrelay.merge;
 
+import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import org.blindrelay.format.FormatException;
@@ -22,6 +23,12 @@ final class ExactNumber extends Number {
   /** The literal must have passed {@link #parse}, or come from {@link #format}. */
   ExactNumber(String literal) {
     this.literal = literal;
+  }
+
+  /** It refuses what {@link #parse} does. */
+  static JsonPrimitive of(String literal) {
+    parse(literal);
+    return new JsonPrimitive(new ExactNumber(literal));
   }
 
   /** Returns the literal's value, if it is a JSON number within the limits. */

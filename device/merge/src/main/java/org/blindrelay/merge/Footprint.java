@@ -99,8 +99,8 @@ public final class Footprint {
   }
 
   /** Counts an operation that has been applied, and throws if the document is now too large. */
-  void applied(Operation operation) {
-    grow(MOST_PER_OPERATION + (long) MOST_PER_STEP * operation.path().length);
+  void applied(int pathLength) {
+    grow(MOST_PER_OPERATION + (long) MOST_PER_STEP * pathLength);
   }
 
   /** The same for the keys and strings of a change of so many bytes. */

@@ -16,7 +16,7 @@ public final class GuessMark {
 
   /** Marks a list item. Call it before changing that. */
   public static void add(Transaction transaction, String pointer) {
-    add(transaction.editor, transaction.editor.root().require(pointer).path);
+    add(Editor.of(transaction), Editor.of(transaction).root().require(pointer).path);
   }
 
   static void add(Editor editor, Path item) {

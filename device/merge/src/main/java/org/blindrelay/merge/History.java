@@ -173,6 +173,13 @@ final class History {
         : ancestry.follows(node, other);
   }
 
+  /** Keeps a list short for asking who saw, or was not seen by, any of its changes. */
+  void addUnlessItFollows(List<Integer> nodes, int node) {
+    if (nodes.isEmpty() || !saw(node, nodes.get(nodes.size() - 1))) {
+      nodes.add(node);
+    }
+  }
+
   /** How often {@link #saw} was asked, which measures merging's work without a clock. */
   long questions() {
     return questions;

@@ -219,7 +219,7 @@ public final class Json {
       case BEGIN_OBJECT -> readObject(in, depth + 1);
       case BEGIN_ARRAY -> readArray(in, depth + 1);
       case STRING -> new JsonPrimitive(checkText(in.nextString()));
-      case NUMBER -> Value.number(in.nextString()).toJson();
+      case NUMBER -> ExactNumber.of(in.nextString());
       case BOOLEAN -> new JsonPrimitive(in.nextBoolean());
       default -> {
         in.nextNull();

@@ -18,7 +18,7 @@ public final class Leftover {
   /** An edit that does again what a change that {@link #standsAlone} did. */
   public static Consumer<Transaction> repeat(byte[] plaintext) {
     return transaction -> {
-      Editor editor = transaction.editor;
+      Editor editor = Editor.of(transaction);
       ownOperations(plaintext, editor.node()).stream()
           .filter(operation -> !operation.isMark()) // It names changes by where they were.
           .forEach(editor::repeat);

@@ -25,7 +25,7 @@ public final class PieceMark {
 
   /** Marks an edit that has all its other marks. */
   public static void add(Transaction transaction) {
-    transaction.editor.operations().add(MARK);
+    Editor.of(transaction).operations().add(MARK);
   }
 
   static boolean is(Operation operation) {

@@ -1,13 +1,12 @@
 package org.blindrelay.merge;
 
 import java.util.List;
-import java.util.Set;
 import org.blindrelay.merge.Operation.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The places where an undo by release 0.2.0 or 0.3.0 brought back a conflict that its operations do
- * not express. Its {@link UndoMark} names them, and {@link ReopenedWork} finds what to offer there.
+ * not express. Its {@link UndoMark} names them, and {@code ReopenedWork} finds what to offer there.
  *
  * <p>A place stays until a change that saw its mark overwrites it, or says that it is settled.
  */
@@ -18,7 +17,8 @@ final class ReopenedPlaces extends MarkedPlaces {
   /** Its members stand for the attachments. */
   static final Path FILES = Path.ROOT.key("\0files");
 
-  private @Nullable ReopenedWork work;
+  /** What is offered at them. */
+  @Nullable Memo work;
 
   void apply(Operation operation, Context context) {
     if (context.held || (isEmpty() && !UndoMark.is(operation))) {
@@ -43,15 +43,6 @@ final class ReopenedPlaces extends MarkedPlaces {
     if (isEmpty()) {
       work = null;
     }
-  }
-
-  /** It is kept for next time, since no later change alters what the marks' authors had. */
-  ReopenedWork workAt(Set<Path> sites, History history, Steps past) {
-    Frontier marks = Frontier.of(markers(), history);
-    if (work == null || !work.covers(marks, sites)) {
-      work = new ReopenedWork(marks, sites, history, past);
-    }
-    return work;
   }
 
   long recallFootprint() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * What to offer at {@link ReopenedPlaces}. The release that marked them merged the history again
  * without the undone edits. This offers each place as the authors of the other edits left it.
  */
-final class ReopenedWork {
+final class ReopenedWork implements Memo {
   /** Bounds both the copies of a place, and the versions of each. The latest versions are kept. */
   private static final int MAX_VERSIONS = 64;
 
@@ -30,8 +30,19 @@ final class ReopenedWork {
   private final Map<String, Attachments.File> files = new HashMap<>();
   private long bytes;
 
+  /** It is kept for next time, since no later change alters what the marks' authors had. */
+  static ReopenedWork at(Set<Path> sites, ReopenedPlaces places, History history, Steps past) {
+    Frontier marks = Frontier.of(places.markers(), history);
+    if (places.work instanceof ReopenedWork kept && kept.covers(marks, sites)) {
+      return kept;
+    }
+    ReopenedWork work = new ReopenedWork(marks, sites, history, past);
+    places.work = work;
+    return work;
+  }
+
   /** Reads the history up to the changes that marked the places. */
-  ReopenedWork(Frontier marks, Set<Path> places, History history, Steps past) {
+  private ReopenedWork(Frontier marks, Set<Path> places, History history, Steps past) {
     this.marks = marks;
     this.history = history;
     MarkedUndos undos = new MarkedUndos(marks, history, past);
@@ -125,7 +136,8 @@ final class ReopenedWork {
     return files.get(key);
   }
 
-  long footprint() {
+  @Override
+  public long footprint() {
     return bytes + 2L * MarkedPlaces.ENTRY_BYTES * files.size();
   }
 }

@@ -79,7 +79,7 @@ public final class SeenMark {
 
   /** Marks an edit that is complete, if it could cover any of the held changes. */
   public static void add(Transaction transaction, Collection<Hash> held) {
-    Editor editor = transaction.editor;
+    Editor editor = Editor.of(transaction);
     if (covers(editor.operations())) {
       Set<String> tags = new TreeSet<>();
       editor.overwritten().forEach(node -> tags.add(UndoMark.tag(editor.history().ids.id(node))));

@@ -4,6 +4,7 @@ import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.blindrelay.merge.Wordings.Wording;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ final class TextConflict {
   }
 
   /** Given how the whole text reads now. Only the pointer can differ from one call to the next. */
-  Conflict at(Path path, String pointer, String whole, History history) {
+  Conflict at(String pointer, String whole, Supplier<String> id, History history) {
     if (described == null) {
       PathHistory.checkSize((long) Character.BYTES * whole.length() * wordings.size());
       Outcomes outcomes = new Outcomes(history);
@@ -41,8 +42,7 @@ final class TextConflict {
       wordings.forEach(
           each ->
               values.add(outcomes.value(new JsonPrimitive(textWith(each, whole)), each.node())));
-      String id = ConflictIds.print(ConflictIds.ofText(path, this, history));
-      described = new Conflict(id, Conflict.Kind.TEXT, pointer, -1, values);
+      described = new Conflict(id.get(), Conflict.Kind.TEXT, pointer, -1, values);
     }
     return new Conflict(
         described.id(), Conflict.Kind.TEXT, pointer, -1, new ArrayList<>(described.values()));

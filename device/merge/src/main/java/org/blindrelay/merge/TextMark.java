@@ -20,7 +20,7 @@ public enum TextMark {
   }
 
   public void add(Transaction transaction, String text) {
-    transaction.editor.operations().add(Operation.mark(prefix + Json.checkText(text)));
+    Editor.of(transaction).operations().add(Operation.mark(prefix + Json.checkText(text)));
   }
 
   public Optional<String> read(Change change) {

@@ -87,7 +87,7 @@ final class TextOrigins {
     List<Integer> replaced = new ArrayList<>();
     overwritten.stream()
         .filter(old -> old != write && history.saw(write, old))
-        .forEachOrdered(old -> Removed.addUnlessItFollows(replaced, old, history));
+        .forEachOrdered(old -> history.addUnlessItFollows(replaced, old));
     boolean replacedText = !replaced.isEmpty();
     Predicate<Integer> typedInOldText =
         isConcurrent.and(typist -> replaced.stream().anyMatch(old -> history.saw(typist, old)));
@@ -105,7 +105,7 @@ final class TextOrigins {
       List<Integer> gone = new ArrayList<>();
       overwritten.stream()
           .filter(isConcurrent)
-          .forEachOrdered(typist -> Removed.addUnlessItFollows(gone, typist, history));
+          .forEachOrdered(typist -> history.addUnlessItFollows(gone, typist));
       if (!gone.isEmpty()) {
         Predicate<Integer> hadGone = node -> gone.stream().anyMatch(old -> history.saw(node, old));
         addTypists(hadGone);

@@ -4,75 +4,42 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.merge.Operation.Kind;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The edits that make up one change. Places are JSON Pointers, and reads see earlier edits. A call
  * that throws {@link BlindrelayException} has done nothing.
  */
-public final class Transaction {
-  final Editor editor;
+public abstract class Transaction {
+  /** Only the library makes them. */
+  protected Transaction() {}
 
-  Transaction(Editor editor) {
-    this.editor = editor;
-  }
-
-  public Optional<JsonElement> get(String pointer) {
-    return Optional.ofNullable(editor.root().find(pointer)).map(Location::toJson);
-  }
+  public abstract Optional<JsonElement> get(String pointer);
 
   /** The number of code points in a string, or of items in a list. */
-  public int length(String pointer) {
-    return editor.root().length(pointer);
-  }
+  public abstract int length(String pointer);
 
-  public boolean isDeleted() {
-    return editor.state().isDeleted();
-  }
+  public abstract boolean isDeleted();
 
   /** Records the document's name, unless an earlier change has. */
-  public void name(String name) {
-    if (name.isEmpty()) {
-      throw new BlindrelayException("a document's name cannot be empty; give it one");
-    }
-    if (editor.state().name() == null) {
-      emit(Kind.NAME, Path.ROOT, Value.string(Json.checkText(name)));
-    }
-  }
+  public abstract void name(String name);
 
   /** Makes the document equal to this object, writing only what differs, and undeletes it. */
-  public void put(JsonObject wanted) {
-    put(wanted, null);
-  }
-
-  /** With the lineages of its rows, if it is a past version. */
-  void put(JsonObject wanted, @Nullable Map<JsonElement, Lineage> lineages) {
-    editor.atomically(
-        () -> {
-          undelete();
-          new Differ(editor, lineages).update(editor.root(), wanted);
-        });
-  }
+  public abstract void put(JsonObject wanted);
 
   /** Applies a JSON Patch (RFC 6902), which may also use {@code splice} and {@code increment}. */
-  public void patch(JsonElement patch) {
-    editor.atomically(() -> new JsonPatch(this, editor.root()).apply(patch));
-  }
+  public abstract void patch(JsonElement patch);
 
-  public void set(String pointer, String value) {
+  public final void set(String pointer, String value) {
     set(pointer, new JsonPrimitive(value));
   }
 
-  public void set(String pointer, Number value) {
+  public final void set(String pointer, Number value) {
     set(pointer, new JsonPrimitive(value));
   }
 
-  public void set(String pointer, boolean value) {
+  public final void set(String pointer, boolean value) {
     set(pointer, new JsonPrimitive(value));
   }
 
@@ -80,128 +47,30 @@ public final class Transaction {
    * Overwrites a map key or an existing list item, which also resolves any conflict there. Missing
    * maps on the way are created. The empty pointer stands for the document, as in {@link #put}.
    */
-  public void set(String pointer, JsonElement value) {
-    List<String> tokens = Pointer.tokens(pointer);
-    tokens.forEach(Json::checkKey);
-    Json.checkStructure(value);
-    editor.atomically(
-        () -> {
-          if (tokens.isEmpty()) {
-            new Differ(editor).update(editor.root(), Json.asDocument(value));
-          } else {
-            editor.set(pathForWriting(pointer, tokens), value);
-          }
-        });
-  }
+  public abstract void set(String pointer, JsonElement value);
 
   /** Removes a map key or a list item. */
-  public void remove(String pointer) {
-    if (pointer.isEmpty()) {
-      throw new BlindrelayException("the whole value cannot be removed; delete the document");
-    }
-    Path path = editor.root().require(pointer).path;
-    editor.atomically(() -> editor.remove(editor.root().require(Pointer.parent(pointer)), path));
-  }
+  public abstract void remove(String pointer);
 
-  public void insert(String listPointer, int index, JsonElement value) {
-    Location list = list(listPointer);
-    checkRange(listPointer, index, 0, list.length());
-    Json.checkStructure(value);
-    editor.atomically(() -> editor.insert(list, index, value));
-  }
+  public abstract void insert(String listPointer, int index, JsonElement value);
 
   /** Moves an item so that it ends up at index {@code to}, keeping concurrent edits to it. */
-  public void move(String listPointer, int from, int to) {
-    Location list = list(listPointer);
-    checkRange(listPointer, from, 1, list.length());
-    checkRange(listPointer, to, 1, list.length());
-    editor.atomically(() -> editor.move(list, from, to));
-  }
+  public abstract void move(String listPointer, int from, int to);
 
   /** Edits a string as shared text, counting code points. */
-  public void splice(String pointer, int at, int delete, String insert) {
-    Location string = editor.root().require(pointer);
-    if (!string.is(ValueType.STRING) && !string.is(ValueType.TEXT)) {
-      throw Pointer.error(pointer, "is not a string; set it to one before splicing");
-    }
-    checkRange(pointer, at, delete, string.length());
-    editor.atomically(() -> editor.splice(string, at, delete, insert));
-  }
+  public abstract void splice(String pointer, int at, int delete, String insert);
 
-  public void increment(String pointer, long by) {
+  public final void increment(String pointer, long by) {
     increment(pointer, BigDecimal.valueOf(by));
   }
 
   /** Adds to a number, exactly. Concurrent increments all count. */
-  public void increment(String pointer, BigDecimal by) {
-    Location number = editor.root().require(pointer);
-    if (!number.is(ValueType.NUMBER)) {
-      throw Pointer.error(pointer, "is not a number; set it to one before incrementing");
-    }
-    Value amount = Value.number(by.toString());
-    ExactNumber.parse(ExactNumber.format(new BigDecimal(number.toJson().getAsString()).add(by)));
-    emit(Kind.INCREMENT, number.path, amount);
-  }
+  public abstract void increment(String pointer, BigDecimal by);
 
-  /** Maps a name to opaque bytes, apart from the JSON value. */
-  void attach(String name, byte[] reference) {
-    editor.atomically(() -> Attachments.attach(editor, Json.checkText(name), reference));
-  }
-
-  public void detach(String name) {
-    editor.atomically(() -> Attachments.detach(editor, name));
-  }
+  public abstract void detach(String name);
 
   /** Marks the document deleted. It keeps its value, and concurrent edits still merge into that. */
-  public void delete() {
-    if (!isDeleted()) {
-      emit(Kind.DELETE, Path.ROOT, Value.NULL);
-    }
-  }
+  public abstract void delete();
 
-  public void undelete() {
-    if (isDeleted()) {
-      emit(Kind.UNDELETE, Path.ROOT, Value.NULL);
-    }
-  }
-
-  private void emit(Kind kind, Path path, Value value) {
-    editor.atomically(() -> editor.emit(kind, path, value));
-  }
-
-  private Path pathForWriting(String pointer, List<String> tokens) {
-    Location location = editor.root();
-    for (int i = 0; i < tokens.size(); i++) {
-      Location child = location.child(tokens.get(i));
-      if (child == null && !location.is(ValueType.MAP)) {
-        throw Pointer.error(pointer, "is neither a key of an object nor an existing list item");
-      }
-      if (child == null) {
-        Path path = location.path.key(tokens.get(i));
-        for (String key : tokens.subList(i + 1, tokens.size())) {
-          editor.set(path, new JsonObject());
-          path = path.key(key);
-        }
-        return path;
-      }
-      location = child;
-    }
-    return location.path;
-  }
-
-  private Location list(String pointer) {
-    Location list = editor.root().require(pointer);
-    if (!list.is(ValueType.LIST)) {
-      throw Pointer.error(pointer, "is not a list; check the path");
-    }
-    return list;
-  }
-
-  private static void checkRange(String pointer, int at, int count, int length) {
-    if (at < 0 || count < 0 || at > length - count) {
-      String range = count > 1 || count < 0 ? count + " elements from " + at : "position " + at;
-      throw Pointer.error(
-          pointer, "has length " + length + ", so it has no " + range + "; read it again first");
-    }
-  }
+  public abstract void undelete();
 }

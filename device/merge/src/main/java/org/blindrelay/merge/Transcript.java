@@ -3,11 +3,9 @@ package org.blindrelay.merge;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
-import org.blindrelay.merge.Erasures.Piece;
 import org.blindrelay.merge.Stops.Stop;
 
 /**
@@ -17,10 +15,10 @@ import org.blindrelay.merge.Stops.Stop;
  * <p>Where its runs are cut depends on the order in which changes arrived. No answer may.
  */
 final class Transcript {
-  final List<Run> runs = new ArrayList<>();
+  final List<Run> runs;
 
   /** The changes whose characters were overwritten. */
-  final IntList overwritten = new IntList();
+  final IntList overwritten;
 
   final Stops stops;
   private final IntList codePoints;
@@ -32,39 +30,14 @@ final class Transcript {
   /** Most questions are about the same run as the last. */
   private int lastRun;
 
-  Transcript(Sequence sequence, IntList content, NavigableMap<Long, Piece> erased) {
-    codePoints = new IntList(content.size());
-    for (Span span = sequence.start.next; span != null; span = span.next) {
-      if (span.visible) {
-        int step = Ids.isKeystroke(span.id) ? 1 : span.length;
-        for (int i = 0; i < span.length; i += step) {
-          add(span.id + i, content.codePoints(span.start + i, step), Run.NO_ERASERS);
-        }
-        continue;
-      }
-      long next = span.id;
-      for (Piece piece : Erasures.within(erased, span.id, span.id + span.length).values()) {
-        noteOverwritten(next, piece.id);
-        add(piece.id, piece.text(), piece.erasers);
-        next = piece.id + piece.length;
-      }
-      noteOverwritten(next, span.id + span.length);
-    }
+  /** The runs must lie end to end, and cover the code points. */
+  Transcript(List<Run> runs, IntList codePoints, IntList overwritten) {
+    this.runs = runs;
+    this.codePoints = codePoints;
+    this.overwritten = overwritten;
+    runs.forEach(run -> starts.add(run.from));
     runInserters = new MinimumTree(runs.size(), run -> runs.get(run).inserter());
     stops = new Stops(runs, codePoints);
-  }
-
-  private void add(long id, String text, int[] erasers) {
-    starts.add(size());
-    codePoints.addCodePoints(text);
-    runs.add(new Run(id, starts.last(), size(), erasers));
-  }
-
-  private void noteOverwritten(long from, long to) {
-    long last = Ids.isKeystroke(from) ? to : Math.min(from + 1, to);
-    for (long id = from; id < last && !Ids.continuesSeed(id); id++) {
-      overwritten.add(Ids.node(id));
-    }
   }
 
   int size() {

@@ -79,7 +79,7 @@ public final class Undo implements Consumer<Transaction> {
 
   /** Its steps do what was planned only on the version for which they were planned. */
   private void checkVersion(Transaction transaction) {
-    if (!transaction.editor.history().heads().keySet().equals(planned.heads().keySet())) {
+    if (!Editor.of(transaction).history().heads().keySet().equals(planned.heads().keySet())) {
       throw new BlindrelayException(
           "the document's history on this device does not lead to its present version, so nothing"
               + " was undone; sync first");

@@ -74,7 +74,7 @@ final class UndoSteps {
   }
 
   void make(Transaction transaction) {
-    transaction.editor.atomically(() -> list(new Direct(transaction)));
+    Editor.of(transaction).atomically(() -> list(new Direct(transaction)));
   }
 
   private static void write(String pointer, Excerpt value, Listener listener) {
@@ -91,7 +91,7 @@ final class UndoSteps {
       listener.step(
           edit -> {
             edit.insert(list, index, unfilled);
-            lineage.mark(edit.editor, edit.editor.root().require(pointer).path);
+            lineage.mark(Editor.of(edit), Editor.of(edit).root().require(pointer).path);
           });
     } else {
       listener.insert(list, index, unfilled);

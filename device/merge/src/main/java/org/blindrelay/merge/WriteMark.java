@@ -27,7 +27,7 @@ public final class WriteMark {
 
   /** Marks an edit that is complete, but for its {@link SeenMark}. */
   public static void add(Transaction transaction, String tag) {
-    transaction.editor.operations().add(0, Operation.mark(PREFIX + tag));
+    Editor.of(transaction).operations().add(0, Operation.mark(PREFIX + tag));
   }
 
   static boolean is(Operation operation) {

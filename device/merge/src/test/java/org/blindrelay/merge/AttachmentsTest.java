@@ -18,13 +18,13 @@ class AttachmentsTest {
   private final Device first = devices.get(0);
 
   private static void attach(Device device, String name, String content) {
-    device.edit(edit -> edit.attach(name, content.getBytes(UTF_8)));
+    device.edit(edit -> Attachments.attach(edit, name, content.getBytes(UTF_8)));
   }
 
   /** As older versions do. */
   private static void attachAsTyped(Device device, String name, String content) {
     Value file = Value.bytes(content.getBytes(UTF_8));
-    device.edit(edit -> edit.editor.emit(Kind.ATTACH, Path.ROOT.key(name), file));
+    device.edit(edit -> Editor.of(edit).emit(Kind.ATTACH, Path.ROOT.key(name), file));
   }
 
   private Map<String, String> files() {

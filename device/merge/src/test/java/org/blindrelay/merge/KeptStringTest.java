@@ -12,7 +12,7 @@ class KeptStringTest extends TwoDevices {
   void theOrderOfArrivalMakesNoDifference() {
     for (ValueType type : List.of(ValueType.MAP, ValueType.LIST, ValueType.TEXT)) {
       start("{'x':'dent'}");
-      a.edit(edit -> edit.editor.emit(Kind.KEEP, Path.ROOT.key("x"), Value.mark(type)));
+      a.edit(edit -> Editor.of(edit).emit(Kind.KEEP, Path.ROOT.key("x"), Value.mark(type)));
       a.document = Device.reload(a.document);
       b.edit(edit -> edit.splice("/x", 0, 0, "deep "));
       merged();

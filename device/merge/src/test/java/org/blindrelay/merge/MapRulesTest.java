@@ -151,9 +151,9 @@ class MapRulesTest extends TwoDevices {
   @Test
   void attachmentsMergeByNameApartFromTheValue() {
     start("{}");
-    a.edit(edit -> edit.attach("bow.jpg", new byte[] {0, -1}));
-    b.edit(edit -> edit.attach("stern.jpg", new byte[] {2}));
-    b.edit(edit -> edit.attach("blurred.jpg", new byte[] {3}));
+    a.edit(edit -> Attachments.attach(edit, "bow.jpg", new byte[] {0, -1}));
+    b.edit(edit -> Attachments.attach(edit, "stern.jpg", new byte[] {2}));
+    b.edit(edit -> Attachments.attach(edit, "blurred.jpg", new byte[] {3}));
     b.edit(edit -> edit.detach("blurred.jpg"));
     assertThat(merged()).isEqualTo("{}");
     assertThat(Device.reload(b.document).attachments())

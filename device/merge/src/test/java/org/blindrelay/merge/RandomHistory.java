@@ -70,7 +70,7 @@ final class RandomHistory {
       case 0 -> transaction.put(edits.object(0));
       case 1 -> transaction.delete();
       case 2 -> transaction.undelete();
-      case 3 -> transaction.attach("photo", new byte[] {(byte) random.nextInt()});
+      case 3 -> Attachments.attach(transaction, "photo", new byte[] {(byte) random.nextInt()});
       case 4 -> transaction.name("report" + random.nextInt(3));
       default -> RandomEdits.perform(edits.next(transaction.get("").orElseThrow()), transaction);
     }

@@ -210,7 +210,7 @@ class SameRepairTest {
     for (Device device : List.of(ada, bo)) {
       device.edit(
           new Resolution(device.conflicts().get(0).id(), 1, device.log.values()::forEach)
-              .andThen(edit -> edit.editor.operations().removeIf(Operation::isMark)));
+              .andThen(edit -> Editor.of(edit).operations().removeIf(Operation::isMark)));
     }
     ada.edit(edit -> edit.set("/l/0/closed", true));
     Device.syncAll(devices);

@@ -152,8 +152,8 @@ class SeenMarkTest {
 
   @Test
   void attachingUnderAHeldFilesNameKeepsBoth() {
-    Scene scene = new Scene("{}", edit -> edit.attach("keel", new byte[] {1}));
-    scene.editBlindly(edit -> edit.attach("keel", new byte[] {2}));
+    Scene scene = new Scene("{}", edit -> Attachments.attach(edit, "keel", new byte[] {1}));
+    scene.editBlindly(edit -> Attachments.attach(edit, "keel", new byte[] {2}));
     assertThat(scene.admit().document.attachments().get("keel")).containsExactly(2);
     assertThat(scene.admit().conflicts())
         .extracting(Conflict::kind)
@@ -166,14 +166,16 @@ class SeenMarkTest {
     List<Device> devices = Device.sharing(2, "{}");
     Device inspector = devices.get(0);
     Device shipmate = devices.get(1);
-    shipmate.receive(inspector.edit(edit -> edit.attach("keel", new byte[] {1})));
-    shipmate.receive(Device.held(inspector.edit(edit -> edit.attach("keel", new byte[] {2}))));
-    shipmate.edit(edit -> edit.attach("photo", new byte[1]));
+    shipmate.receive(inspector.edit(edit -> Attachments.attach(edit, "keel", new byte[] {1})));
+    shipmate.receive(
+        Device.held(inspector.edit(edit -> Attachments.attach(edit, "keel", new byte[] {2}))));
+    shipmate.edit(edit -> Attachments.attach(edit, "photo", new byte[1]));
     Consumer<Transaction> mark = edit -> SeenMark.add(edit, heldBy(shipmate));
     shipmate.edit(((Consumer<Transaction>) edit -> edit.detach("keel")).andThen(mark));
     if (isRetaken) {
       shipmate.edit(
-          ((Consumer<Transaction>) edit -> edit.attach("keel", new byte[] {3})).andThen(mark));
+          ((Consumer<Transaction>) edit -> Attachments.attach(edit, "keel", new byte[] {3}))
+              .andThen(mark));
     }
     assertThat(shipmate.conflicts()).isEmpty();
 
@@ -207,7 +209,7 @@ class SeenMarkTest {
       inspector = devices.get(0);
       shipmate = devices.get(1);
       shipmate.receive(Device.held(inspector.edit(work)));
-      shipmate.edit(edit -> edit.attach("photo", new byte[1]));
+      shipmate.edit(edit -> Attachments.attach(edit, "photo", new byte[1]));
     }
 
     void editBlindly(Consumer<Transaction> steps) {

@@ -84,7 +84,7 @@ class StoredUndosTest {
           String before = device.json();
           for (String mark : marksIn(device)) {
             Path name = Path.ROOT.key(falsify(mark, random));
-            device.edit(edit -> edit.editor.emit(Operation.Kind.DETACH, name, Value.NULL));
+            device.edit(edit -> Editor.of(edit).emit(Operation.Kind.DETACH, name, Value.NULL));
             assertThat(Device.reload(device.document).conflicts(device.log.values()::forEach))
                 .isEqualTo(device.conflicts());
           }

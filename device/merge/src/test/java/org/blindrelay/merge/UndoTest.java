@@ -223,7 +223,7 @@ class UndoTest extends TwoDevices {
   }
 
   private static Change attach(Device device, int content) {
-    return device.edit(edit -> edit.attach("bow.jpg", new byte[] {(byte) content}));
+    return device.edit(edit -> Attachments.attach(edit, "bow.jpg", new byte[] {(byte) content}));
   }
 
   private void assertRefused(Change edit, Reason reason) {

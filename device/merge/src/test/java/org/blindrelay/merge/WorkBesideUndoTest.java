@@ -302,8 +302,8 @@ class WorkBesideUndoTest {
   @CsvSource({"0,false", "1,false", "0,true", "1,true", "2,true"})
   void aChoiceBetweenValuesOrFilesIsNotUndone(int choice, boolean isOfFiles) {
     if (isOfFiles) {
-      ada.edit(edit -> edit.attach("bow.jpg", new byte[] {1}));
-      bo.edit(edit -> edit.attach("bow.jpg", new byte[] {2}));
+      ada.edit(edit -> Attachments.attach(edit, "bow.jpg", new byte[] {1}));
+      bo.edit(edit -> Attachments.attach(edit, "bow.jpg", new byte[] {2}));
     } else {
       ada.edit(edit -> edit.set("/vessel", "Australis"));
       bo.edit(edit -> edit.set("/vessel", "Borealis"));
