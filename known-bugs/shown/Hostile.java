@@ -14,7 +14,8 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.rocksdb.RocksEngine;
 
 /**
- * Does with a device what an unchanged client never would. Arguments: the device's folder, and one of
+ * Does with a device what an unchanged client never would. Arguments: the device's folder, and one
+ * of
  *
  * <pre>
  * notices SPACE MEMBER COUNT   queues notices for that member's inbox, of grants that do not exist
@@ -34,17 +35,24 @@ public class Hostile {
       switch (args[1]) {
         case "notices" -> {
           PublicKey member =
-              device.space(args[2]).members().stream().filter(m -> m.name().equals(args[3])).findFirst().orElseThrow().id();
-          core.run(() -> {
-            for (int left = Integer.parseInt(args[4]); left > 0; left--) {
-              core.outbox().publish(new Notice(member, anyId(), anyId()), new Batch());
-            }
-          });
+              device.space(args[2]).members().stream()
+                  .filter(m -> m.name().equals(args[3]))
+                  .findFirst()
+                  .orElseThrow()
+                  .id();
+          core.run(
+              () -> {
+                for (int left = Integer.parseInt(args[4]); left > 0; left--) {
+                  core.outbox().publish(new Notice(member, anyId(), anyId()), new Batch());
+                }
+              });
         }
         case "withhold" -> {
           Hash space = core.spaceId(args[2]);
-          List<Hash> heads = List.copyOf(new TreeSet<>(device.space(args[2]).document(args[3]).heads()));
-          Files.write(Path.of(args[4]), core.transact(() -> withhold(space, args[3], heads)).encoded());
+          List<Hash> heads =
+              List.copyOf(new TreeSet<>(device.space(args[2]).document(args[3]).heads()));
+          Files.write(
+              Path.of(args[4]), core.transact(() -> withhold(space, args[3], heads)).encoded());
         }
         case "release" -> {
           Item item = Item.parseStored(core.spaceId(args[2]), Files.readAllBytes(Path.of(args[3])));
@@ -75,10 +83,13 @@ public class Hostile {
     Topic topic = core.keyring().topic(space, document);
     DocumentKey key = DocumentKey.of(core.keyring().key(space, as.epoch()), topic);
     ChangeCipher cipher = new ChangeCipher(RANDOM);
-    var edit = new org.blindrelay.merge.Document(name -> true).edit(e -> e.set("/hull", "CRACKED"));
+    var edit =
+        new org.blindrelay.merge.edit.Document(name -> true).edit(e -> e.set("/hull", "CRACKED"));
     byte[] plaintext = edit.seal(as.author(), (after, bytes) -> anyId()).get(0).plaintext();
     Change withheld = cipher.encrypt(key, as, topic, heads, new byte[0]);
-    core.outbox().publish(bundle(cipher.encrypt(key, as, topic, List.of(withheld.id()), plaintext)), new Batch());
+    core.outbox()
+        .publish(
+            bundle(cipher.encrypt(key, as, topic, List.of(withheld.id()), plaintext)), new Batch());
     return bundle(withheld);
   }
 

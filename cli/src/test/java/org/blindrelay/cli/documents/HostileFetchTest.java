@@ -182,7 +182,8 @@ class HostileFetchTest extends WithPort {
   private void snapshot(List<Hash> frontier, long bundles, Hash epoch, Blob manifest) {
     DocumentKey documentKey = DocumentKey.of(key, topic);
     Replay replay =
-        new Replay(new org.blindrelay.merge.Document(), new DocumentKeys(cipher, e -> documentKey));
+        new Replay(
+            new org.blindrelay.merge.edit.Document(), new DocumentKeys(cipher, e -> documentKey));
     history.forEach(each -> replay.add(new Slice(each.id(), each.header(), each.changes()), false));
     SnapshotBody body =
         SnapshotBody.write(

@@ -414,7 +414,8 @@ class SnapshotsTest extends WithPort {
           ChangeCipher cipher = new ChangeCipher(random);
           Replay replay =
               new Replay(
-                  new org.blindrelay.merge.Document(), new DocumentKeys(cipher, e -> documentKey));
+                  new org.blindrelay.merge.edit.Document(),
+                  new DocumentKeys(cipher, e -> documentKey));
           liar.space(spaceName)
               .inventory(
                   item -> {

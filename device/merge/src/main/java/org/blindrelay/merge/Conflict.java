@@ -6,7 +6,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
 /**
- * Concurrent edits of one place that do not add up. {@link Resolution} settles any of them.
+ * Concurrent edits of one place that do not add up. {@code Resolution} settles any of them.
  *
  * @param id the same on every device, for as long as a choice would settle the same
  * @param pointer for a removed list item, the list's pointer and {@code /-}

@@ -8,7 +8,7 @@ public final class ConflictedVersionException extends BlindrelayException {
 
   private final String pointer;
 
-  ConflictedVersionException(String pointer) {
+  public ConflictedVersionException(String pointer) {
     super(
         ("that version had a conflict at " + Json.abbreviate(pointer) + ", so what it shows there")
             + " may be nobody's words; go back to another version, or confirm this one");

@@ -7,7 +7,7 @@ import org.blindrelay.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /** A JSON number that keeps the digits it was written with. */
-final class ExactNumber extends Number {
+public final class ExactNumber extends Number {
   private static final long serialVersionUID = 1;
 
   /** On each side of the point, when written without an exponent. Bounds the cost of a sum. */
@@ -21,7 +21,7 @@ final class ExactNumber extends Number {
   private final String literal;
 
   /** The literal must have passed {@link #parse}, or come from {@link #format}. */
-  ExactNumber(String literal) {
+  public ExactNumber(String literal) {
     this.literal = literal;
   }
 
@@ -32,12 +32,12 @@ final class ExactNumber extends Number {
   }
 
   /** Returns the literal's value, if it is a JSON number within the limits. */
-  static BigDecimal parse(String literal) {
+  public static BigDecimal parse(String literal) {
     return parse(literal, MAX_DIGITS);
   }
 
   /** As {@link #parse}, with room for the few more digits that concurrent increments can add. */
-  static BigDecimal parseSum(String literal) {
+  public static BigDecimal parseSum(String literal) {
     return parse(literal, MAX_DIGITS + 16);
   }
 
@@ -57,7 +57,7 @@ final class ExactNumber extends Number {
   }
 
   /** One spelling for each value, however it was summed. */
-  static String format(BigDecimal value) {
+  public static String format(BigDecimal value) {
     return value.signum() == 0 ? "0" : value.stripTrailingZeros().toPlainString();
   }
 

@@ -25,22 +25,22 @@ public final class Footprint {
   public static final int CHARACTER = 8;
 
   static final int STRING = 44;
-  static final int SLOT = 72;
-  static final int CONTAINERS = 32;
-  static final int WRITE = 52;
-  static final int MAP = 144;
-  static final int ENTRY = 44;
-  static final int SEQUENCE = 640;
-  static final int ITEM = 200;
-  static final int SPAN = 136;
-  static final int COUNTER = 192;
-  static final int INCREMENT = 72;
+  public static final int SLOT = 72;
+  public static final int CONTAINERS = 32;
+  public static final int WRITE = 52;
+  public static final int MAP = 144;
+  public static final int ENTRY = 44;
+  public static final int SEQUENCE = 640;
+  public static final int ITEM = 200;
+  public static final int SPAN = 136;
+  public static final int COUNTER = 192;
+  public static final int INCREMENT = 72;
 
   /** The least that a value takes in a document. */
   static final int VALUE = ENTRY + SLOT + WRITE + 2 * STRING;
 
   /** What a byte of a snapshot's merge metadata becomes once an edit reads it. */
-  static final int UNREAD_BYTE = 20;
+  public static final int UNREAD_BYTE = 20;
 
   /** A control character prints as six. */
   private static final int ESCAPED = 6;
@@ -55,7 +55,7 @@ public final class Footprint {
   private long guessed;
 
   /** Asking for the history's bytes must cost a constant. */
-  Footprint(long limit, LongSupplier state, LongSupplier history) {
+  public Footprint(long limit, LongSupplier state, LongSupplier history) {
     this.limit = limit;
     this.state = state;
     this.history = history;
@@ -91,7 +91,7 @@ public final class Footprint {
     return bytes;
   }
 
-  long bytes() {
+  public long bytes() {
     if (guessed > measured / 4) {
       measure();
     }
@@ -99,12 +99,12 @@ public final class Footprint {
   }
 
   /** Counts an operation that has been applied, and throws if the document is now too large. */
-  void applied(int pathLength) {
+  public void applied(int pathLength) {
     grow(MOST_PER_OPERATION + (long) MOST_PER_STEP * pathLength);
   }
 
   /** The same for the keys and strings of a change of so many bytes. */
-  void appliedText(int bytes) {
+  public void appliedText(int bytes) {
     grow((long) CHARACTER * ESCAPED * bytes);
   }
 
@@ -112,7 +112,7 @@ public final class Footprint {
    * Runs a trial edit and then takes it back. Refuses one that grows a document past three quarters
    * of the limit, so that a device can always read what it wrote, and some more by others.
    */
-  void tryOut(Runnable edit, Runnable takeBack) {
+  public void tryOut(Runnable edit, Runnable takeBack) {
     long room = roomForEdits();
     long oldMeasured = measured;
     long oldGuessed = guessed;
@@ -131,7 +131,7 @@ public final class Footprint {
   }
 
   /** Applies an edit for good, and then throws if {@link #tryOut} would have refused it. */
-  void applyEdit(Runnable edit) {
+  public void applyEdit(Runnable edit) {
     long before = measure();
     edit.run();
     long room = Math.max(roomForEdits(), before);
@@ -150,7 +150,7 @@ public final class Footprint {
   }
 
   /** Throws if the document is too large. It may pass the limit by an eighth unnoticed. */
-  void check() {
+  public void check() {
     long room = limit - history.getAsLong();
     if (measured + guessed > room && guessed > measured / 8) {
       measure();

@@ -91,7 +91,7 @@ public final class Json {
   }
 
   /** A change's marks are removals of members whose keys start with NUL. */
-  static void checkKey(String key) {
+  public static void checkKey(String key) {
     if (key.startsWith("\0")) {
       throw new FormatException(
           ("the key " + COMPACT.toJson(abbreviate(key)))
@@ -141,7 +141,7 @@ public final class Json {
   }
 
   /** As {@link #print}, with one spelling for each number, so that equal values print alike. */
-  static String printByValue(JsonElement value) {
+  public static String printByValue(JsonElement value) {
     return COMPACT.toJson(sorted(value, Json::respelt));
   }
 
@@ -177,21 +177,21 @@ public final class Json {
     return a.equals(b);
   }
 
-  static boolean isNumber(JsonElement value) {
+  public static boolean isNumber(JsonElement value) {
     return value instanceof JsonPrimitive primitive && primitive.isNumber();
   }
 
-  static boolean isString(JsonElement value) {
+  public static boolean isString(JsonElement value) {
     return value instanceof JsonPrimitive primitive && primitive.isString();
   }
 
-  static JsonObject asDocument(JsonElement value) {
+  public static JsonObject asDocument(JsonElement value) {
     FormatException.check(value.isJsonObject(), "a document is a JSON object; wrap it in { }");
     return value.getAsJsonObject();
   }
 
   /** Returns the text, unless it has no UTF-8 form. */
-  static String checkText(String text) {
+  public static String checkText(String text) {
     for (int i = 0; i < text.length(); ) {
       int codePoint = text.codePointAt(i);
       FormatException.check(
@@ -202,12 +202,12 @@ public final class Json {
     return text;
   }
 
-  static void checkDepth(int depth) {
+  public static void checkDepth(int depth) {
     FormatException.check(
         depth <= MAX_DEPTH, "JSON may nest at most " + MAX_DEPTH + " levels deep; flatten it");
   }
 
-  static String abbreviate(String text) {
+  public static String abbreviate(String text) {
     return text.codePointCount(0, text.length()) <= MAX_QUOTED_CHARACTERS
         ? text
         : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_CHARACTERS)) + "...";

@@ -33,7 +33,7 @@ public final class Pointer {
   }
 
   /** The pointer without its last token. It must have one. */
-  static String parent(String pointer) {
+  public static String parent(String pointer) {
     return pointer.substring(0, pointer.lastIndexOf('/'));
   }
 
@@ -42,7 +42,7 @@ public final class Pointer {
     return INDEX.matcher(token).matches() ? Integer.parseInt(token) : -1;
   }
 
-  static BlindrelayException error(String pointer, String problem) {
+  public static BlindrelayException error(String pointer, String problem) {
     return new BlindrelayException("\"" + Json.abbreviate(pointer) + "\" " + problem);
   }
 }

@@ -9,7 +9,7 @@ import org.blindrelay.format.BlindrelayException;
 public final class SnapshotException extends BlindrelayException {
   private static final long serialVersionUID = 1;
 
-  SnapshotException(RuntimeException cause) {
+  public SnapshotException(RuntimeException cause) {
     super(
         "a snapshot cannot be used ("
             + cause.getMessage()

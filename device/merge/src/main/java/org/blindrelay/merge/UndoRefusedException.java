@@ -26,7 +26,7 @@ public final class UndoRefusedException extends BlindrelayException {
 
   private final Reason reason;
 
-  UndoRefusedException(Reason reason) {
+  public UndoRefusedException(Reason reason) {
     super("the edit was not taken back, because " + reason.words);
     this.reason = reason;
   }

@@ -14,6 +14,10 @@ import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.WordLedger.Act;
 import org.blindrelay.merge.WordLedger.View;
+import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.edit.Resolution;
+import org.blindrelay.merge.edit.Rollback;
 
 /**
  * Two or three people edit a report by whole words, sync now and then, undo, redo, go back and

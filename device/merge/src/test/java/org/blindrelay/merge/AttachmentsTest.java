@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.blindrelay.merge.Operation.Kind;
+import org.blindrelay.merge.crdt.Attachments;
+import org.blindrelay.merge.crdt.Editor;
+import org.blindrelay.merge.crdt.Operation.Kind;
+import org.blindrelay.merge.crdt.Path;
+import org.blindrelay.merge.crdt.Value;
+import org.blindrelay.merge.edit.Resolution;
 import org.junit.jupiter.api.Test;
 
 /** Files that share a name. */

@@ -9,6 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.blindrelay.merge.conflict.Deletion;
+import org.blindrelay.merge.edit.Document;
 
 /** What a user can see of each cell: the report, and the report with each outcome of a conflict. */
 final class CellView {

@@ -3,6 +3,7 @@ package org.blindrelay.merge;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.blindrelay.merge.edit.Document;
 
 /**
  * Times the listing of conflicts in one text. Two people type at its ends, and sync after every

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.blindrelay.merge.edit.Document;
 import org.junit.jupiter.api.Test;
 
 class ConvergenceTest {

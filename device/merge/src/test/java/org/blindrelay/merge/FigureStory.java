@@ -17,6 +17,12 @@ import java.util.function.IntPredicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.CellLedger.Act;
 import org.blindrelay.merge.CellLedger.Kind;
+import org.blindrelay.merge.crdt.Location;
+import org.blindrelay.merge.crdt.ValueType;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.edit.Resolution;
+import org.blindrelay.merge.edit.Rollback;
+import org.blindrelay.merge.graph.Ids;
 
 /**
  * Two or three people edit a report apart, sync, undo, redo, go back, choose, and reopen it from

@@ -10,6 +10,9 @@ import java.util.TreeSet;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.OperationReader;
+import org.blindrelay.merge.edit.Document;
 import org.junit.jupiter.api.Test;
 
 class HostileChangeTest extends TwoDevices {

@@ -7,6 +7,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.blindrelay.merge.crdt.Erasures;
+import org.blindrelay.merge.crdt.TextReview;
+import org.blindrelay.merge.edit.Document;
 import org.junit.jupiter.api.Test;
 
 /** A text's conflicts are worked out as changes arrive, and still depend only on the changes. */

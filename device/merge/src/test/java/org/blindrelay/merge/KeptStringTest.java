@@ -3,7 +3,12 @@ package org.blindrelay.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.blindrelay.merge.Operation.Kind;
+import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.Editor;
+import org.blindrelay.merge.crdt.Operation.Kind;
+import org.blindrelay.merge.crdt.Path;
+import org.blindrelay.merge.crdt.Value;
+import org.blindrelay.merge.crdt.ValueType;
 import org.junit.jupiter.api.Test;
 
 /** A container is kept over a string, while another device makes that string's first splice. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
+import org.blindrelay.merge.edit.Document;
 import org.junit.jupiter.api.Test;
 
 class LongSentenceCostTest {

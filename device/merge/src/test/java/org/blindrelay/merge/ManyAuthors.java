@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.snapshot.Snapshot;
 
 /**
  * Twenty authors take turns to splice all over one text and sync. As a program, it prints the CPU

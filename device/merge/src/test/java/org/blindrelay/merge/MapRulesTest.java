@@ -3,6 +3,8 @@ package org.blindrelay.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.blindrelay.merge.crdt.Attachments;
+import org.blindrelay.merge.crdt.ChangeSummary;
 import org.junit.jupiter.api.Test;
 
 class MapRulesTest extends TwoDevices {

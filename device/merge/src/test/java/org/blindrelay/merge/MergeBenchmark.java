@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.snapshot.Snapshot;
 
 /** Times this module alone, with no cryptography but the sections' digests. See docs/merging.md. */
 final class MergeBenchmark {

@@ -19,6 +19,9 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Ledger.View;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.edit.Resolution;
+import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 

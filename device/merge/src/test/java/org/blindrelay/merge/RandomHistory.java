@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.crdt.Attachments;
+import org.blindrelay.merge.edit.Document;
 
 /** Has a few devices edit and sync at random, and returns all changes in a causal order. */
 final class RandomHistory {

@@ -11,6 +11,8 @@ import java.util.Random;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.UndoRefusedException.Reason;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.api.Test;
 
 /** Undo and redo among edits of every kind, at any depth. */

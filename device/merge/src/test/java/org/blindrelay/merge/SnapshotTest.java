@@ -14,6 +14,10 @@ import java.util.function.Consumer;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.snapshot.Directory;
+import org.blindrelay.merge.snapshot.Sections;
+import org.blindrelay.merge.snapshot.Snapshot;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 

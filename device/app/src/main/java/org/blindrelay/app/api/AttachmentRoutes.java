@@ -12,7 +12,7 @@ import org.blindrelay.app.http.Load;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
-import org.blindrelay.merge.Attachments;
+import org.blindrelay.merge.crdt.Attachments;
 
 /** Attachments, streamed both ways. Whatever one holds, it is served as bytes and never a page. */
 final class AttachmentRoutes {

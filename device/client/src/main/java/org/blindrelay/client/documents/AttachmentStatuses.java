@@ -6,7 +6,7 @@ import java.util.Set;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.Document;
+import org.blindrelay.merge.edit.Document;
 import org.blindrelay.sync.AttachmentIndex;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
-import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.crdt.Draft;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,7 +11,7 @@ import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.SeenMark;
+import org.blindrelay.merge.crdt.SeenMark;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.jspecify.annotations.Nullable;

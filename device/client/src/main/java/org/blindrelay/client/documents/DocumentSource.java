@@ -15,7 +15,7 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.ContentKey;

@@ -25,9 +25,9 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
-import org.blindrelay.merge.ChangeSummary;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
@@ -270,7 +270,8 @@ public final class Documents {
    *
    * @param whole whether to fail if one of its bundles is damaged
    */
-  <T> T show(Address address, boolean whole, Function<org.blindrelay.merge.Document, T> reader) {
+  <T> T show(
+      Address address, boolean whole, Function<org.blindrelay.merge.edit.Document, T> reader) {
     Preview preview = preview(address);
     if (preview == null) {
       return cache.with(

@@ -7,8 +7,8 @@ import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
-import org.blindrelay.merge.Document;
-import org.blindrelay.merge.Draft;
+import org.blindrelay.merge.crdt.Draft;
+import org.blindrelay.merge.edit.Document;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 

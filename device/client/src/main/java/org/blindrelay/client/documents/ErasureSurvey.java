@@ -18,7 +18,7 @@ import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
-import org.blindrelay.merge.ChangeSummary;
+import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.secrets.DocumentKey;
 import org.jspecify.annotations.Nullable;
 

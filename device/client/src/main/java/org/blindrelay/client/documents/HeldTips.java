@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.PieceMark;
+import org.blindrelay.merge.crdt.PieceMark;
 
 /**
  * Keeps held changes out of a document until one in effect depends on them. New edits then do not

@@ -13,9 +13,9 @@ import java.util.function.Predicate;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.edit.Document;
 
 /**
  * All of one document's changes, decrypted, for looking into its past. It needs no lock, and

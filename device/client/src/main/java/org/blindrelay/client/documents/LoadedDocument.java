@@ -12,10 +12,10 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.DeadValueFilter;
-import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.edit.DeadValueFilter;
+import org.blindrelay.merge.edit.Document;
 import org.jspecify.annotations.Nullable;
 
 /**

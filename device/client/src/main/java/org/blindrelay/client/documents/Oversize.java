@@ -5,8 +5,8 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.Arrays;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
-import org.blindrelay.merge.DeadValueFilter;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.edit.DeadValueFilter;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 

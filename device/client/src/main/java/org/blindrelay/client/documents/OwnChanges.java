@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.PieceMark;
+import org.blindrelay.merge.crdt.PieceMark;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 import org.blindrelay.client.Version;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.Document;
+import org.blindrelay.merge.edit.Document;
 
 /** Merges one version after another. One that includes the last carries on from it. */
 final class PastVersions {

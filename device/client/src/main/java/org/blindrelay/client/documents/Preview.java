@@ -13,8 +13,8 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Statement;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.Document;
-import org.blindrelay.merge.PieceMark;
+import org.blindrelay.merge.crdt.PieceMark;
+import org.blindrelay.merge.edit.Document;
 import org.blindrelay.secrets.ContentKey;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import org.blindrelay.client.Conflict;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
-import org.blindrelay.merge.Document;
+import org.blindrelay.merge.edit.Document;
 import org.jspecify.annotations.Nullable;
 
 /**

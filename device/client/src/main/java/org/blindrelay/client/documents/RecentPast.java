@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.Document;
+import org.blindrelay.merge.edit.Document;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -13,9 +13,9 @@ import org.blindrelay.format.Change;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.edit.Document;
 import org.blindrelay.secrets.DocumentKey;
 
 /**

@@ -10,8 +10,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.ChangeSummary;
-import org.blindrelay.merge.Timestamp;
+import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the changes of one history, which must come in causal order. */

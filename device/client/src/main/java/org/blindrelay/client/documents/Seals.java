@@ -18,8 +18,8 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.Document;
-import org.blindrelay.merge.TextMark;
+import org.blindrelay.merge.crdt.TextMark;
+import org.blindrelay.merge.edit.Document;
 
 /** The seals of one document, from its changes that are not held. */
 final class Seals {

@@ -11,9 +11,9 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.Document;
-import org.blindrelay.merge.SeenMark;
-import org.blindrelay.merge.WriteMark;
+import org.blindrelay.merge.crdt.SeenMark;
+import org.blindrelay.merge.crdt.WriteMark;
+import org.blindrelay.merge.edit.Document;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,7 +11,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
-import org.blindrelay.merge.Snapshot;
+import org.blindrelay.merge.snapshot.Snapshot;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.jspecify.annotations.Nullable;
 

@@ -42,16 +42,16 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.merge.Attachments;
-import org.blindrelay.merge.Caret;
-import org.blindrelay.merge.ChangeSummary;
-import org.blindrelay.merge.Draft;
-import org.blindrelay.merge.Resolution;
-import org.blindrelay.merge.Rollback;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
-import org.blindrelay.merge.WriteMark;
+import org.blindrelay.merge.crdt.Attachments;
+import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.Draft;
+import org.blindrelay.merge.crdt.WriteMark;
+import org.blindrelay.merge.edit.Caret;
+import org.blindrelay.merge.edit.Resolution;
+import org.blindrelay.merge.edit.Rollback;
 import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
 
@@ -209,7 +209,9 @@ final class StoredDocument implements Document {
 
   private OptionalInt follow(
       List<Hash> seen,
-      BiFunction<org.blindrelay.merge.Document, org.blindrelay.merge.Document, OptionalInt> find) {
+      BiFunction<
+              org.blindrelay.merge.edit.Document, org.blindrelay.merge.edit.Document, OptionalInt>
+          find) {
     return locked(
         () -> {
           requireHistory();
@@ -217,7 +219,7 @@ final class StoredDocument implements Document {
           return documents.cache.with(
               address(),
               now -> {
-                org.blindrelay.merge.Document then =
+                org.blindrelay.merge.edit.Document then =
                     base.names(now.merged(), now.held())
                         ? now.merged()
                         : SeenVersion.of(now.source, base).merged;
@@ -639,7 +641,7 @@ final class StoredDocument implements Document {
     return new Committer.Request(address(), named, parts, evenIfEmpty, base);
   }
 
-  <T> T withCopy(Function<org.blindrelay.merge.Document, T> trial) {
+  <T> T withCopy(Function<org.blindrelay.merge.edit.Document, T> trial) {
     return locked(
         () -> documents.cache.withCopy(address(), copy -> trial.apply(copy.replay().merged())));
   }
@@ -657,7 +659,7 @@ final class StoredDocument implements Document {
     };
   }
 
-  private <T> T viewExisting(Function<org.blindrelay.merge.Document, T> action) {
+  private <T> T viewExisting(Function<org.blindrelay.merge.edit.Document, T> action) {
     return viewWhole(
         merged -> {
           if (!merged.exists()) {
@@ -670,11 +672,11 @@ final class StoredDocument implements Document {
         });
   }
 
-  private <T> T view(Function<org.blindrelay.merge.Document, T> action) {
+  private <T> T view(Function<org.blindrelay.merge.edit.Document, T> action) {
     return locked(() -> documents.show(address(), false, action));
   }
 
-  <T> T viewWhole(Function<org.blindrelay.merge.Document, T> action) {
+  <T> T viewWhole(Function<org.blindrelay.merge.edit.Document, T> action) {
     return locked(() -> documents.show(address(), true, action));
   }
 
@@ -745,7 +747,7 @@ final class StoredDocument implements Document {
     return new BlindrelayException("this device has no " + quoted() + why);
   }
 
-  private String contested(org.blindrelay.merge.Document merged) {
+  private String contested(org.blindrelay.merge.edit.Document merged) {
     return SpaceReader.conflicts(merged, past()).isEmpty()
         ? ""
         : ". It has edits that its deletion had not seen; see its conflicts";

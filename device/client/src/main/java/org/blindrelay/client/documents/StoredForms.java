@@ -18,7 +18,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.TextMark;
+import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.sync.SyncHost;
 
 /**

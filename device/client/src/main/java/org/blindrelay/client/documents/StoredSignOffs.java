@@ -31,9 +31,9 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.Document;
 import org.blindrelay.merge.Json;
-import org.blindrelay.merge.TextMark;
+import org.blindrelay.merge.crdt.TextMark;
+import org.blindrelay.merge.edit.Document;
 import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
 

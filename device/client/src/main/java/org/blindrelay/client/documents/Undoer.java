@@ -6,12 +6,12 @@ import org.blindrelay.client.documents.SnapshotShelf.Use;
 import org.blindrelay.client.lines.Pieces;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.Document;
-import org.blindrelay.merge.Draft;
 import org.blindrelay.merge.TooLargeException;
-import org.blindrelay.merge.Undo;
-import org.blindrelay.merge.UndoHistory;
 import org.blindrelay.merge.UndoRefusedException;
+import org.blindrelay.merge.crdt.Draft;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.undo.Undo;
+import org.blindrelay.merge.undo.UndoHistory;
 
 /** Takes back a step of an {@link UndoLog}, with an ordinary edit. Needs the lock. */
 final class Undoer {

@@ -11,7 +11,7 @@ import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.SeenMark;
+import org.blindrelay.merge.crdt.SeenMark;
 
 /**
  * Works out which admitted changes an earlier release's edit may have covered unseen. Version 0.1

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.blindrelay.client.Difference;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.ChangeSummary;
-import org.blindrelay.merge.Document;
+import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.edit.Document;
 
 /** Merges a history's changes in order, and tells what each does to the result of those before. */
 final class ValueHistory {

@@ -101,7 +101,7 @@ public final class WholeDocument implements AutoCloseable {
   }
 
   /** Runs a trial, under the lock, on a copy of the document that it may change. */
-  public <T> T withCopy(Function<org.blindrelay.merge.Document, T> trial) {
+  public <T> T withCopy(Function<org.blindrelay.merge.edit.Document, T> trial) {
     return document.withCopy(trial);
   }
 

@@ -25,9 +25,9 @@ import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
 import org.blindrelay.client.Form.Problem;
 import org.blindrelay.format.FormatException;
-import org.blindrelay.merge.Attachments;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Pointer;
+import org.blindrelay.merge.crdt.Attachments;
 
 /** One check of a report against its form. The validator judges, and this puts that into words. */
 @SuppressWarnings("JavaLangClash") // The validator's Error.

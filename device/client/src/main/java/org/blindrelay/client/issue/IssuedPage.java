@@ -18,8 +18,8 @@ import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
 import org.blindrelay.client.forms.FormParser;
-import org.blindrelay.merge.Attachments;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.crdt.Attachments;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,7 +11,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Verifier;
-import org.blindrelay.merge.Timestamp;
+import org.blindrelay.merge.crdt.Timestamp;
 
 /**
  * What an approver signs. It has a signature of its own, so it can be shown without the key that

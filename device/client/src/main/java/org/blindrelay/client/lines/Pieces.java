@@ -15,15 +15,15 @@ import org.blindrelay.client.documents.WholeDocument;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.merge.Differ;
-import org.blindrelay.merge.Document;
-import org.blindrelay.merge.Draft;
-import org.blindrelay.merge.GuessMark;
 import org.blindrelay.merge.Pointer;
-import org.blindrelay.merge.Resolution;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
-import org.blindrelay.merge.Undo;
+import org.blindrelay.merge.crdt.Draft;
+import org.blindrelay.merge.crdt.GuessMark;
+import org.blindrelay.merge.edit.Differ;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.edit.Resolution;
+import org.blindrelay.merge.undo.Undo;
 
 /**
  * Splits what differs between a document and a value into edits that each fit in a change. A

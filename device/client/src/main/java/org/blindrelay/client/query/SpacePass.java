@@ -15,8 +15,8 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Footprint;
-import org.blindrelay.merge.Snapshot;
 import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.snapshot.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a catalog's entries of one space up to date, step by step. */

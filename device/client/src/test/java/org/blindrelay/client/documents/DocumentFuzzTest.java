@@ -65,7 +65,7 @@ class DocumentFuzzTest {
                   1,
                   truth.manifestName(),
                   Blob.write(bytes, cipher.get(), this::keep));
-          org.blindrelay.merge.Document shown =
+          org.blindrelay.merge.edit.Document shown =
               SnapshotBody.read(header, key, holder::kept, name -> true);
           Json.print(shown.value());
           shown.conflicts();

@@ -15,7 +15,7 @@ import org.blindrelay.client.internal.Core;
 import org.blindrelay.client.internal.Office;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
-import org.blindrelay.merge.TextMark;
+import org.blindrelay.merge.crdt.TextMark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

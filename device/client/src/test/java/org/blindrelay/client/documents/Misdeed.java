@@ -17,9 +17,9 @@ import org.blindrelay.format.Mutations;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
-import org.blindrelay.merge.Attachments;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.secrets.ChunkCipher;
 

@@ -25,7 +25,7 @@ import org.blindrelay.client.internal.Office;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
-import org.blindrelay.merge.TextMark;
+import org.blindrelay.merge.crdt.TextMark;
 import org.junit.jupiter.api.Test;
 
 class SignOffTest {

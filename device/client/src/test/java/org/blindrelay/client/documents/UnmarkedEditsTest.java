@@ -10,7 +10,7 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.Document;
+import org.blindrelay.merge.edit.Document;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;

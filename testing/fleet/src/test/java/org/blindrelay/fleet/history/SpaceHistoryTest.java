@@ -23,7 +23,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.Document;
+import org.blindrelay.merge.edit.Document;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;

@@ -1,9 +1,0 @@
-package org.blindrelay.merge;
-
-/** What a listing of conflicts leaves with the state for the next. The state only drops it. */
-interface Memo {
-  /** Its bytes in memory, unless it is held softly. */
-  default long footprint() {
-    return 0;
-  }
-}

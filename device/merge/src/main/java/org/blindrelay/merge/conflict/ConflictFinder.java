@@ -1,0 +1,455 @@
+package org.blindrelay.merge.conflict;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Conflict;
+import org.blindrelay.merge.Conflict.Kind;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Past;
+import org.blindrelay.merge.conflict.CoveredWork.Site;
+import org.blindrelay.merge.conflict.Suspects.AtSlot;
+import org.blindrelay.merge.conflict.Suspects.GoneItem;
+import org.blindrelay.merge.conflict.Suspects.Suspect;
+import org.blindrelay.merge.crdt.Attachments;
+import org.blindrelay.merge.crdt.BlindEdits;
+import org.blindrelay.merge.crdt.BlindEdits.Cover;
+import org.blindrelay.merge.crdt.CoveredFile;
+import org.blindrelay.merge.crdt.LiftedVeils;
+import org.blindrelay.merge.crdt.Outcomes;
+import org.blindrelay.merge.crdt.Path;
+import org.blindrelay.merge.crdt.PathHistory;
+import org.blindrelay.merge.crdt.ReopenedPlaces;
+import org.blindrelay.merge.crdt.Sequence;
+import org.blindrelay.merge.crdt.Slot;
+import org.blindrelay.merge.crdt.State;
+import org.blindrelay.merge.crdt.Steps;
+import org.blindrelay.merge.crdt.TextConflict;
+import org.blindrelay.merge.crdt.TextReview;
+import org.blindrelay.merge.crdt.Value;
+import org.blindrelay.merge.graph.Frontier;
+import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.graph.Ids;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists a document's conflicts. A walk over the state finds the places that may have one, and only
+ * if something was removed at one of them is the history read.
+ */
+public final class ConflictFinder {
+  /**
+   * A conflict, its place, and the file that it offers if that is not listed.
+   *
+   * @param isGuess whether its only cause is a {@link GuessedRow}
+   * @param text its passage, if it is about a sentence
+   */
+  public record Finding(
+      Conflict conflict,
+      Path path,
+      Attachments.@Nullable File file,
+      boolean isGuess,
+      @Nullable TextConflict text) {
+    Finding(Conflict conflict, Path path, Attachments.@Nullable File file) {
+      this(conflict, path, file, false, null);
+    }
+
+    public boolean isOfFile() {
+      return file != null || conflict.kind() == Kind.ATTACHMENT;
+    }
+  }
+
+  /** A deletion offers so many versions of a document. Restoring it lists all its conflicts. */
+  private static final int MAX_WHOLE_VALUES = 16;
+
+  private final History history;
+  private final List<Finding> found = new ArrayList<>();
+
+  /** The places whose removal is reported, which covers all that was removed inside them. */
+  private final Set<Path> removals = new HashSet<>();
+
+  /** Where each removed list item that was rebuilt would come back. */
+  private final Map<Path, Integer> indexes = new HashMap<>();
+
+  private final UnseenEdits unseen;
+  private final BlindEdits blind;
+  private final Outcomes outcomes;
+  private final Predicate<Path> within;
+
+  private ConflictFinder(State state, History history, Predicate<Path> within) {
+    this.history = history;
+    this.unseen = new UnseenEdits(state, history);
+    this.blind = state.blind;
+    this.outcomes = new Outcomes(history);
+    this.within = within;
+  }
+
+  /** Without a past, it leaves out the conflicts and values that only the history can tell. */
+  public static List<Finding> find(State state, History history, @Nullable Past past) {
+    return find(state, history, past, path -> true);
+  }
+
+  /** The same, but it neither examines the places that fail a test nor recalls their history. */
+  public static List<Finding> find(
+      State state, History history, @Nullable Past past, Predicate<Path> within) {
+    ConflictFinder finder = new ConflictFinder(state, history, within);
+    if (past == null) {
+      finder.examineContent(state, null);
+      return ConflictIds.nest(finder.found);
+    }
+    Steps steps = Steps.of(past, history);
+    if (state.isDeleted()) {
+      finder.examineDeletion(state, steps, () -> beneathDeletion(state, history, past));
+    } else {
+      finder.examineContent(state, steps);
+    }
+    return ConflictIds.nest(finder.found);
+  }
+
+  /** Those that a deleted document would have once it is restored. */
+  private static List<Finding> beneathDeletion(State state, History history, Past past) {
+    ConflictFinder finder = new ConflictFinder(state, history, path -> true);
+    finder.examineContent(state, Steps.of(past, history));
+    return finder.found;
+  }
+
+  private void examineContent(State state, @Nullable Steps past) {
+    List<Suspect> suspects = Suspects.in(state, history);
+    suspects.removeIf(suspect -> !within.test(suspect.path()));
+    List<Path> places = new ArrayList<>();
+    for (Suspect suspect : suspects) {
+      if (past != null && suspect.needsHistory()) {
+        places.add(suspect.path());
+      }
+    }
+    Set<Path> sites = new LinkedHashSet<>(places);
+    Map<Cover, Site> covers = new LinkedHashMap<>();
+    for (Cover cover : past == null ? List.<Cover>of() : state.blind.covers(history, past)) {
+      Site site = Site.of(cover.place(), state.value);
+      if (within.test(site.path())) {
+        covers.put(cover, site);
+        sites.add(site.path());
+        places.addAll(List.of(cover.place(), site.path()));
+      }
+    }
+    LiftedVeils veils = past == null ? new LiftedVeils() : state.veils(history, past);
+    Set<Path> veiled = past == null ? new HashSet<>() : state.veiled.places();
+    veiled.addAll(veils.places());
+    for (Path place : Path.inOrder(veiled, history)) {
+      Path site = Site.of(place, state.value).path();
+      if (within.test(site)) {
+        sites.add(site);
+        places.add(site);
+      }
+    }
+    PathHistory recall = past == null ? null : state.recall(places, past);
+    suspects.forEach(suspect -> examine(suspect, recall));
+    if (recall != null) {
+      for (Suspect suspect : suspects) {
+        if (suspect instanceof AtSlot at) {
+          examineRow(at, state, recall);
+        }
+      }
+      covers.forEach((cover, site) -> examine(cover, site, recall));
+      sites.forEach(place -> unseen.at(place, recall, veils).forEach(this::examine));
+    }
+    Attachments.contested(state).forEach(this::examine);
+    if (past != null) {
+      List<Finding> files = new ArrayList<>();
+      state.blind.files().forEach(covered -> files.add(finding(covered)));
+      if (!state.reopened.isEmpty()) {
+        examineReopened(state, past, files);
+      }
+      addUnlisted(files, state);
+    }
+  }
+
+  /** Offers the work that an undo by an earlier release left only in a conflict. */
+  private void examineReopened(State state, Steps past, List<Finding> files) {
+    Map<Path, Site> sites = new LinkedHashMap<>();
+    List<String> names = new ArrayList<>();
+    for (Path place : Path.inOrder(state.reopened.places(), history)) {
+      if (place.prefix(1).equals(ReopenedPlaces.FILES)) {
+        names.add(String.valueOf(place.key));
+      } else if (!place.equals(ReopenedPlaces.DELETION) && within.test(place)) {
+        Site site = Site.of(place, state.value);
+        sites.put(site.path(), site);
+      }
+    }
+    if (sites.isEmpty() && names.isEmpty()) {
+      return;
+    }
+    ReopenedWork work = ReopenedWork.at(sites.keySet(), state.reopened, history, past);
+    int undo = Frontier.of(state.reopened.markers(), history).latest();
+    sites.forEach((place, site) -> offer(site, undo, work.at(place)));
+    names.stream()
+        .map(work::file)
+        .filter(Objects::nonNull)
+        .forEach(file -> files.add(finding(new CoveredFile(file, undo))));
+  }
+
+  /** Takes back such a report of a place, for the caller to add to. */
+  private @Nullable Conflict take(Path path, Predicate<Conflict> fits) {
+    for (Finding other : found) {
+      if (other.path().equals(path) && !other.isOfFile() && fits.test(other.conflict())) {
+        found.remove(other);
+        return other.conflict();
+      }
+    }
+    return null;
+  }
+
+  private void examineDeletion(State state, Steps past, Supplier<List<Finding>> beneath) {
+    SortedSet<Integer> edits = Deletion.unseenEdits(state, history, past);
+    if (!edits.isEmpty()) {
+      Conflict.Value whole = outcomes.value(state.wholeValue().toJson(), edits.last());
+      List<Conflict.Value> values =
+          new ArrayList<>(List.of(outcomes.removal(history.latest(state.deleters())), whole));
+      values.addAll(hiddenBeneath(state, beneath.get(), edits));
+      Encoder name = ConflictIds.of(Kind.REMOVED, Path.ROOT, values, history);
+      edits.forEach(edit -> name.id(history.ids.id(edit)));
+      Conflict conflict = new Conflict(ConflictIds.print(name), Kind.REMOVED, "", -1, values);
+      found.add(new Finding(conflict, Path.ROOT, null));
+    }
+  }
+
+  /**
+   * The whole value with each outcome that does not show, those of these changes first. Any other
+   * may hold their work too: an undo writes it anew, and a text has many authors.
+   */
+  private List<Conflict.Value> hiddenBeneath(
+      State state, List<Finding> inside, Set<Integer> edits) {
+    Set<Hash> changes = new HashSet<>();
+    edits.forEach(edit -> changes.add(history.ids.id(edit)));
+    List<Conflict.Value> wholes = new ArrayList<>();
+    for (boolean isUnseen : List.of(true, false)) {
+      for (Finding inner : inside) {
+        List<Conflict.Value> values = inner.conflict().values();
+        for (Conflict.Value each : values.subList(1, values.size())) {
+          if (!inner.isOfFile()
+              && !each.removed()
+              && changes.contains(each.change()) == isUnseen
+              && wholes.size() < MAX_WHOLE_VALUES) {
+            JsonElement whole = Deletion.valueWith(state, inner.conflict(), each);
+            wholes.add(new Conflict.Value(whole, false, each.author(), each.change()));
+          }
+        }
+      }
+    }
+    return wholes;
+  }
+
+  private void examineRow(AtSlot row, State state, PathHistory recall) {
+    Site site = new Site(row.path(), row.pointer(), -1, 0, row.slot());
+    Map<Integer, JsonElement> versions =
+        row.isGuessed()
+            ? new GuessedRow(state.blind, history)
+                .versions(row.path(), row.slot().toJson(), recall.at(row.path()))
+            : Map.of();
+    if (!versions.isEmpty()) {
+      List<Conflict.Value> values = outcomes.values(versions);
+      boolean isAlone = found.stream().noneMatch(other -> other.path().equals(row.path()));
+      offer(site, history.latest(versions.keySet()), values);
+      noteGuess(row.path(), isAlone);
+    }
+    if (row.isDoubled()) {
+      int inserter = Ids.node(row.path().item);
+      offer(site, inserter, List.of(outcomes.removal(inserter)));
+    }
+  }
+
+  private void noteGuess(Path row, boolean isOnlyCause) {
+    found.replaceAll(
+        each ->
+            each.path().equals(row)
+                ? new Finding(each.conflict(), row, null, isOnlyCause, null)
+                : each);
+  }
+
+  private void examine(Cover cover, Site site, PathHistory recall) {
+    CoveredWork work = CoveredWork.find(cover, site, blind, recall, history);
+    if (work != null) {
+      List<Conflict.Value> values = new ArrayList<>();
+      if (work.meant() != null) {
+        values.add(outcomes.value(work.meant(), cover.node()));
+      }
+      values.add(outcomes.value(work.slot().toJson(), work.editor()));
+      unseen.offered(site.path(), work.slot());
+      offer(site, cover.node(), values);
+    }
+  }
+
+  private void examine(UnseenEdits.Version version) {
+    Slot slot = version.site().slot();
+    int shown = version.remover() < 0 ? version.editor() : version.remover();
+    if (slot != null && !slot.writes().isEmpty()) {
+      shown = slot.winner().node();
+    }
+    offer(version.site(), shown, List.of(outcomes.value(version.value(), version.editor())));
+  }
+
+  /**
+   * Adds outcomes to any other conflict over the same value, since settling one would settle both.
+   *
+   * @param shown the change behind what is there now
+   */
+  private void offer(Site site, int shown, List<Conflict.Value> more) {
+    Slot slot = site.slot();
+    Kind kind = slot == null ? Kind.REMOVED : Kind.VALUE;
+    List<Conflict.Value> values = new ArrayList<>();
+    Conflict other = take(site.path(), conflict -> conflict.kind() != Kind.TEXT);
+    if (other != null) {
+      kind = other.kind();
+      values.addAll(other.values());
+    } else {
+      values.add(slot == null ? outcomes.removal(shown) : outcomes.value(slot.toJson(), shown));
+    }
+    values.addAll(more);
+    kind = more.stream().anyMatch(Conflict.Value::removed) ? Kind.REMOVED : kind;
+    int index = indexes.getOrDefault(site.path(), site.index());
+    report(kind, site.path(), site.pointer(), index, values);
+  }
+
+  private Finding finding(CoveredFile covered) {
+    Attachments.File file = covered.file();
+    return finding(
+        file,
+        outcomes.removal(covered.remover()),
+        outcomes.value(new JsonPrimitive(file.name()), file.node()));
+  }
+
+  private Finding finding(Attachments.File file, Conflict.Value shown, Conflict.Value other) {
+    Path path = Path.ROOT.key(file.key());
+    List<Conflict.Value> values = List.of(shown, other);
+    String id =
+        ConflictIds.print(
+            ConflictIds.of(Kind.REMOVED, path, values, history).bytes(file.reference()));
+    return new Finding(new Conflict(id, Kind.REMOVED, pointerTo(file), -1, values), path, file);
+  }
+
+  /** Adds the findings of those covered files that are neither listed nor offered yet. */
+  private void addUnlisted(List<Finding> files, State state) {
+    if (files.isEmpty()) {
+      return;
+    }
+    Set<Value> known = new HashSet<>();
+    Attachments.list(state).values().forEach(file -> known.add(file.value()));
+    found.stream()
+        .map(Finding::file)
+        .filter(Objects::nonNull)
+        .forEach(file -> known.add(file.value()));
+    files.stream()
+        .filter(each -> known.add(requireNonNull(each.file()).value()))
+        .forEach(found::add);
+  }
+
+  private static String pointerTo(Attachments.File file) {
+    return "attachment:" + file.name();
+  }
+
+  private void examine(List<Attachments.File> files) {
+    List<Conflict.Value> values = new ArrayList<>();
+    JsonArray all = new JsonArray();
+    for (Attachments.File file : files) {
+      values.add(outcomes.value(new JsonPrimitive(file.listedName()), file.node()));
+      all.add(file.listedName());
+    }
+    values.add(outcomes.value(all, files.get(0).node()));
+    report(
+        Kind.ATTACHMENT, Path.ROOT.key(files.get(0).name()), pointerTo(files.get(0)), -1, values);
+  }
+
+  private void examine(Suspect suspect, @Nullable PathHistory recall) {
+    Path path = suspect.path();
+    Set<Integer> editors = suspect.editors();
+    Map<Integer, JsonElement> own = Map.of();
+    Removed removed = null;
+    if (recall != null && suspect.needsHistory() && (editors.isEmpty() || !isInRemoval(path))) {
+      own = OwnVersions.at(path, recall, history);
+      if (!editors.isEmpty()) {
+        removed =
+            suspect instanceof GoneItem
+                ? Removed.item(path, editors, own, recall, history)
+                : Removed.value(path, editors, own, recall, history);
+      }
+    }
+    if (suspect instanceof AtSlot at && at.slot().isVisible()) {
+      examineShown(at, removed, own);
+    } else if (suspect instanceof AtSlot at && removed != null && removed.isChanged()) {
+      reportGone(path, at.pointer(), -1, removed, own);
+    } else if (suspect instanceof GoneItem item && removed != null) {
+      Sequence positions = item.list().sequence();
+      int index =
+          positions.contains(removed.position()) ? positions.indexOf(removed.position()) : 0;
+      indexes.put(path, index);
+      if (removed.isChanged()) {
+        reportGone(path, item.listPointer() + "/-", index, removed, own);
+      }
+    }
+  }
+
+  private boolean isInRemoval(Path path) {
+    return IntStream.range(1, path.length).mapToObj(path::prefix).anyMatch(removals::contains);
+  }
+
+  private void reportGone(
+      Path path, String pointer, int index, Removed removed, Map<Integer, JsonElement> own) {
+    unseen.offered(path, removed.slot());
+    List<Conflict.Value> values = new ArrayList<>();
+    values.add(outcomes.removal(removed.remover()));
+    values.add(outcomes.value(removed.value(), removed.editor()));
+    values.addAll(outcomes.values(own));
+    report(Kind.REMOVED, path, pointer, index, values);
+  }
+
+  /** A conflict over the whole value comes first, since any choice there rewrites the text. */
+  private void examineShown(AtSlot at, @Nullable Removed removed, Map<Integer, JsonElement> own) {
+    ValueConflict whole = new ValueConflict(at, removed, own, blind, history);
+    if (removed != null && whole.offersRemoved) {
+      unseen.offered(at.path(), removed.slot());
+    }
+    TextReview review = at.review();
+    if (!report(whole.kind(), at.path(), at.pointer(), -1, whole.values) && review != null) {
+      review.conflicts().forEach(text -> reportText(at, text));
+    }
+  }
+
+  private void reportText(AtSlot at, TextConflict text) {
+    Supplier<String> id = () -> ConflictIds.print(ConflictIds.ofText(at.path(), text, history));
+    Conflict conflict = text.at(at.pointer(), at.slot().text().content(), id, history);
+    found.add(new Finding(conflict, at.path(), null, false, text));
+  }
+
+  /** Reports nothing, and returns false, unless the values differ. */
+  private boolean report(
+      Kind kind, Path path, String pointer, int index, List<Conflict.Value> values) {
+    Set<String> printed = new HashSet<>();
+    List<Conflict.Value> distinct = new ArrayList<>(values);
+    distinct.removeIf(value -> !printed.add(value.removed() ? "" : Json.print(value.value())));
+    if (distinct.size() < 2) {
+      return false;
+    }
+    String id = ConflictIds.print(ConflictIds.of(kind, path, distinct, history));
+    found.add(new Finding(new Conflict(id, kind, pointer, index, distinct), path, null));
+    if (kind == Kind.REMOVED) {
+      removals.add(path);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,239 @@
+package org.blindrelay.merge.conflict;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.crdt.Context;
+import org.blindrelay.merge.crdt.GuessMark;
+import org.blindrelay.merge.crdt.Operation;
+import org.blindrelay.merge.crdt.Operation.Kind;
+import org.blindrelay.merge.crdt.Path;
+import org.blindrelay.merge.crdt.PathHistory;
+import org.blindrelay.merge.crdt.PathHistory.Step;
+import org.blindrelay.merge.crdt.Slot;
+import org.blindrelay.merge.crdt.TextReview;
+import org.blindrelay.merge.crdt.ValueType;
+import org.blindrelay.merge.graph.Frontier;
+import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.graph.Ids;
+import org.blindrelay.merge.text.Clash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value that was removed or overwritten while others edited inside it, rebuilt from its history.
+ *
+ * @param slot as it would be had it not been removed
+ * @param value that, as it is offered
+ * @param isChanged whether that, or one of its {@link OwnVersions}, differs from what a remover
+ *     saw, or was chosen or put back meanwhile
+ * @param position where a list item last stood
+ */
+record Removed(
+    Slot slot, JsonElement value, boolean isChanged, int editor, int remover, long position) {
+
+  /** A list item that is gone. Null if no change in effect made or removed it. */
+  static @Nullable Removed item(
+      Path item,
+      Set<Integer> editors,
+      Map<Integer, JsonElement> own,
+      PathHistory pathHistory,
+      History history) {
+    List<Step> steps = pathHistory.at(item);
+    Predicate<Step> removes =
+        step ->
+            step.clears(item)
+                && (step.operation().path().length < item.length
+                    || step.operation().kind() == Kind.REMOVE)
+                && history.saw(step.node(), Ids.node(item.item))
+                && (step.node() != Ids.node(item.item) || step.operation().kind() == Kind.REMOVE);
+    return rebuild(item, steps, editors, own, removes, removes, history);
+  }
+
+  /** A value of which only these editors' work is left. Null if nobody removed the rest. */
+  static @Nullable Removed value(
+      Path place,
+      Set<Integer> editors,
+      Map<Integer, JsonElement> own,
+      PathHistory pathHistory,
+      History history) {
+    List<Step> steps = pathHistory.at(place);
+    List<Integer> firstEditors = new ArrayList<>();
+    editors.forEach(editor -> history.addUnlessItFollows(firstEditors, editor));
+    List<Integer> makers = new ArrayList<>();
+    Set<Integer> removers = new TreeSet<>();
+    for (Step step : steps) {
+      int node = step.node();
+      if (step.clears(place)
+          && firstEditors.stream().anyMatch(editor -> !history.saw(editor, node))
+          && removers.stream().noneMatch(remover -> history.saw(node, remover))
+          && makers.stream().anyMatch(maker -> maker != node && history.saw(node, maker))) {
+        removers.add(node);
+      }
+      if (!step.held() && step.target().length >= place.length) {
+        history.addUnlessItFollows(makers, node);
+      }
+    }
+    // What followed a removal belongs to whatever took the value's place.
+    return rebuild(
+        place,
+        steps,
+        editors,
+        own,
+        step -> step.clears(place) && removers.contains(step.node()),
+        step -> removers.stream().anyMatch(remover -> history.saw(step.node(), remover)),
+        history);
+  }
+
+  private static @Nullable Removed rebuild(
+      Path place,
+      List<Step> steps,
+      Set<Integer> editors,
+      Map<Integer, JsonElement> own,
+      Predicate<Step> removes,
+      Predicate<Step> isLeftOut,
+      History history) {
+    List<Step> kept = Step.holding(steps, isLeftOut);
+    Slot slot = replay(place, kept, history);
+    int remover = steps.stream().filter(removes).map(Step::node).min(history::compare).orElse(-1);
+    if (remover < 0 || !slot.isVisible()) {
+      return null;
+    }
+    long position = place.item;
+    for (Step step : kept) {
+      if (!step.held()
+          && step.operation().kind() == Kind.MOVE
+          && step.target().length == place.length
+          && history.compare(step.node(), Ids.node(position)) >= 0) {
+        position = step.operation().id();
+      }
+    }
+    int editor =
+        kept.stream()
+            .filter(step -> !step.held() && editors.contains(step.node()))
+            .map(Step::node)
+            .max(history::compare)
+            .orElseGet(() -> history.latest(editors));
+    boolean isChosen =
+        kept.stream()
+            .anyMatch(
+                step ->
+                    !step.held()
+                        && GuessMark.isChoiceAt(step.operation(), place.length)
+                        && !history.saw(remover, step.node()));
+    int[] removers = steps.stream().filter(removes).mapToInt(Step::node).distinct().toArray();
+    // Taking an edit back is an edit too, of which a copy of the row may lack the result.
+    boolean isTakenBack =
+        place.key == null
+            && editors.stream()
+                .sorted((a, b) -> history.compare(b, a))
+                .limit(Clash.MAX_SIDES)
+                .flatMap(last -> editBefore(last, remover, kept, history))
+                .map(edit -> valueIn(Frontier.of(edit, history), place, kept, history))
+                .anyMatch(earlier -> earlier != null && !Json.equal(earlier, slot.toJson()));
+    boolean isChanged = isChosen || isTakenBack || anyDiffersFromBase(own, place, steps, history);
+    // A later remover counts too: it may have made a copy, which lacks what was taken back since.
+    for (int i = 0; i < removers.length && !isChanged; i++) {
+      JsonElement seen = valueIn(Frontier.of(removers[i], history), place, kept, history);
+      isChanged = seen == null ? removers[i] == remover : !Json.equal(seen, slot.toJson());
+    }
+    // Of too many authors, some have their work only in the mix.
+    JsonElement value =
+        own.size() < Clash.MAX_SIDES ? unmixed(slot, editor, history) : slot.toJson();
+    return new Removed(slot, value, isChanged, editor, remover, position);
+  }
+
+  /**
+   * A choice writes its value anew, which would pass a mixed text off as sound. So such a text
+   * reads as one author left it. The {@link OwnVersions} have the others.
+   */
+  private static JsonElement unmixed(Slot slot, int editor, History history) {
+    if (slot.type() == ValueType.MAP) {
+      JsonObject members = new JsonObject();
+      slot.map()
+          .entries()
+          .forEach(each -> members.add(each.getKey(), unmixed(each.getValue(), editor, history)));
+      return members;
+    } else if (slot.type() == ValueType.LIST) {
+      JsonArray items = new JsonArray();
+      slot.list().slots().forEach(item -> items.add(unmixed(item, editor, history)));
+      return items;
+    }
+    TextReview review = slot.review(history);
+    return review == null || review.conflicts().isEmpty()
+        ? slot.toJson()
+        : new JsonPrimitive(review.asLastLeft(Frontier.of(editor, history)));
+  }
+
+  /** The edit, if any, that came before a change and that the remover lacked. */
+  private static Stream<Integer> editBefore(
+      int change, int remover, List<Step> steps, History history) {
+    return steps.stream()
+        .filter(step -> !step.held() && step.node() != change)
+        .map(Step::node)
+        .filter(edit -> history.saw(change, edit) && !history.saw(remover, edit))
+        .max(history::compare)
+        .map(Stream::of)
+        .orElseGet(Stream::empty);
+  }
+
+  /** Whether an editor's version differs from the last that they and some remover both had. */
+  private static boolean anyDiffersFromBase(
+      Map<Integer, JsonElement> own, Path place, List<Step> steps, History history) {
+    for (Map.Entry<Integer, JsonElement> version : own.entrySet()) {
+      Frontier editor = Frontier.of(version.getKey(), history);
+      Set<Frontier> bases = new HashSet<>();
+      for (Step removal : steps) {
+        if (removal.clears(place) && !editor.test(removal.node())) {
+          IntPredicate shared = editor.and(Frontier.of(removal.node(), history));
+          Frontier base = Frontier.of(steps.stream().mapToInt(Step::node).filter(shared), history);
+          if (bases.add(base)) {
+            JsonElement value = valueIn(base, place, steps, history);
+            if (value == null || !Json.equal(value, version.getValue())) {
+              return true;
+            }
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The value at the place in a version. */
+  static @Nullable JsonElement valueIn(
+      IntPredicate version, Path place, List<Step> steps, History history) {
+    return valueAfter(place, Step.holding(steps, step -> !version.test(step.node())), history);
+  }
+
+  /** The value that these steps alone leave at the place. */
+  static @Nullable JsonElement valueAfter(Path place, List<Step> steps, History history) {
+    Slot slot = replay(place, steps, history);
+    return slot.isVisible() ? slot.toJson() : null;
+  }
+
+  static Slot replay(Path place, List<Step> steps, History history) {
+    Slot slot = new Slot();
+    for (Step step : steps) {
+      Operation operation = step.operation();
+      Context context = Context.of(history, step.node(), step.held());
+      if (operation.path().length >= place.length) {
+        slot.apply(operation, place.length, context);
+      } else if (step.clears(place)) {
+        slot.clear(context);
+      } else if (operation.kind() == Kind.INSERT && !step.held()) {
+        slot.set(operation.value(), context);
+      }
+    }
+    return slot;
+  }
+}

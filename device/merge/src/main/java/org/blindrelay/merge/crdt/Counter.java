@@ -1,0 +1,151 @@
+package org.blindrelay.merge.crdt;
+
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonPrimitive;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.merge.ExactNumber;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.snapshot.Lazy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The increments to a slot that no write has seen. Each is kept apart, because a write that forked
+ * long ago cancels exactly those in its past.
+ */
+final class Counter implements Container {
+  private record Increment(int node, BigDecimal amount) {}
+
+  private Lazy<List<Increment>> increments = Lazy.of(new ArrayList<>());
+
+  /** Those that have outlived a write, which are no longer among the others. */
+  private @Nullable Chains<Increment> survivors;
+
+  private BigDecimal sum = BigDecimal.ZERO;
+
+  static Counter read(StateReader in) {
+    Counter counter = new Counter();
+    BigDecimal sum = ExactNumber.parseSum(in.root.string());
+    counter.sum = sum;
+    counter.increments = in.detail(detail -> readIncrements(detail, in.nodes, sum));
+    return counter;
+  }
+
+  private static List<Increment> readIncrements(Decoder in, int nodes, BigDecimal expected) {
+    List<Increment> increments = new ArrayList<>();
+    BigDecimal sum = BigDecimal.ZERO;
+    for (int node = 0; in.remaining() > 0; ) {
+      node += in.varint(nodes - 1 - node);
+      BigDecimal amount = ExactNumber.parse(in.string());
+      increments.add(new Increment(node, amount));
+      sum = sum.add(amount);
+    }
+    check(!increments.isEmpty() && sum.compareTo(expected) == 0, "a counter does not add up");
+    return increments;
+  }
+
+  @Override
+  public void write(StateWriter out, List<Slot.Write> writes) {
+    List<Increment> sorted = all();
+    sorted.sort(
+        Comparator.<Increment>comparingInt(increment -> out.numbering.of(increment.node()))
+            .thenComparing(Increment::amount));
+    out.root.string(ExactNumber.format(sum));
+    out.detail(
+        detail -> {
+          int previous = 0;
+          for (Increment increment : sorted) {
+            int node = out.numbering.of(increment.node());
+            detail.varint(node - previous).string(ExactNumber.format(increment.amount()));
+            previous = node;
+          }
+        });
+  }
+
+  void add(BigDecimal amount, Context context) {
+    List<Increment> list = increments.get();
+    BigDecimal old = sum;
+    list.add(new Increment(context.node, amount));
+    sum = sum.add(amount);
+    context.onUndo(
+        () -> {
+          list.remove(list.size() - 1);
+          sum = old;
+        });
+  }
+
+  @Override
+  public void clear(Context context) {
+    Lazy<List<Increment>> old = increments;
+    Chains<Increment> oldSurvivors = survivors;
+    BigDecimal oldSum = sum;
+    if (context.sawEverything()) {
+      survivors = null;
+      sum = BigDecimal.ZERO;
+    } else {
+      Chains<Increment> all =
+          survivors != null ? survivors : new Chains<>(context.history, add -> {});
+      old.get().forEach(increment -> all.add(increment, increment.node()));
+      all.removeSeen(context).forEach(seen -> sum = sum.subtract(seen.amount()));
+      survivors = all.isEmpty() ? null : all;
+    }
+    increments = Lazy.of(new ArrayList<>());
+    context.onUndo(
+        () -> {
+          increments = old;
+          survivors = oldSurvivors;
+          sum = oldSum;
+        });
+  }
+
+  private List<Increment> all() {
+    List<Increment> all = new ArrayList<>();
+    if (survivors != null) {
+      survivors.forEach(all::add);
+    }
+    all.addAll(increments.get());
+    return all;
+  }
+
+  JsonElement addedTo(BigDecimal base) {
+    return new JsonPrimitive(new ExactNumber(ExactNumber.format(base.add(sum))));
+  }
+
+  @Override
+  public JsonElement toJson() {
+    return addedTo(BigDecimal.ZERO);
+  }
+
+  @Override
+  public boolean isVisible() {
+    return !isEmpty();
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return survivors == null && increments.isRead() && increments.get().isEmpty();
+  }
+
+  @Override
+  public void forEachWriter(IntConsumer action) {
+    all().forEach(increment -> action.accept(increment.node()));
+  }
+
+  @Override
+  public long footprint() {
+    long bytes = (long) Footprint.COUNTER + sum.precision() + increments.unreadFootprint();
+    if (increments.isRead()) {
+      bytes += survivors == null ? 0 : survivors.footprint();
+      for (Increment increment : all()) {
+        bytes += Footprint.INCREMENT + 4L * increment.amount().precision();
+      }
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,108 @@
+package org.blindrelay.merge.crdt;
+
+import com.google.gson.JsonNull;
+import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.blindrelay.merge.crdt.SharedList.Item;
+import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.graph.Ids;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The items of a list, by index, that may be in conflict as a whole.
+ *
+ * @param guessed those whose {@link Guesses} are crossed
+ * @param copies for each that may be a copy of other items, those
+ */
+public record Doubts(BitSet guessed, Map<Integer, SortedSet<Integer>> copies) {
+  /** Of many items that may be copies of one, only so many are compared. */
+  static final int MAX_COPIES = 16;
+
+  static Doubts among(List<Item> items, History history) {
+    Doubts doubts = new Doubts(new BitSet(0), new HashMap<>());
+    for (int i = 0; i < items.size(); i++) {
+      doubts.guessed.set(i, items.get(i).guesses.isCrossed());
+    }
+    if (!history.isLinear()) {
+      // Added apart, with one id or one content.
+      doubts.addCopies(
+          items,
+          Doubts::likenessOf,
+          (one, other) -> !knew(one, other, history) && !knew(other, one, history));
+    }
+    // Put in the place of one row.
+    doubts.addCopies(
+        items,
+        item -> item.origin.replaced() == Ids.START ? null : (Object) item.origin.replaced(),
+        (one, other) ->
+            Ids.node(one.id) != Ids.node(other.id) && rowOf(one).resembles(rowOf(other)));
+    if (items.stream().anyMatch(item -> item.origin.lineage() != null)) {
+      doubts.addCopies(
+          items,
+          item -> Lineage.hintOf(item, history),
+          (one, other) -> Lineage.isShared(one, other, history));
+    }
+    Lookalikes.among(items, history, doubts::addPair);
+    return doubts;
+  }
+
+  /** Compares the items that have one key. An item without a key is no copy. */
+  private void addCopies(
+      List<Item> items, Function<Item, @Nullable Object> keyOf, BiPredicate<Item, Item> areCopies) {
+    Map<Object, List<Integer>> byKey = new HashMap<>();
+    for (int i = 0; i < items.size(); i++) {
+      Object key = keyOf.apply(items.get(i));
+      if (key == null) {
+        continue;
+      }
+      List<Integer> others = byKey.computeIfAbsent(key, unused -> new ArrayList<>(1));
+      for (int other : others.subList(0, Math.min(others.size(), MAX_COPIES))) {
+        if (areCopies.test(items.get(i), items.get(other))) {
+          addPair(i, other);
+        }
+      }
+      others.add(i);
+    }
+  }
+
+  private void addPair(int one, int other) {
+    copies.computeIfAbsent(one, unused -> new TreeSet<>()).add(other);
+    copies.computeIfAbsent(other, unused -> new TreeSet<>()).add(one);
+  }
+
+  /** As {@link Row#likeness}, without printing the rest of a row that has an id. */
+  private static String likenessOf(Item item) {
+    Slot id = item.slot.type() == ValueType.MAP ? item.slot.map().get("id") : null;
+    JsonObject idAlone = new JsonObject();
+    idAlone.add("id", id == null ? JsonNull.INSTANCE : id.toJson());
+    Row named = Row.of(idAlone);
+    return (named.id == null ? rowOf(item) : named).likeness();
+  }
+
+  private static Row rowOf(Item item) {
+    return Row.of(item.slot.toJson());
+  }
+
+  /** Whether someone who had the other row added this one by hand, or chose to keep it. */
+  private static boolean knew(Item one, Item other, History history) {
+    return Ids.node(one.id) == Ids.node(other.id)
+        || one.slot.writes().stream()
+            .anyMatch(
+                write ->
+                    history.saw(write.node(), Ids.node(other.id))
+                        && (write.node() != Ids.node(one.id)
+                            || one.origin.replaced() == Ids.START));
+  }
+
+  boolean isEmpty() {
+    return guessed.isEmpty() && copies.isEmpty();
+  }
+}

@@ -1,0 +1,236 @@
+package org.blindrelay.merge.crdt;
+
+import static java.util.Objects.requireNonNull;
+
+import java.lang.ref.SoftReference;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.graph.History;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that operations act on: the value, the attachments, the name and the deletion mark.
+ */
+public final class State {
+  private static final int EXISTS = 1;
+  private static final int HAS_BLIND_EDITS = 2;
+  private static final int HAS_REOPENED = 4;
+  private static final int HAS_HELD = 8;
+  private static final int HAS_VEILED = 16;
+  private static final int MAY_BE_SIGNED = 64;
+
+  public final SharedMap value;
+  final SharedMap attachments;
+  public final BlindEdits blind = new BlindEdits();
+  public boolean hasHeld;
+  public boolean mayBeSigned;
+
+  /** The places that {@link BeneathMark}s name. */
+  public final MarkedPlaces veiled = new MarkedPlaces();
+
+  public final ReopenedPlaces reopened = new ReopenedPlaces();
+  private final Slot deletions;
+  private final Predicate<String> isName;
+  private @Nullable String name;
+  private boolean exists;
+  private @Nullable PathHistory recall;
+
+  @Nullable LiftedVeils veils;
+
+  /** What a walk found under a top-level key, until an operation goes there. */
+  public final Map<String, SoftReference<Memo>> suspectsByKey = new HashMap<>();
+
+  /** Whether operations on the value are passed over. */
+  public boolean isOutline;
+
+  public State(Predicate<String> isName) {
+    this.isName = isName;
+    this.value = new SharedMap();
+    this.attachments = new SharedMap();
+    this.deletions = new Slot();
+  }
+
+  public State(Predicate<String> isName, StateReader in) {
+    this.isName = isName;
+    int flags =
+        in.root.varint(
+            EXISTS | HAS_BLIND_EDITS | HAS_REOPENED | HAS_HELD | HAS_VEILED | MAY_BE_SIGNED);
+    this.exists = (flags & EXISTS) != 0;
+    if ((flags & HAS_BLIND_EDITS) != 0) {
+      blind.decode(in.root.string());
+    }
+    hasHeld = (flags & HAS_HELD) != 0;
+    mayBeSigned = (flags & MAY_BE_SIGNED) != 0;
+    if ((flags & HAS_VEILED) != 0) {
+      veiled.readFrom(in);
+    }
+    if ((flags & HAS_REOPENED) != 0) {
+      reopened.readFrom(in);
+    }
+    String claimed = in.root.string();
+    this.name = !claimed.isEmpty() && isName.test(claimed) ? claimed : null;
+    this.deletions = Slot.read(in, 1);
+    this.attachments = SharedMap.read(in, 1);
+    this.value = SharedMap.read(in, 1);
+  }
+
+  public void write(StateWriter out) {
+    out.root.varint(
+        (exists ? EXISTS : 0)
+            | (blind.isEmpty() ? 0 : HAS_BLIND_EDITS)
+            | (reopened.isEmpty() ? 0 : HAS_REOPENED)
+            | (hasHeld ? HAS_HELD : 0)
+            | (mayBeSigned ? MAY_BE_SIGNED : 0)
+            | (veiled.isEmpty() ? 0 : HAS_VEILED));
+    if (!blind.isEmpty()) {
+      out.root.string(blind.encode());
+    }
+    if (!veiled.isEmpty()) {
+      veiled.write(out);
+    }
+    if (!reopened.isEmpty()) {
+      reopened.write(out);
+    }
+    out.root.string(name == null ? "" : name);
+    deletions.write(out);
+    attachments.write(out, List.of());
+    value.write(out, List.of());
+  }
+
+  public void apply(Operation operation, Context context) {
+    if (TextMark.isAny(operation)) {
+      mayBeSigned |= TextMark.SIGN_OFF.is(operation) && !context.isTrial();
+      return;
+    }
+    exists |= !context.held && !context.isTrial();
+    if (!context.held && !veiled.isEmpty() && UndoMark.is(operation)) {
+      veiled.forgetSeen(place -> true, context); // It names those that stay as reopened.
+    }
+    reopened.apply(operation, context);
+    if (!context.held && PathHistory.isClearing(operation)) {
+      Path veil = BeneathMark.placeOf(operation);
+      veiled.settle(operation.path(), context);
+      if (veil != null) {
+        veiled.add(veil, context);
+      }
+    }
+    switch (operation.kind()) {
+      case NAME -> offerName(operation.value().text(), context);
+      case DELETE, UNDELETE -> deletions.apply(operation, 0, context);
+      case ATTACH, DETACH -> {
+        descend(attachments, operation, context);
+        blind.attachmentWritten();
+      }
+      default -> {
+        if (!isOutline && !(context.isDoomed && !operation.kind().hasPlace())) {
+          forgetSuspects(operation.path().prefix(1).key, context);
+          descend(value, operation, context);
+        }
+        if (veils != null && !context.isTrial() && veils.concerns(operation, context)) {
+          veils = null;
+        }
+        if (recall != null && !context.isTrial()) {
+          recall.follow(operation, context);
+          recall = recall.isTooLarge() ? null : recall;
+        }
+      }
+    }
+  }
+
+  private void forgetSuspects(@Nullable String key, Context context) {
+    suspectsByKey.remove(key);
+    if (context.isTrial()) {
+      context.onUndo(() -> suspectsByKey.remove(key));
+    }
+  }
+
+  /** The operations at these places, or null if there are no places. It is kept for next time. */
+  public @Nullable PathHistory recall(List<Path> places, Steps past) {
+    if (places.isEmpty()) {
+      recall = null;
+    } else if (recall == null || !recall.covers(places)) {
+      recall = new PathHistory(places, past);
+    }
+    return recall;
+  }
+
+  /** They are kept for next time. */
+  public LiftedVeils veils(History history, Steps past) {
+    if (veils == null) {
+      veils = hasHeld ? LiftedVeils.read(history, past) : new LiftedVeils();
+    }
+    return veils;
+  }
+
+  public long recallFootprint() {
+    return blind.recallFootprint()
+        + reopened.recallFootprint()
+        + (veils == null ? 0 : veils.footprint())
+        + (recall == null ? 0 : recall.footprint());
+  }
+
+  /** The slot at a path in the value, whether it shows or not. */
+  public @Nullable Slot slotAt(Path path) {
+    if (path.length <= 1) {
+      return value.slot(String.valueOf(path.key));
+    }
+    Slot parent = slotAt(path.prefix(path.length - 1));
+    if (parent == null) {
+      return null;
+    }
+    return path.key == null ? parent.list().slot(path.item) : parent.map().slot(path.key);
+  }
+
+  /** The value, unless this is an outline. */
+  public SharedMap wholeValue() {
+    if (isOutline) {
+      throw TooLargeException.ofDocument();
+    }
+    return value;
+  }
+
+  /** The deletion mark is left out, so that deleting never makes a document grow. */
+  public long footprint() {
+    return value.footprint()
+        + attachments.footprint()
+        + blind.footprint()
+        + veiled.footprint()
+        + reopened.footprint();
+  }
+
+  public @Nullable String name() {
+    return name;
+  }
+
+  public boolean exists() {
+    return exists;
+  }
+
+  public boolean isDeleted() {
+    return deletions.isVisible();
+  }
+
+  /** The changes whose deletions stand, in the total order. */
+  public List<Integer> deleters() {
+    List<Integer> deleters = new ArrayList<>();
+    deletions.forEachWriter(deleters::add);
+    return deleters;
+  }
+
+  private static void descend(SharedMap map, Operation operation, Context context) {
+    map.descend(requireNonNull(operation.path().prefix(1).key), operation, 1, context);
+  }
+
+  /** Held changes count too: the changes that built on them do not repeat the name. */
+  private void offerName(String offered, Context context) {
+    String old = name;
+    if ((old == null || offered.compareTo(old) < 0) && isName.test(offered)) {
+      name = offered;
+      context.onUndo(() -> name = old);
+    }
+  }
+}

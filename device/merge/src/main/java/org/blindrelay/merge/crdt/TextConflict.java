@@ -1,0 +1,118 @@
+package org.blindrelay.merge.crdt;
+
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.blindrelay.merge.Conflict;
+import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.text.Clash;
+import org.blindrelay.merge.text.Dispute;
+import org.blindrelay.merge.text.Transcript;
+import org.blindrelay.merge.text.WordDiff;
+import org.blindrelay.merge.text.Wordings;
+import org.blindrelay.merge.text.Wordings.Wording;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Clash} as the user meets it: whole texts to choose from, and the edit that chooses. */
+public final class TextConflict {
+  /** So that a choice always fits in one change. */
+  private static final int MAX_MARKED_SENTENCES = 1024;
+
+  /** What shows comes first. */
+  public final List<Wording> wordings;
+
+  private final Clash clash;
+  private final Transcript transcript;
+  private final int start;
+  private @Nullable Conflict described;
+
+  TextConflict(Clash clash, Transcript transcript, BitSet present, History history) {
+    this.clash = clash;
+    this.transcript = transcript;
+    this.start = clash.among(present).from();
+    this.wordings = Wordings.of(clash, transcript, history);
+  }
+
+  /** The id of a character that is in no other conflict. */
+  public long anchor() {
+    return transcript.idAt(clash.disputes.get(0).from());
+  }
+
+  /** Given how the whole text reads now. Only the pointer can differ from one call to the next. */
+  public Conflict at(String pointer, String whole, Supplier<String> id, History history) {
+    if (described == null) {
+      PathHistory.checkSize((long) Character.BYTES * whole.length() * wordings.size());
+      Outcomes outcomes = new Outcomes(history);
+      List<Conflict.Value> values = new ArrayList<>();
+      wordings.forEach(
+          each ->
+              values.add(outcomes.value(new JsonPrimitive(textWith(each, whole)), each.node())));
+      described = new Conflict(id.get(), Conflict.Kind.TEXT, pointer, -1, values);
+    }
+    return new Conflict(
+        described.id(), Conflict.Kind.TEXT, pointer, -1, new ArrayList<>(described.values()));
+  }
+
+  /** The whole text, given how it reads now, with the passage in this wording. */
+  String textWith(Wording wording, String whole) {
+    int from = whole.offsetByCodePoints(0, start);
+    int to = from + wordings.get(0).text().length();
+    return whole.substring(0, from) + wording.text() + whole.substring(to);
+  }
+
+  public void choose(Wording wording, Editor editor, Location text) {
+    BitSet marked = inEachSentence();
+    clash.disputes.forEach(dispute -> marked.set(dispute.from()));
+    marked.stream().forEachOrdered(index -> editor.touch(text, transcript.idAt(index)));
+    String shown = wordings.get(0).text();
+    if (!shown.equals(wording.text())) {
+      int[] old = shown.codePoints().toArray();
+      WordDiff.fromEnd(shown, wording.text()).forEach(splice -> write(splice, old, editor, text));
+    }
+  }
+
+  /**
+   * A disputed character in each sentence that shows. The next merge judges those one by one, and
+   * must find the choice in all of them.
+   */
+  private BitSet inEachSentence() {
+    BitSet disputed = new BitSet();
+    for (Dispute dispute : clash.disputes) {
+      disputed.or(transcript.shown(dispute.from(), dispute.to(), dispute.merge()));
+    }
+    BitSet shown = transcript.shown(clash.from(), clash.to(), change -> true);
+    disputed.and(shown);
+    BitSet marked = new BitSet();
+    transcript.sentences(shown).stream()
+        .limit(MAX_MARKED_SENTENCES)
+        .forEach(
+            sentence -> {
+              // A mark goes after its character, so one on the stop would be in the next sentence.
+              int last = disputed.previousSetBit(sentence.to() - 2);
+              if (last >= sentence.from()) {
+                marked.set(last);
+              }
+            });
+    return marked;
+  }
+
+  /** Making 89 into 9 only erases the 8, so that two devices which choose alike agree. */
+  private void write(WordDiff.Splice splice, int[] old, Editor editor, Location text) {
+    int[] wanted = splice.text().codePoints().toArray();
+    int shorter = Math.min(wanted.length, splice.to() - splice.from());
+    int head = 0;
+    while (head < shorter && old[splice.from() + head] == wanted[head]) {
+      head++;
+    }
+    int tail = 0;
+    while (head + tail < shorter
+        && old[splice.to() - 1 - tail] == wanted[wanted.length - 1 - tail]) {
+      tail++;
+    }
+    int from = splice.from() + head;
+    String typed = new String(wanted, head, wanted.length - head - tail);
+    editor.splice(text, start + from, splice.to() - tail - from, typed);
+  }
+}

@@ -1,0 +1,47 @@
+package org.blindrelay.merge.crdt;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Optional;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.crdt.Operation.Kind;
+
+/**
+ * Text that a change carries for the layers above. Like an {@link UndoMark}, it is the removal of
+ * an attachment that cannot exist. So it changes no value, and no later edit can take it away.
+ */
+public enum TextMark {
+  SIGN_OFF("\0seal "),
+  FORM("\0form ");
+
+  private final String prefix;
+
+  TextMark(String prefix) {
+    this.prefix = prefix;
+  }
+
+  public void add(Transaction transaction, String text) {
+    Editor.of(transaction).operations().add(Operation.mark(prefix + Json.checkText(text)));
+  }
+
+  public Optional<String> read(Change change) {
+    if (!new String(change.plaintext(), ISO_8859_1).contains(prefix)) {
+      return Optional.empty();
+    }
+    return ChangeSummary.operations(change.plaintext()).stream()
+        .filter(this::is)
+        .map(mark -> String.valueOf(mark.path().key).substring(prefix.length()))
+        .findFirst();
+  }
+
+  boolean is(Operation operation) {
+    return operation.kind() == Kind.DETACH
+        && String.valueOf(operation.path().key).startsWith(prefix);
+  }
+
+  static boolean isAny(Operation operation) {
+    return SIGN_OFF.is(operation) || FORM.is(operation);
+  }
+}

@@ -1,0 +1,186 @@
+package org.blindrelay.merge.text;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.text.WordDiff.Splice;
+
+/**
+ * Carries what was typed in a {@link Clash} after a merge over to an author's wording, so that
+ * choosing that need not drop it. A wording is given as indexes in the {@link Transcript}.
+ */
+final class LaterTyping {
+  /** In a longer passage only whole sentences are carried over, since comparing words is slow. */
+  private static final int MAX_COMPARED = 1 << 14;
+
+  private final Transcript transcript;
+  private final History history;
+  private final BitSet merged;
+  private final BitSet present;
+
+  LaterTyping(BitSet merged, BitSet present, Transcript transcript, History history) {
+    this.transcript = transcript;
+    this.history = history;
+    this.merged = merged;
+    this.present = present;
+  }
+
+  /** The wording of a change's author, with the later edits of all words that it did not change. */
+  String withAllEdits(BitSet wording, int node) {
+    if (merged.equals(present)) {
+      return transcript.text(wording);
+    }
+    if (Math.max(merged.cardinality(), present.cardinality()) > MAX_COMPARED) {
+      return withNewSentences(wording);
+    }
+    BitSet continued = continuedWords(wording, node);
+    String base = transcript.text(union(merged, continued));
+    String own = transcript.text(union(wording, continued));
+    String now = transcript.text(present);
+    List<Splice> owned = WordDiff.fromEnd(base, own);
+    List<Splice> splices = new ArrayList<>(WordDiff.fromEnd(base, now));
+    splices.removeIf(
+        later -> owned.stream().anyMatch(s -> s.from() < later.to() && later.from() < s.to()));
+    splices.addAll(0, owned);
+    String result = apply(splices, base);
+    Set<String> written = new HashSet<>(Words.split(own));
+    written.addAll(Words.split(now));
+    Set<String> sentences = new HashSet<>(Sentences.in(result));
+    boolean keepsNewSentences =
+        newSentences(union(merged, wording)).stream()
+            .filter(sentence -> isStop(sentence.to() - 1))
+            .allMatch(
+                sentence ->
+                    sentences.containsAll(Sentences.in(transcript.text(present, sentence))));
+    return keepsNewSentences && written.containsAll(Words.split(result))
+        ? result
+        : withNewSentences(wording);
+  }
+
+  /** The wording exactly, and the whole sentences that were typed around it or into it. */
+  String withNewSentences(BitSet wording) {
+    Deque<Range> waiting = newSentences(union(merged, wording));
+    Set<String> had = new HashSet<>(Sentences.in(transcript.text(wording)));
+    waiting.removeIf(sentence -> had.contains(transcript.text(present, sentence).trim()));
+    StringBuilder text = new StringBuilder();
+    boolean followsNew = false;
+    for (Range own : transcript.sentences(wording)) {
+      int start = own.from();
+      while (start >= 0 && start < own.to() && isBlank(start)) {
+        start = wording.nextSetBit(start + 1);
+      }
+      start = start < 0 ? own.to() : Math.min(start, own.to());
+      for (; !waiting.isEmpty() && goesBefore(waiting.getFirst(), start); followsNew = true) {
+        appendNew(waiting.removeFirst(), text);
+      }
+      String sentence = transcript.text(wording, own);
+      text.append(followsNew ? spaced(sentence, text) : sentence);
+      followsNew = false;
+    }
+    waiting.forEach(sentence -> appendNew(sentence, text));
+    int first = present.nextSetBit(0);
+    boolean followsNewSpace =
+        first >= 0 && !merged.get(first) && isBlank(first) && text.length() > 0;
+    return followsNewSpace ? spaced(text.toString(), ".") : text.toString();
+  }
+
+  /** An unfinished sentence goes last, or it would run into the next. */
+  private boolean goesBefore(Range sentence, int index) {
+    return sentence.from() < index && isStop(sentence.to() - 1);
+  }
+
+  /** The letters and digits with which the author has since gone on in words of their own. */
+  private BitSet continuedWords(BitSet wording, int node) {
+    BitSet continued = new BitSet();
+    boolean isInOwnWord = false;
+    for (int i = present.nextSetBit(0); i >= 0; i = present.nextSetBit(i + 1)) {
+      int typist = transcript.runAt(i).inserter();
+      boolean fits =
+          merged.get(i)
+              ? (typist == node && wording.get(i))
+              : (isInOwnWord && history.haveOneAuthor(typist, node));
+      isInOwnWord = fits && Words.isLetterOrDigit(transcript.codePointAt(i));
+      continued.set(i, isInOwnWord);
+    }
+    return continued;
+  }
+
+  private static String apply(List<Splice> splices, String base) {
+    splices.sort(Comparator.comparingInt(Splice::from).thenComparingInt(Splice::to));
+    int[] old = base.codePoints().toArray();
+    StringBuilder text = new StringBuilder();
+    int done = 0;
+    for (Splice splice : splices) {
+      text.append(new String(old, done, splice.from() - done)).append(splice.text());
+      done = splice.to();
+    }
+    return text.append(new String(old, done, old.length - done)).toString();
+  }
+
+  /** The sentences that show and have no old letter, and the new empty lines. */
+  private Deque<Range> newSentences(BitSet old) {
+    Deque<Range> found = new ArrayDeque<>();
+    for (Range sentence : transcript.sentences(present)) {
+      if (isNew(sentence, old)) {
+        found.add(sentence);
+      }
+    }
+    return found;
+  }
+
+  private boolean isNew(Range sentence, BitSet old) {
+    boolean hasLetter = false;
+    for (int i = sentence.from(); i >= 0 && i < sentence.to(); i = present.nextSetBit(i + 1)) {
+      if (!isBlank(i) && !isStop(i)) {
+        if (old.get(i)) {
+          return false;
+        }
+        hasLetter = true;
+      }
+    }
+    return hasLetter || (!old.get(sentence.to() - 1) && isBlank(sentence.to() - 1));
+  }
+
+  /** With the stop before it, if the text so far lacks one. */
+  private void appendNew(Range sentence, StringBuilder text) {
+    int stop = present.previousSetBit(sentence.from() - 1);
+    int last = text.length() - 1;
+    while (last >= 0 && text.charAt(last) == ' ') {
+      last--;
+    }
+    if (stop >= 0 && last >= 0 && !Sentences.isStop(text.charAt(last))) {
+      text.appendCodePoint(transcript.codePointAt(stop));
+    }
+    text.append(spaced(transcript.text(present, sentence), text));
+  }
+
+  /** A sentence with the space that it needs after a text. */
+  static String spaced(String sentence, CharSequence text) {
+    char last = text.length() == 0 ? ' ' : text.charAt(text.length() - 1);
+    boolean isApart =
+        Sentences.isBlank(last)
+            || Sentences.isCertainStop(last)
+            || Sentences.isBlank(sentence.charAt(0));
+    return isApart ? sentence : " " + sentence;
+  }
+
+  private static BitSet union(BitSet some, BitSet more) {
+    BitSet both = (BitSet) some.clone();
+    both.or(more);
+    return both;
+  }
+
+  private boolean isStop(int index) {
+    return Sentences.isStop(transcript.codePointAt(index));
+  }
+
+  private boolean isBlank(int index) {
+    return Sentences.isBlank(transcript.codePointAt(index));
+  }
+}

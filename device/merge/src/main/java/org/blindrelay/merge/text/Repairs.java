@@ -1,0 +1,107 @@
+package org.blindrelay.merge.text;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.blindrelay.merge.graph.Frontier;
+import org.blindrelay.merge.graph.History;
+
+/** Compares the later versions of a {@link Dispute}'s sentences with its authors' wordings. */
+final class Repairs {
+  /** So many splices after a merge are asked whether they restored an author's wording. */
+  private static final int MAX_REPAIRS = 64;
+
+  /** Lengths tell most versions apart, so few are read. */
+  private record Version(Frontier changes, int length) {}
+
+  private final Transcript transcript;
+  private final History history;
+  private final Dispute dispute;
+  private final List<Run> runs;
+  private final Version merge;
+  private final Version present;
+  private final List<Version> sides = new ArrayList<>();
+  private final Map<Frontier, String> texts = new HashMap<>();
+
+  /** The runs that were typed or erased after the merge, and the splices that did so. */
+  private final List<Run> laterRuns = new ArrayList<>();
+
+  private final int[] laterSplices;
+
+  /** How many characters of the other runs show in every version that has the merge. */
+  private final int fixedLength;
+
+  Repairs(Dispute dispute, Frontier now, Transcript transcript, History history) {
+    this.transcript = transcript;
+    this.history = history;
+    this.dispute = dispute;
+    Range extent = dispute.extent(transcript, now);
+    runs = transcript.runs(extent.from(), extent.to(), now);
+    Frontier merged = dispute.merge();
+    IntPredicate isLater = merged.negate();
+    IntStream.Builder splices = IntStream.builder();
+    for (Run run : runs) {
+      if (isLater.test(run.inserter()) || run.hasSplice(isLater)) {
+        laterRuns.add(run);
+        run.forEachSplice(splices);
+      }
+    }
+    laterSplices = splices.build().distinct().filter(isLater).toArray();
+    merge = new Version(merged, length(runs, merged));
+    fixedLength = merge.length - length(laterRuns, merged);
+    present = afterMerge(now);
+    dispute.sides().stream()
+        .limit(laterRuns.isEmpty() ? 0 : Clash.MAX_SIDES) // Then nothing needs comparing.
+        .forEachOrdered(side -> sides.add(new Version(side, length(runs, side))));
+  }
+
+  /** Whether someone has made it read as one author left it, even if they then typed on. */
+  boolean any() {
+    return (readsAsASide(present) && dropsNoSide())
+        || IntStream.of(laterSplices)
+            .filter(dispute::isSeenBy)
+            .boxed()
+            .sorted(history::compare)
+            .limit(MAX_REPAIRS)
+            .anyMatch(splice -> readsAsASide(afterMerge(Frontier.of(splice, history))));
+  }
+
+  private boolean readsAsASide(Version version) {
+    return sides.stream().anyMatch(side -> readAlike(side, version)) && !readAlike(merge, version);
+  }
+
+  /**
+   * The present can read as one side by chance, as when a third author's undo arrives. That is a
+   * repair only if each other side has been edited here since, by someone who had it.
+   */
+  private boolean dropsNoSide() {
+    return sides.stream()
+        .allMatch(
+            side ->
+                IntStream.of(laterSplices).anyMatch(side.changes::isSeenBy)
+                    || readAlike(side, present));
+  }
+
+  private Version afterMerge(Frontier changes) {
+    return new Version(changes, fixedLength + length(laterRuns, changes));
+  }
+
+  private boolean readAlike(Version one, Version other) {
+    return one.length == other.length && text(one).equals(text(other));
+  }
+
+  private String text(Version version) {
+    return texts.computeIfAbsent(version.changes, changes -> transcript.text(runs, changes));
+  }
+
+  private static int length(List<Run> runs, Frontier version) {
+    int length = 0;
+    for (Run run : runs) {
+      length += run.showsIn(version) ? run.to - run.from : 0;
+    }
+    return length;
+  }
+}

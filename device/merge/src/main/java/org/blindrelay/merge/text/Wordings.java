@@ -1,0 +1,160 @@
+package org.blindrelay.merge.text;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.blindrelay.merge.graph.Frontier;
+import org.blindrelay.merge.graph.History;
+
+/** The outcomes that one {@link Clash} offers. */
+public final class Wordings {
+  /** A way for the passage to read, and the change behind it. */
+  public record Wording(String text, int node) {}
+
+  /** An author's version, and the merge in which it was first disputed. */
+  private record Side(Frontier version, Dispute dispute) {}
+
+  private final Transcript transcript;
+  private final Clash clash;
+  private final History history;
+  private final BitSet present;
+  private final Map<String, Wording> found = new LinkedHashMap<>();
+
+  private Wordings(Clash clash, Transcript transcript, History history) {
+    this.transcript = transcript;
+    this.clash = clash;
+    this.history = history;
+    this.present = shownIn(change -> true);
+  }
+
+  /**
+   * What shows; each author's wording with what was typed there since, and without; and then the
+   * authors' additions on lines of their own. No two read alike.
+   */
+  public static List<Wording> of(Clash clash, Transcript transcript, History history) {
+    return new Wordings(clash, transcript, history).list();
+  }
+
+  private List<Wording> list() {
+    List<Side> sides = sides();
+    int latest = clash.disputes.get(0).merge().latest();
+    add(transcript.text(present), latest);
+    for (Side side : sides) {
+      BitSet own = shownIn(side.version);
+      LaterTyping later =
+          new LaterTyping(shownIn(side.dispute.merge()), present, transcript, history);
+      int node = side.version.latest();
+      add(setApart(later.withAllEdits(own, node), side), node);
+      add(setApart(later.withNewSentences(own), side), node);
+    }
+    add(brokenAt(seams(clash.disputes.get(clash.disputes.size() - 1))), latest);
+    return new ArrayList<>(found.values());
+  }
+
+  /** Where nothing of the passage shows, no space follows a sentence that was added before it. */
+  private String setApart(String wording, Side side) {
+    if (!present.isEmpty() || wording.isEmpty() || clash.from() == 0) {
+      return wording;
+    }
+    int stop = clash.from() - 1;
+    return transcript.runAt(stop).showsIn(side.version)
+        ? wording
+        : LaterTyping.spaced(wording, transcript.text(stop, stop + 1));
+  }
+
+  /** Of too many, the first and the last are kept: the pure ones, and the complete ones. */
+  private List<Side> sides() {
+    Map<Frontier, Side> byVersion = new LinkedHashMap<>();
+    for (Dispute dispute : clash.disputes) {
+      dispute.sides().forEach(side -> byVersion.put(side, new Side(side, dispute)));
+    }
+    List<Side> sides = new ArrayList<>(byVersion.values());
+    if (sides.size() > Clash.MAX_SIDES) {
+      sides.subList(Clash.MAX_SIDES / 2, sides.size() - Clash.MAX_SIDES / 2).clear();
+    }
+    List<Side> all = List.copyOf(sides);
+    sides.removeIf(side -> isIntermediate(side, all));
+    return sides;
+  }
+
+  /** Whether its author typed up to it and on, unless it was the last before others' keys came. */
+  private boolean isIntermediate(Side side, List<Side> all) {
+    List<Side> before = new ArrayList<>(all);
+    before.removeIf(earlier -> !continues(side, earlier));
+    if (before.isEmpty()) {
+      return false;
+    }
+    boolean isMixed = before.stream().anyMatch(earlier -> gainedOthersKeys(side, earlier));
+    return all.stream()
+        .anyMatch(next -> continues(next, side) && (isMixed || !gainedOthersKeys(next, side)));
+  }
+
+  private boolean gainedOthersKeys(Side later, Side earlier) {
+    BitSet gained = shownIn(later.version);
+    gained.andNot(shownIn(earlier.version));
+    int node = later.version.latest();
+    return gained.stream()
+        .anyMatch(i -> !history.haveOneAuthor(node, transcript.runAt(i).inserter()));
+  }
+
+  /** Whether one author only typed on from one side to the other, as between two live syncs. */
+  private boolean continues(Side later, Side earlier) {
+    int node = later.version.latest();
+    if (later.version.equals(earlier.version)
+        || !earlier.version.isSeenBy(node)
+        || !history.haveOneAuthor(node, earlier.version.latest())) {
+      return false;
+    }
+    BitSet erased = shownIn(earlier.version);
+    erased.andNot(shownIn(later.version));
+    return erased.isEmpty();
+  }
+
+  /** Where one author's addition runs into another's, if all only added at the start or the end. */
+  private BitSet seams(Dispute dispute) {
+    BitSet merged = shownIn(dispute.merge());
+    BitSet base = shownIn(edit -> dispute.sides().stream().allMatch(side -> side.test(edit)));
+    BitSet seams = new BitSet();
+    if (!base.stream().allMatch(merged::get)) {
+      return seams;
+    }
+    int previous = merged.nextSetBit(0);
+    for (int at = previous; at >= 0; previous = at, at = merged.nextSetBit(at + 1)) {
+      int left = transcript.runAt(previous).inserter();
+      int right = transcript.runAt(at).inserter();
+      if (!history.saw(left, right) && !history.saw(right, left) && isAtEdge(at, base)) {
+        int before = present.previousSetBit(at - 1);
+        seams.set(at, present.get(at) && before >= 0 && !isBreak(before) && !isBreak(at));
+      }
+    }
+    return seams;
+  }
+
+  private boolean isAtEdge(int index, BitSet base) {
+    int next = base.nextSetBit(index);
+    return next < 0 || isBreak(next) || base.previousSetBit(index) < 0;
+  }
+
+  private boolean isBreak(int index) {
+    return transcript.codePointAt(index) == '\n';
+  }
+
+  private BitSet shownIn(IntPredicate version) {
+    return transcript.shown(clash.from(), clash.to(), version);
+  }
+
+  private String brokenAt(BitSet seams) {
+    StringBuilder text = new StringBuilder();
+    for (int i = present.nextSetBit(0); i >= 0; i = present.nextSetBit(i + 1)) {
+      text.append(seams.get(i) ? "\n" : "").appendCodePoint(transcript.codePointAt(i));
+    }
+    return text.toString();
+  }
+
+  private void add(String text, int node) {
+    found.putIfAbsent(text, new Wording(text, node));
+  }
+}
