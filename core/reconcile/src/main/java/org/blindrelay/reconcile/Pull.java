@@ -236,15 +236,14 @@ public final class Pull {
         }
         PositionSet held = new PositionSet();
         List<Want> wants = wants(ids, listing, held);
-        if (wants.isEmpty()
-            && listing.getMore()
-            && target.topic == null
-            && !logOnly
-            && hasRoot(listing)) {
+        boolean holdsAll =
+            wants.isEmpty() && listing.getMore() && target.topic == null && hasRoot(listing);
+        if (holdsAll && !logOnly) {
           skipTo(asked, listing);
         } else {
+          // An unsigned root moves no cursor. It only leaves the rest to a signed one.
           boolean afresh = target.topic != null && !listing.getRoot().isEmpty();
-          fetchUpTo(asked, end, new Page(wants, held, afresh), listing.getMore());
+          fetchUpTo(asked, end, new Page(wants, held, afresh), listing.getMore() && !holdsAll);
         }
       }
       case DIVERGED -> {

@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.store.ReadMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -177,6 +178,18 @@ class PullTest {
     assertThat(requests).isEqualTo(1);
     assertThat(reader.store().space(SPACE).cursor(OWNER))
         .isEqualTo(source.store().space(SPACE).end());
+  }
+
+  @Test
+  void anUnsignedPullOfSuchALogStopsAfterOnePageAndSkipsNothing() {
+    add(source, 0, 10_000);
+    add(reader, 0, 10_000);
+
+    assertThat(pull(pull -> pull.followLog(ReadMark.start(), false)))
+        .isEqualTo(Pull.Outcome.COMPLETE);
+    assertThat(requests).isEqualTo(1);
+    assertThat(reader.store().space(SPACE).cursor(OWNER).position())
+        .isEqualTo(Responder.MAX_LISTED_IDS);
   }
 
   @Test
