@@ -43,7 +43,6 @@
       <groupId>software.amazon.cryptools</groupId>
       <artifactId>AmazonCorrettoCryptoProvider</artifactId>
       <classifier>linux-x86_64</classifier>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -14,15 +14,15 @@ enum JarPart {
           + "|MembershipCommands|NodeTraining)[.$]",
       "org/blindrelay/(host|gateway|replica|node|membership|store/rocksdb|store/s3)/",
       "software/amazon/|org/reactivestreams/|META-INF/services/software.amazon",
-      "org/blindrelay/server/(?!(Disk|DiskFaults|Relays|SlowDisk)[.$])",
+      "org/blindrelay/server/(?!(AwsLc|Disk|DiskFaults|Relays|SlowDisk)[.$])",
       "org/rocksdb/|librocksdbjni|org/apache/ratis/|ratis-|META-INF/services/org.apache.ratis"),
 
   COMMON(
       "org/blindrelay/cli/(Main|Commands|HomeOption|Exit|Input|Output|Report|Table|Verbs"
           + "|Converters|StartupTraining)[.$]",
       "org/blindrelay/(format|access|store(?!/sqlite)|wire|reconcile|transport)/",
-      "org/blindrelay/server/Disk[.$]",
-      "picocli/|com/google/|org/(bouncycastle|conscrypt|slf4j|jspecify)/",
+      "org/blindrelay/server/(AwsLc|Disk)[.$]",
+      "picocli/|com/(amazon|google)/|org/(bouncycastle|conscrypt|slf4j|jspecify)/",
       "META-INF/(?!services/java.sql|versions/)"),
 
   DEVICE(

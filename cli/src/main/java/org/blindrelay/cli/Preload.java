@@ -1,12 +1,12 @@
 package org.blindrelay.cli;
 
-import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.GeneralSecurityException;
 import java.security.Security;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import javax.crypto.Cipher;
+import org.blindrelay.server.AwsLc;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.conscrypt.Conscrypt;
 
@@ -67,12 +67,8 @@ final class Preload {
     }
   }
 
-  /** It checks a signature in 0.6 of Conscrypt's time. The jar has it for Linux on x86-64 alone. */
   static void awsLc() {
-    System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
-    if (AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null) {
-      Security.addProvider(AmazonCorrettoCryptoProvider.INSTANCE);
-    }
+    AwsLc.load().ifPresent(Security::addProvider);
   }
 
   private static void store(boolean withCipher) {

@@ -1,6 +1,5 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.store.ReadMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -24,6 +23,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.PositionSet;
+import org.blindrelay.store.ReadMark;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;

@@ -9,7 +9,7 @@ import org.conscrypt.Conscrypt;
 final class BoringSsl {
   private BoringSsl() {}
 
-  /** Loads the library, and has this process sign and check with it. */
+  /** Loads the library, and has this process sign and check with {@link AwsLc}, or else with it. */
   static Provider load() {
     try {
       Conscrypt.checkAvailability();
@@ -20,7 +20,7 @@ final class BoringSsl {
           e);
     }
     Provider provider = Conscrypt.newProvider();
-    Primitives.use(provider);
+    Primitives.use(AwsLc.load().orElse(provider));
     return provider;
   }
 }

@@ -13,6 +13,7 @@ final class Libraries {
   static CompletableFuture<Void> load() {
     return CompletableFuture.allOf(
         start(RocksEngine::loadLibrary),
+        start(AwsLc::load),
         start(Conscrypt::isAvailable), // If it is not, BoringSsl says why.
         start(() -> new Signer(new byte[Signer.SEED_BYTES]))); // Fills the curve's tables.
   }

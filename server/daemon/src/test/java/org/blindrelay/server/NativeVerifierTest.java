@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.bouncycastle.util.Arrays.concatenate;
 import static org.bouncycastle.util.Arrays.reverse;
 
-import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.math.BigInteger;
 import java.security.KeyFactory;
 import java.security.MessageDigest;
+import java.security.Provider;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.ArrayList;
@@ -39,6 +39,9 @@ class NativeVerifierTest {
       Point.decode(
           FixedBytes.unhex("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"));
 
+  /** A node or a device may ask either of them first. */
+  private static final List<Provider> libraries = new ArrayList<>();
+
   private final Random random = new Random(1);
 
   private record Point(BigInteger x, BigInteger y) {
@@ -66,8 +69,8 @@ class NativeVerifierTest {
 
   @BeforeAll
   static void loadAsANodeDoes() {
-    BoringSsl.load();
-    System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
+    libraries.add(BoringSsl.load());
+    AwsLc.load().ifPresent(libraries::add);
   }
 
   @Test
@@ -110,17 +113,15 @@ class NativeVerifierTest {
     for (byte[] signature : List.of(plain, flipped, concatenate(r, bytes(s.add(L))))) {
       boolean isValid = Ed25519.verify(signature, 0, key, 0, hash.toBytes(), 0, Hash.BYTES);
       assertThat(author.publicKey().signed(hash, signature)).isEqualTo(isValid);
-      assertThat(isValid || !awsLcAccepts(key, hash, signature)).isTrue();
+      for (Provider library : libraries) {
+        assertThat(isValid || !accepts(library, key, hash, signature)).isTrue();
+      }
     }
     return author.publicKey().signed(hash, plain);
   }
 
-  /** A device may ask this one first. Where it cannot be loaded, none does. */
-  private static boolean awsLcAccepts(byte[] key, Hash hash, byte[] signature) throws Exception {
-    AmazonCorrettoCryptoProvider provider = AmazonCorrettoCryptoProvider.INSTANCE;
-    if (provider.getLoadingError() != null) {
-      return false;
-    }
+  private static boolean accepts(Provider provider, byte[] key, Hash hash, byte[] signature)
+      throws Exception {
     byte[] encoded = concatenate(FixedBytes.unhex("302a300506032b6570032100"), key);
     Signature checking = Signature.getInstance("Ed25519", provider);
     checking.initVerify(
