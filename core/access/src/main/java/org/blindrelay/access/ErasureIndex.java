@@ -38,6 +38,7 @@ public final class ErasureIndex {
   private final List<Hash> records = new ArrayList<>();
   private final Set<Topic> erased = new HashSet<>();
   private final Map<Hash, List<Listing>> listings = new HashMap<>();
+  private final Set<Hash> lostParts = new HashSet<>();
   private final Map<Hash, Set<Topic>> requests = new HashMap<>();
 
   /** By request, the documents that were erased or withdrawn. The request may not be here. */
@@ -54,6 +55,7 @@ public final class ErasureIndex {
         listings
             .computeIfAbsent(each.item(), unused -> new ArrayList<>(1))
             .add(new Listing(record.id(), erase.documents(), each));
+        lostParts.addAll(each.parts());
       }
     } else if (record.action() instanceof Action.RequestErasure request) {
       answer(request.withdraws(), request.documents());
@@ -103,6 +105,11 @@ public final class ErasureIndex {
   public boolean lists(Hash item, Topic document) {
     return of(item).stream()
         .anyMatch(each -> each.what.isHeader() || each.documents.contains(document));
+  }
+
+  /** Whether some item has lost this top part. Another item may still need it. */
+  public boolean isLost(Hash part) {
+    return lostParts.contains(part);
   }
 
   /** The top parts that an item has lost. */

@@ -7,11 +7,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -295,6 +298,9 @@ final class Fetcher {
     private long ridingBytesLeft;
     private int partsSeen;
 
+    /** For the parts that those so far name, the top part above each. */
+    private final Map<Hash, Hash> tops = new HashMap<>();
+
     Reply(List<@Nullable Want> batch, long ridingBytes) {
       open = batch;
       ridingBytesLeft = ridingBytes;
@@ -323,14 +329,34 @@ final class Fetcher {
       }
       pump();
     }
+
+    /** An item that needs a part which is passed over will find it missing, and ask for it. */
+    private void storeRiding(byte[] encoded) {
+      Part part;
+      try {
+        part = Part.decode(encoded);
+      } catch (FormatException e) {
+        return;
+      }
+      Hash top = tops.getOrDefault(part.id(), part.id());
+      part.children().forEach(child -> tops.put(child, top));
+      if (!erasures().isLost(top)) {
+        storePart(part);
+      }
+    }
   }
 
-  private void storeRiding(byte[] encoded) {
-    try {
-      storePart(Part.decode(encoded));
-    } catch (FormatException e) {
-      // The item that names it will find it missing, and ask for it.
-    }
+  /** Whether another source has brought the item meanwhile, without what it has lost. */
+  private boolean isHereErased(Want want) {
+    Item item = want.verified == null ? null : want.verified.item();
+    return item != null
+        && (item.isContent() || item.isCache())
+        && erasures().lists(want.id)
+        && stored().holds(want.id);
+  }
+
+  private ErasureIndex erasures() {
+    return verifiedStore.access(space).erasures();
   }
 
   private void storePart(Part part) {
@@ -359,7 +385,9 @@ final class Fetcher {
         Part part = Part.decode(encoded.toByteArray());
         check(part.id().equals(want.id), "its bytes do not match its id");
         storePart(part);
-        if (want.owner != null && !part.children().isEmpty()) {
+        if (want.owner != null && isHereErased(want.owner)) {
+          verifiedStore.eraser().discard(space, List.of(part.id()));
+        } else if (want.owner != null && !part.children().isEmpty()) {
           queueParts(want.owner, item -> intake.missingParts(item, List.of(want.id)));
         }
       } else {

@@ -3,6 +3,7 @@ package org.blindrelay.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
@@ -33,6 +34,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.store.Batch;
 import org.blindrelay.sync.FileIntake;
 import org.blindrelay.sync.FileOutput;
@@ -308,6 +310,26 @@ class ErasureStoriesTest {
 
     assertGoneFromServers();
     assertHasOnlyTheReport(anna);
+  }
+
+  @Test
+  void itDoesNotReturnWithTheChunksThatFollowAListing() {
+    quay.upToDate(anna);
+    quay.upToDate(admin);
+    quay.upToDate(ben);
+    document(anna, MEMO).attach("another", quay.scheduler.bytes(1_100_000));
+    quay.upToDate(anna);
+    admit(ben, eraseUnsentMemo());
+    quay.throttle(
+        ben, new Line(quay.scheduler, 4000, MILLI), new Line(quay.scheduler, 4000, MILLI));
+    for (int i = 0; i < 50; i++) {
+      // As when other syncs end meanwhile.
+      quay.scheduler.after(i * 100 * MILLI, core(ben)::afterDownload);
+    }
+
+    quay.upToDate(ben);
+
+    assertHasOnlyTheReport(ben);
   }
 
   @Test
