@@ -44,7 +44,7 @@ class FragmentsTest {
   void impossibleSizesAreRefused() {
     for (Fragment.Builder bad :
         List.of(
-            at(0).setTotal(Item.MAX_BYTES + 1),
+            at(0).setTotal(Item.MAX_REDACTED_BYTES + 1),
             at(0).setTotal(-1),
             at(0).setOffset(-1),
             at(0).setOffset(Integer.MAX_VALUE),

@@ -324,7 +324,7 @@ class ErasureStoriesTest {
         ben, new Line(quay.scheduler, 4000, MILLI), new Line(quay.scheduler, 4000, MILLI));
     for (int i = 0; i < 50; i++) {
       // As when other syncs end meanwhile.
-      quay.scheduler.after(i * 100 * MILLI, core(ben)::afterDownload);
+      quay.scheduler.after(i * 100L * MILLI, core(ben)::afterDownload);
     }
 
     quay.upToDate(ben);
