@@ -64,8 +64,8 @@ public final class Store {
   /** Negative until it is first asked for. */
   private int damageCount;
 
-  /** Whether a reader may have seen the feed's last entry, which then cannot stand for more. */
-  private boolean feedEndSeen;
+  /** How far a reader may have read the feed. An entry up to there cannot stand for more. */
+  private long feedSeen;
 
   /** Stores with different namespaces, from 0 to 65,535, can share an engine. */
   public Store(Engine engine, int namespace) {
@@ -149,7 +149,7 @@ public final class Store {
     Decoder in = new Decoder(counters == null ? new byte[2] : counters);
     spaceCount = in.varint(Integer.MAX_VALUE);
     feedEnd = in.varint();
-    feedEndSeen = true;
+    feedSeen = feedEnd;
   }
 
   /** From now on every answer comes from the rows, so that a repair sees what they say. */
@@ -196,7 +196,7 @@ public final class Store {
 
   /** The spaces that grew after a place in the feed, each once, oldest first. */
   public List<FeedEntry> feed(long after, int limit) {
-    feedEndSeen = true;
+    feedSeen = feedEnd;
     List<FeedEntry> entries = new ArrayList<>();
     byte[] prefix = key(Row.FEED).toBytes();
     if (after < feedEnd) {
@@ -389,14 +389,14 @@ public final class Store {
 
   /** Moves a space to the end of the feed, and returns its new place. */
   long advanceFeed(Batch batch, Hash space, long oldPosition) {
-    if (oldPosition != 0 && oldPosition == feedEnd && !feedEndSeen) {
+    // A server also gives out the feed's end unread, so there only the last entry can stay.
+    if (oldPosition > feedSeen && (isDevices || oldPosition == feedEnd)) {
       return oldPosition;
     }
     if (oldPosition != 0) {
       batch.delete(INDEX, feedKey(oldPosition));
     }
     feedEnd++;
-    feedEndSeen = false;
     putCounters(batch.put(INDEX, feedKey(feedEnd), space.toBytes()));
     return feedEnd;
   }

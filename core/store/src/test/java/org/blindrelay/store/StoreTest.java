@@ -69,6 +69,21 @@ class StoreTest {
   }
 
   @Test
+  void aDevicesFeedMovesASpaceOnlyIfAReaderMayHavePassedIt() {
+    Store device = Store.ofDevice(engine);
+    List<Item> some = items(3);
+    List<Item> others = items(OTHER_OWNER, 2);
+    for (Item item : List.of(some.get(0), others.get(0), some.get(1), others.get(1))) {
+      device.space(item.space()).add(verified(item), new Batch());
+    }
+    assertThat(device.feed(0, 9))
+        .containsExactly(new Store.FeedEntry(1, SPACE), new Store.FeedEntry(2, OTHER_SPACE));
+
+    device.space(SPACE).add(verified(some.get(2)), new Batch());
+    assertThat(device.feed(2, 9)).containsExactly(new Store.FeedEntry(3, SPACE));
+  }
+
+  @Test
   void aStoreThatKeepsTailsAnswersAsOneThatKeepsNone() {
     List<List<Item>> bySpace = List.of(items(3000), items(OTHER_OWNER, 3000));
     for (int memory : new int[] {100, 30_000, 140_000, 1_000_000}) {
