@@ -2,21 +2,29 @@ package org.blindrelay.merge.graph;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A version, named by its heads: changes of which none saw another. As a predicate, it tells
  * whether a change is one of them or lies in their past. Immutable.
  */
 public final class Frontier implements IntPredicate {
+  /** In a longer history, clearing the room for answers would cost more than it saves. */
+  private static final int MAX_REMEMBERED_NODES = 1 << 15;
+
   private final History history;
 
   /** Ascending. */
   private final int[] heads;
+
+  /** If it remembers its answers: for each node, a bit for "asked" and a bit for "yes". */
+  private @Nullable BitSet answers;
 
   private Frontier(History history, int... heads) {
     this.history = history;
@@ -91,6 +99,25 @@ public final class Frontier implements IntPredicate {
 
   @Override
   public boolean test(int change) {
+    if (answers == null || change < 0 || change > highestNode()) {
+      return has(change);
+    } else if (!answers.get(2 * change)) {
+      answers.set(2 * change);
+      answers.set(2 * change + 1, has(change));
+    }
+    return answers.get(2 * change + 1);
+  }
+
+  /** A copy that answers each change only once. It is larger, so do not keep it. */
+  public Frontier remembering() {
+    Frontier copy = new Frontier(history, heads);
+    if (highestNode() < MAX_REMEMBERED_NODES) {
+      copy.answers = new BitSet(2 * (highestNode() + 1));
+    }
+    return copy;
+  }
+
+  private boolean has(int change) {
     int at = Arrays.binarySearch(heads, change);
     return at >= 0 || anySaw(heads, -at - 1, change, history);
   }

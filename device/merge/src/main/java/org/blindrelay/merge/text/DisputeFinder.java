@@ -55,10 +55,11 @@ public final class DisputeFinder {
     return found;
   }
 
-  public List<Dispute> in(Frontier merge) {
-    if (merge.size() < 2) {
+  public List<Dispute> in(Frontier version) {
+    if (version.size() < 2) {
       return List.of();
     }
+    Frontier merge = version.remembering();
     List<Frontier> branches = merge.branches();
     UnsharedRuns unshared = unsharedRuns(merge, Frontier.common(branches));
     Passages passages = new Passages(transcript, merge, branches, unshared);
@@ -68,12 +69,19 @@ public final class DisputeFinder {
       List<Run> runs =
           isLong ? unshared.within(passage) : transcript.runs(passage.from(), passage.to(), merge);
       List<Frontier> sides = sides(last(runs, merge), branches);
-      if (sides.size() > 1 && new SentenceRule(transcript, runs, isLong, merge, sides).isBroken()) {
+      if (sides.size() > 1
+          && new SentenceRule(transcript, runs, isLong, merge, remembering(sides)).isBroken()) {
         Range said = transcript.trim(passage, merge, run -> sides.stream().anyMatch(run::showsIn));
         found.add(new Dispute(said.from(), said.to(), sides));
       }
     }
     return found;
+  }
+
+  private static List<Frontier> remembering(List<Frontier> versions) {
+    List<Frontier> copies = new ArrayList<>();
+    versions.forEach(version -> copies.add(version.remembering()));
+    return copies;
   }
 
   private UnsharedRuns unsharedRuns(Frontier merge, IntPredicate common) {

@@ -70,7 +70,8 @@ public final class SentenceRule {
 
   private boolean hasChanged(Frontier side, String own) {
     return sides.size() > MAX_COMPARED
-        || sides.stream().anyMatch(other -> !own.equals(text(side.and(other))));
+        || sides.stream()
+            .anyMatch(other -> !other.equals(side) && !own.equals(text(side.and(other))));
   }
 
   /** Whether it settled a conflict here, unknown to another side. It may have kept what showed. */
