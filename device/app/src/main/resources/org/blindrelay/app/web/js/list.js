@@ -72,6 +72,7 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   const adder = button('primary', 'New report', onNew, 'plus');
   const importer = reportImporter(() => space, refresh);
   const manager = button('link', 'Forms and approvers', () => openManagement(space));
+  adder.hidden = importer.hidden = manager.hidden = true; // Until a space is selected.
   const element = h(
     'nav.list',
     { 'aria-label': 'Reports' },
