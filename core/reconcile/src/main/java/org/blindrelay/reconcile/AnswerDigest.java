@@ -66,7 +66,7 @@ public final class AnswerDigest {
     leaves = null;
     listings.bytes(ask.getSpace().toByteArray()).varint(ask.getEpoch());
     listings.bytes(ask.getTopic().toByteArray());
-    add(ask.getPlaces(slot));
+    add(Briefs.isBrief(ask) ? Place.getDefaultInstance() : ask.getPlaces(slot));
     listings.varint(listing.getStatusValue()).u8(listing.getMore() ? 1 : 0);
     listings.bytes(listing.getIds().toByteArray()).bytes(listing.getRoot().toByteArray());
     add(listing.getEnd());

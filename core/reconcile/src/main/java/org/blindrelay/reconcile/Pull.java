@@ -262,7 +262,7 @@ public final class Pull {
           fetcher
               .withoutParts()
               .add(wants(ids, listing, new PositionSet()), all -> end(Outcome.TURNED_AWAY));
-      case UNRECOGNIZED -> throw new FormatException("a listing is of an unknown kind");
+      case BRIEF, UNRECOGNIZED -> throw new FormatException("a listing is of an unknown kind");
     }
   }
 

@@ -20,7 +20,10 @@ public final class ReplySize {
   /** Zero for a request whose replies are always small. */
   public static long of(Frame request) {
     if (request.hasRead()) {
-      int ids = request.getRead().getAsksCount() * Responder.MAX_LISTED_IDS;
+      int ids = 0;
+      for (Ask ask : request.getRead().getAsksList()) {
+        ids += Briefs.isBrief(ask) ? ask.getPrefixesCount() : Responder.MAX_LISTED_IDS;
+      }
       return Math.min(ids, Wire.MAX_IDS_PER_READ) * LISTED_BYTES + ofStreams(request);
     } else if (request.hasList()) {
       return Responder.MAX_LISTED_IDS * LISTED_BYTES + ofStream(request.getList());

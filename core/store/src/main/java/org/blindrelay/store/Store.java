@@ -14,6 +14,7 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public final class Store {
   private final int namespace;
   private LogTails tails;
   private final Map<Hash, SpaceStore> cache = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Long, Hash> byStart = new LruMap<>(MAX_CACHED_SPACES);
   private final Deque<Damage> failedReads = new ArrayDeque<>();
   private int logsMended;
   private int spaceCount;
@@ -192,6 +194,23 @@ public final class Store {
         Keys.after(prefix),
         (key, value) -> !next.add(rest(key, prefix).hash()));
     return next.isEmpty() ? null : next.get(0);
+  }
+
+  /** A space whose id starts with these eight bytes, or null. It may since have been forgotten. */
+  public @Nullable Hash spaceStartingWith(long start) {
+    Hash known = byStart.get(start);
+    if (known == null) {
+      byte[] prefix = key(Row.SPACE).toBytes();
+      engine.scan(
+          INDEX,
+          key(Row.SPACE).fixed(start, Long.BYTES).toBytes(),
+          (key, value) -> {
+            byStart.put(start, rest(key, prefix).hash());
+            return false;
+          });
+      known = byStart.get(start);
+    }
+    return known;
   }
 
   /** The spaces that grew after a place in the feed, each once, oldest first. */

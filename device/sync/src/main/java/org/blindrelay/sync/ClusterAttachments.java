@@ -49,6 +49,11 @@ final class ClusterAttachments implements AttachmentDownload.Events {
     listers.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(node);
   }
 
+  /** A quorum has listed this device's log up to a position. */
+  void listedUpTo(Hash space, long position) {
+    listed.put(space, PositionSet.upTo(position, new PositionSet()));
+  }
+
   /** The listed attachments that are yet to be decided on. A metered link leaves them so. */
   List<Row> wanted() {
     if (round.isMetered) {

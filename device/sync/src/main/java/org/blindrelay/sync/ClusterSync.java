@@ -280,7 +280,7 @@ public final class ClusterSync {
   private void startPass() {
     enter(Stage.PASSES);
     Topic topic = options.accessOnly() ? Topic.ACCESS : null;
-    new Pass(rounds, findings, topic, new PassEvents()).start(staysOnline);
+    new Pass(rounds, findings, topic, staysOnline, new PassEvents()).start();
   }
 
   private final class PassEvents implements Pass.Events {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * worked out again only when one of those has changed.
  */
 public final class Following {
+  /** Asking about this many in full takes 10 KB. */
+  private static final int MANY_SPACES = 64;
+
   private final VerifiedStore verifiedStore;
   private final Coverage coverage;
   private final PublicKey self;
@@ -26,6 +29,7 @@ public final class Following {
   private long listedAtVersion = -1;
   private final Set<Hash> memberOf = new HashSet<>();
   private long memberAtVersion = -1;
+  private int manySpaces = MANY_SPACES;
 
   /** {@code knownMember} may say no when it cannot tell without loading the access records. */
   public Following(VerifiedStore verifiedStore, PublicKey self, Predicate<Hash> knownMember) {
@@ -33,6 +37,21 @@ public final class Following {
     this.verifiedStore = verifiedStore;
     this.self = self;
     this.knownMember = knownMember;
+  }
+
+  /** For tests, which cannot afford that many. */
+  public void setManySpaces(int count) {
+    manySpaces = count;
+  }
+
+  /** Whether so many spaces are worth a {@link BriefRead}. */
+  boolean areMany(int count) {
+    return count >= manySpaces;
+  }
+
+  /** Whether the device keeps to its {@link UsualReplicas}. It counts the inbox, as a read does. */
+  boolean hasManySpaces() {
+    return areMany(current().size() + 1);
   }
 
   public Coverage coverage() {
@@ -49,11 +68,15 @@ public final class Following {
 
   /** Those it is a member of, or may be: the grant has yet to come, or a record is damaged. */
   Set<Hash> spaces() {
+    return new LinkedHashSet<>(current());
+  }
+
+  private Set<Hash> current() {
     if (listedAtVersion != verifiedStore.accessVersion()) {
       spaces = list();
       listedAtVersion = verifiedStore.accessVersion();
     }
-    return new LinkedHashSet<>(spaces);
+    return spaces;
   }
 
   private Set<Hash> list() {

@@ -8,6 +8,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.RevocationSync;
 import org.blindrelay.sync.Outbox.Entry;
 import org.blindrelay.sync.Outbox.State;
+import org.blindrelay.wire.Read;
 
 /**
  * The one round of a partial sync: it gets new edits acked, and reads some spaces with no lease. It
@@ -38,7 +39,8 @@ final class PartialPass implements Download.Events {
     this.ended = ended;
     this.reading = !spaces.isEmpty();
     intake = new ClusterIntake(round, findings, false);
-    download = new Download(round, intake, spaces, null, true, this);
+    download =
+        new Download(round, intake, spaces, null, Read.newBuilder().setQuorumOnly(true), this);
     attachments = new ClusterAttachments(round, findings);
     revocations =
         new RevocationSync(host.revocations(), round.calls, last -> revocationsDiffered = true);
@@ -52,7 +54,7 @@ final class PartialPass implements Download.Events {
     revocations.startQuietly();
     upload();
     if (reading) {
-      download.start(0, false);
+      download.start();
       rounds.watchForStall(round, null);
     }
   }
@@ -107,7 +109,7 @@ final class PartialPass implements Download.Events {
 
   @Override
   public void done() {
-    download.spaces().forEach(each -> each.tellListed(attachments));
+    download.tellListed(attachments);
     attachments.fetch(
         intake.isOutdated() ? List.of() : attachments.choose(attachments.wanted()),
         () -> round.soon(this::confirm));
@@ -115,12 +117,13 @@ final class PartialPass implements Download.Events {
 
   /** What was here before the read, and not both of its replicas have listed, takes receipts. */
   private void confirm() {
+    if (intake.isOutdated() || !attachments.isComplete()) {
+      end(false);
+      return;
+    }
     Outbox outbox = host.outbox();
     for (SpaceDownload read : download.spaces()) {
-      if (intake.isOutdated()
-          || !attachments.isComplete()
-          || !read.copies().isEmpty()
-          || !read.vouch(false)) {
+      if (!read.copies().isEmpty() || !read.vouch(false)) {
         end(false);
         return;
       }

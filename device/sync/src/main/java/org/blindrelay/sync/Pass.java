@@ -12,6 +12,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.store.Store;
 import org.blindrelay.sync.Outbox.Entry;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Read;
 import org.blindrelay.wire.Release;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +69,8 @@ final class Pass implements Download.Events {
   private boolean leftBacklog;
   private int jobsLeft = 4;
 
-  /** Begins the next round. {@code topic} limits what is read. */
-  Pass(Rounds rounds, Findings findings, @Nullable Topic topic, Events events) {
+  /** Begins the next round. {@code topic} limits what is read. {@code watch} asks for pushes. */
+  Pass(Rounds rounds, Findings findings, @Nullable Topic topic, boolean watch, Events events) {
     this.rounds = rounds;
     this.round = rounds.next();
     this.host = round.host;
@@ -83,15 +84,17 @@ final class Pass implements Download.Events {
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     this.topic = topic;
     this.pending = acks.pending(false);
-    download = new Download(round, intake, spaces, topic, !findings.asksAll, this);
+    boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
+    leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
+    Read.Builder options = Read.newBuilder().setLeaseMs(leaseMillis).setWatch(watch);
+    download =
+        new Download(round, intake, spaces, topic, options.setQuorumOnly(!findings.asksAll), this);
     upload = new Upload(round, acks, pending, rounds.manner(round, false), this::jobDone);
     if (findings.textFirst) {
       upload.leaveBacklog();
     }
     attachments = new ClusterAttachments(round, findings);
     revocations = new RevocationRound(round, topic == null);
-    boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
-    leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
   }
 
   private Set<Hash> followed() {
@@ -100,13 +103,12 @@ final class Pass implements Download.Events {
     return all;
   }
 
-  /** {@code watch} asks the replicas to push what comes later. */
-  void start(boolean watch) {
+  void start() {
     leased = leaseMillis > 0;
     sinceSent = round.leaseTimer();
     round.onEnd(this::release);
     revocations.start();
-    download.start(leaseMillis, watch);
+    download.start();
     upload.start();
     new Repairs(round, intake, this::jobDone).start(damage);
     rounds.watchForStall(round, upload);
@@ -131,12 +133,12 @@ final class Pass implements Download.Events {
 
   @Override
   public void done() {
-    revocations.afterDownload(leaseMillis > 0 ? download.spaces() : List.of(), this::jobDone);
+    revocations.afterDownload(leaseMillis > 0 ? download : null, this::jobDone);
     fetchAttachments();
   }
 
   private void fetchAttachments() {
-    download.spaces().forEach(each -> each.tellListed(attachments));
+    download.tellListed(attachments);
     List<AttachmentIndex.Row> chosen =
         intake.isOutdated() ? List.of() : attachments.choose(attachments.wanted());
     long bytes = AttachmentIndex.bytesOf(chosen);
@@ -174,7 +176,7 @@ final class Pass implements Download.Events {
         .filter(each -> each.isTurnedAway() && each.isComplete())
         .forEach(each -> acks.turnedAwayFrom.add(each.space()));
     confirmInSpacesLeft();
-    acks.spacesUnread().forEach(space -> Heads.keepOffering(host, space));
+    offerWhatNoCursorCovers();
     findings.closedSpaces.clear();
     download.spaces().stream()
         .filter(SpaceDownload::isTurnedAway)
@@ -184,10 +186,7 @@ final class Pass implements Download.Events {
             && revocations.isSettled()
             && spaces.containsAll(followed())
             && acks.pending(false).isEmpty();
-    boolean complete =
-        download.spaces().stream().allMatch(SpaceDownload::isComplete)
-            && attachments.isComplete()
-            && !leftBacklog;
+    boolean complete = download.isComplete() && attachments.isComplete() && !leftBacklog;
     if (settled && complete && leaseMillis > 0 && !accounted) {
       acks.doubtConfirmed();
       events.unfinished(round);
@@ -218,6 +217,17 @@ final class Pass implements Download.Events {
     long held = findings.firstLengths.computeIfAbsent(space, unused -> read.lengthWhenAsked());
     if (!acks.refused.containsKey(space) && read.vouch(leased)) {
       confirm(space, held);
+    }
+  }
+
+  private void offerWhatNoCursorCovers() {
+    Set<Hash> unread = acks.spacesUnread();
+    if (!unread.isEmpty()) {
+      download.unchanged().forEach(each -> unread.remove(each.id()));
+      download.spaces().stream()
+          .filter(each -> unread.contains(each.space()) && each.isAllListed())
+          .forEach(each -> unread.remove(each.space()));
+      unread.forEach(space -> Heads.keepOffering(host, space));
     }
   }
 
@@ -306,6 +316,11 @@ final class Pass implements Download.Events {
           && !each.isTurnedAway()
           && !acks.refused.containsKey(each.space())) {
         any |= host.caughtUp(each.space());
+      }
+    }
+    for (LevelSpace each : download.unchanged()) {
+      if (each.inFull() && !acks.refused.containsKey(each.id())) {
+        any |= host.caughtUp(each.id());
       }
     }
     return any;

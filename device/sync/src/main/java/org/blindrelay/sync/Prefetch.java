@@ -1,6 +1,7 @@
 package org.blindrelay.sync;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -12,12 +13,13 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Source;
 import org.blindrelay.store.ReadMark;
+import org.blindrelay.wire.Read;
 
 /**
  * The bulk of a download, beside the upload: one replica of each space streams its log from the
- * device's cursor. Nothing is signed and nothing is decided. If that replica fails or is spared,
- * one other is tried. Whatever is still missing is left to the leased round. Attachments follow the
- * text of all spaces.
+ * device's cursor, unless a {@link BriefRead} finds it unchanged. Nothing is decided. If that
+ * replica fails or is spared, one other is tried. Whatever is still missing is left to the leased
+ * round. Attachments follow the text of all spaces.
  *
  * <p>While the upload is held up it reads again. Shipmates are then uploading too, and the link's
  * other direction would stand idle.
@@ -42,6 +44,7 @@ final class Prefetch {
   private final Map<Pull, Integer> running = new LinkedHashMap<>();
   private BooleanSupplier uploadIsHeldUp = () -> false;
   private long gapMillis = MAX_GAP_MILLIS;
+  private boolean asking;
   private boolean readsAgain;
   private boolean hasNews;
   private boolean leftBacklog;
@@ -76,8 +79,25 @@ final class Prefetch {
   }
 
   private void read(Collection<Hash> spaces) {
+    List<Hash> followed = new ArrayList<>(spaces);
+    followed.removeIf(space -> !round.host.following().coverage().isFollowed(space));
+    BriefRead brief = new BriefRead(round, followed, space -> null, true);
+    if (!brief.isDecided()) {
+      asking = true;
+      new SignedRead(round, Read.newBuilder().setQuorumOnly(true), (node, objects) -> {})
+          .ask(
+              brief.questions(
+                  changed -> {
+                    asking = false;
+                    queue(changed);
+                  }));
+    }
+    queue(brief.others());
+  }
+
+  private void queue(List<Hash> spaces) {
     waiting.addAll(spaces);
-    intake.shareWindow(Math.min(spaces.size(), Download.MAX_SPACES_FETCHING));
+    intake.shareWindow(Math.min(running.size() + waiting.size(), Download.MAX_SPACES_FETCHING));
     advance();
   }
 
@@ -91,7 +111,7 @@ final class Prefetch {
     while (running.size() < Download.MAX_SPACES_FETCHING && !waiting.isEmpty()) {
       follow(waiting.remove());
     }
-    if (!running.isEmpty() || attachments.isRunning() || finished) {
+    if (asking || !running.isEmpty() || attachments.isRunning() || finished) {
       return;
     } else if (hasNews && !leftBacklog && attachments.isComplete()) {
       hasNews = false;
@@ -122,9 +142,6 @@ final class Prefetch {
   }
 
   private void follow(Hash space) {
-    if (!round.host.following().coverage().isFollowed(space)) {
-      return;
-    }
     ReplicaCursors replicaCursors = new ReplicaCursors(round, space, null);
     follow(space, replicaCursors, replicaCursors.source());
   }

@@ -8,6 +8,7 @@ import org.blindrelay.reconcile.Pull;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.ReadMark;
+import org.blindrelay.store.Store;
 import org.blindrelay.wire.Ask;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class ReplicaCursors {
   private final List<Pull.Target> targets = new ArrayList<>();
   private final List<@Nullable ReadMark> marks = new ArrayList<>();
   private final int source;
+  private final @Nullable UsualReplicas usual;
 
   ReplicaCursors(Round round, Hash space, @Nullable Topic topic) {
     this(round.host, round.quorums(space), round.gateway, space, topic);
@@ -26,10 +28,37 @@ final class ReplicaCursors {
     for (int slot = 0; slot < quorums.members().size(); slot++) {
       Pull.Target target = new Pull.Target(space, quorums.node(slot).key(), topic);
       targets.add(target);
-      marks.add(target.mark(host.verifiedStore().store()));
+      marks.add(markOf(target, host.verifiedStore().store()));
     }
     int gateway = quorums.members().indexOf(gatewayNode);
-    source = gateway >= 0 && marks.get(gateway) != null ? gateway : furthestRead(host);
+    usual = host.following().hasManySpaces() ? new UsualReplicas(host, quorums, gatewayNode) : null;
+    int preferred = usual == null ? gateway : usual.source;
+    source = preferred >= 0 && marks.get(preferred) != null ? preferred : furthestRead(host);
+  }
+
+  /**
+   * A topic is read on from where the whole log last was. The mark then still has the bundles that
+   * the replica listed, and shows that it has not lost them for as long as its cursor holds.
+   */
+  private static @Nullable ReadMark markOf(Pull.Target target, Store store) {
+    ReadMark own = target.mark(store);
+    ReadMark whole =
+        target.topic() == null ? null : store.space(target.space()).mark(target.source());
+    return own != null
+            && whole != null
+            && whole.cursor().position() >= own.cursor().position()
+            && whole.listed().size() >= whole.cursor().position()
+        ? whole
+        : own;
+  }
+
+  /** How far any of the replicas has been read. */
+  long furthest() {
+    long furthest = 0;
+    for (int slot = 0; slot < marks.size(); slot++) {
+      furthest = Math.max(furthest, position(slot));
+    }
+    return furthest;
   }
 
   /** Ties go by the device, so that a space's readers spread over its replicas. */
@@ -60,7 +89,7 @@ final class ReplicaCursors {
   Ask.Builder ask(long epoch) {
     Ask.Builder ask = targets.get(source).ask().setEpoch(epoch).setSource(source);
     marks.forEach(mark -> ask.addPlaces(Pull.place(mark)));
-    return ask;
+    return usual == null ? ask : ask.setReserve(usual.reserve);
   }
 
   /** The device's items that any of the replicas has listed, and so will not list again. */

@@ -75,28 +75,32 @@ final class RevocationRound {
     }
   }
 
-  /** {@code downloads} must be empty in a round that uploads, and so may bring late items. */
-  void afterDownload(List<SpaceDownload> downloads, Runnable done) {
+  /** {@code download} must be null in a round that uploads, and so may bring late items. */
+  void afterDownload(@Nullable Download download, Runnable done) {
     if (comparison.isBusy()) {
-      afterComparison = () -> afterDownload(downloads, done);
+      afterComparison = () -> afterDownload(download, done);
       return;
     }
     Set<Hash> read = new HashSet<>();
     Set<Hash> unread = round.host.following().spaces();
-    for (SpaceDownload each : downloads) {
-      if (level && each.isComplete()) {
-        unread.remove(each.space());
-        if (!each.isTurnedAway()) {
-          read.add(each.space());
+    if (download != null && level) {
+      for (SpaceDownload each : download.spaces()) {
+        if (each.isComplete()) {
+          unread.remove(each.space());
+          if (!each.isTurnedAway()) {
+            read.add(each.space());
+          }
         }
       }
+      download.unchanged().forEach(each -> read.add(each.id()));
+      unread.removeAll(read);
     }
     Removals removals = round.host.removals();
     if (unread.isEmpty() && read.contains(round.host.verifiedStore().organization().directory())) {
       if (!comparedAgain && removals.hasUnlisted()) {
         // The entry may have reached the cluster during the read.
         comparedAgain = true;
-        afterComparison = () -> afterDownload(downloads, done);
+        afterComparison = () -> afterDownload(download, done);
         new RevocationSync(store, round.calls, this::compared).start(List.of());
         return;
       }

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * first sends the bodies, and the second usually has nothing to add. A stream is taken as it comes,
  * even before there is a quorum.
  */
-final class SpaceDownload {
+final class SpaceDownload implements SignedRead.Question {
   private record Heard(int slot, Listing listing) {
     Vote vote() {
       return new Vote(slot, listing.getIncarnationsList());
@@ -112,15 +112,17 @@ final class SpaceDownload {
     return space;
   }
 
-  Ask ask() {
+  @Override
+  public Ask ask() {
     return ask;
   }
 
-  Quorums quorums() {
+  @Override
+  public Quorums quorums() {
     return quorums;
   }
 
-  int slotOf(int node) {
+  private int slotOf(int node) {
     return replicas.indexOf(node);
   }
 
@@ -189,6 +191,16 @@ final class SpaceDownload {
       intake.acks.unlistedAfterAcks(space, unlisted);
     }
     return unlisted.isEmpty();
+  }
+
+  /** Whether the replicas of its quorum have listed all that the device holds, in any topic. */
+  boolean isAllListed() {
+    if (!quorumEnded(Outcome.COMPLETE)) {
+      return false;
+    }
+    PositionSet listed = new PositionSet();
+    chosen.forEach(one -> listed.addAll(reached(one).listed()));
+    return listed.size() == length();
   }
 
   /** Returns their positions. */
@@ -316,7 +328,8 @@ final class SpaceDownload {
     return heard.stream().anyMatch(one -> one.slot == slot);
   }
 
-  void answered(int node, Listing listing, @Nullable Receipt receipt) {
+  @Override
+  public void answered(int node, Listing listing, @Nullable Receipt receipt) {
     Heard answer = new Heard(slotOf(node), listing);
     if (hasAnswered(answer.slot)) {
       return;
@@ -344,22 +357,24 @@ final class SpaceDownload {
     }
   }
 
-  /** The gateway takes that answer for good, and so asks no other replica in its place. */
-  void misanswered(int node, String cause) {
+  @Override
+  public void misanswered(int node, String cause) {
     if (download.quorumOnly && slotOf(node) >= 0 && !hasAnswered(slotOf(node))) {
       replicas.stream().filter(other -> other != node).forEach(one -> failedSlots.add(slotOf(one)));
     }
     refused(node, cause);
   }
 
-  void refused(int node, String cause) {
+  @Override
+  public void refused(int node, String cause) {
     if (slotOf(node) >= 0 && failedSlots.add(slotOf(node))) {
       refusals.add(cause);
       decide();
     }
   }
 
-  void unreachable(int node) {
+  @Override
+  public void unreachable(int node) {
     int slot = slotOf(node);
     if (slot >= 0) {
       failedSlots.add(slot);

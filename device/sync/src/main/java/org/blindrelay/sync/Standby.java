@@ -1,13 +1,19 @@
 package org.blindrelay.sync;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Briefs;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Quorums;
@@ -29,7 +35,6 @@ final class Standby {
   private static final int MIN_PATIENCE_MILLIS = 40;
   private static final int PATIENCE_ROUND_TRIPS = 3;
   private static final int MAX_SWAPS = 3;
-  private static final int ASKS_PER_READ = 256;
 
   private final SyncHost host;
   private final Loop loop;
@@ -154,18 +159,36 @@ final class Standby {
   private void watch(Connector link) {
     watched = followed();
     watchedFor = mainGateway;
-    List<Ask> asks = new ArrayList<>();
-    watched.forEach(space -> asks.add(ask(space)));
-    for (int from = 0; from < asks.size(); from += ASKS_PER_READ) {
-      int to = Math.min(asks.size(), from + ASKS_PER_READ);
-      Read.Builder read =
-          Read.newBuilder().setWatch(true).setQuorumOnly(true).addAllAsks(asks.subList(from, to));
+    List<Ask> all =
+        host.following().hasManySpaces()
+            ? briefAsks()
+            : watched.stream().map(this::ask).collect(toList());
+    for (List<Ask> asks : SignedRead.batches(all, ask -> ask)) {
+      Read.Builder read = Read.newBuilder().setWatch(true).setQuorumOnly(true).addAllAsks(asks);
       read.setStandbyFor(mainGateway);
       Calls.Group unread = link.calls.group(link::send);
       unread.ask(Frame.newBuilder().setRead(read), reply -> {});
       unread.forget();
     }
     link.rest(false);
+  }
+
+  /** These give no cursors, so the answers are empty. */
+  private List<Ask> briefAsks() {
+    ClusterMap map = host.map();
+    Map<Integer, List<Hash>> byPartition =
+        watched.stream().collect(groupingBy(map::partitionNumber, TreeMap::new, toList()));
+    List<Ask> asks = new ArrayList<>();
+    byPartition.forEach(
+        (partition, all) -> {
+          UsualReplicas usual = new UsualReplicas(host, new Quorums(map, partition), mainGateway);
+          for (List<Hash> spaces : Chunks.of(all, Briefs.MAX_SPACES)) {
+            Ask.Builder ask = usual.ask(spaces.get(0)).setSource(usual.besides(mainGateway));
+            spaces.forEach(space -> Briefs.add(ask, space, 0, 0));
+            asks.add(ask.build());
+          }
+        });
+    return asks;
   }
 
   /** Names a replica on which the first link's pushes do not depend. */

@@ -137,8 +137,9 @@ final class ReadFanOut {
     for (int slot = 0; slot < ranks.length; slot++) {
       int node = question.members.get(slot);
       int drawbacks =
-          (spared.test(node) ? 8 : 0)
-              + (slot != question.ask.getSource() ? 4 : 0)
+          (spared.test(node) ? 16 : 0)
+              + (slot != question.ask.getSource() ? 8 : 0)
+              + (question.ask.hasReserve() && slot == question.ask.getReserve() ? 4 : 0)
               + (question.isStale(slot) ? 2 : 0)
               + (used.contains(node) ? 0 : 1);
       ranks[slot] = drawbacks * ranks.length + (slot + turn) % ranks.length;

@@ -2,6 +2,7 @@ package org.blindrelay.gateway;
 
 import org.blindrelay.format.Hash;
 import org.blindrelay.host.TokenBucket;
+import org.blindrelay.reconcile.Briefs;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Read;
 
@@ -14,6 +15,8 @@ final class RequestCost {
   private static final double BURST_OBJECTS = 40_000;
   private static final double BYTES_PER_OBJECT = 16 * 1024;
   private static final double IDS_PER_OBJECT = 32;
+
+  private static final double BRIEF_SPACES_PER_OBJECT = 8;
 
   private RequestCost() {}
 
@@ -33,6 +36,7 @@ final class RequestCost {
     }
     return 1
         + frame.getRead().getAsksCount()
+        + Briefs.spacesIn(read) / BRIEF_SPACES_PER_OBJECT
         + frame.getPut().getItemsCount()
         + frame.getPut().getPartsCount()
         + frame.getRevocations().getEntriesCount()

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Briefs;
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
@@ -27,7 +28,7 @@ final class Reads {
   private static final int MAX_DAMAGED_IDS = 128;
   private static final int MAX_STREAM_BYTES = 8 * 1024 * 1024;
 
-  private record Entry(Replica replica, Ask ask, Responder.Listed listed) {}
+  private record Entry(Replica replica, Ask ask, Responder.Listed listed, Set<Hash> spaces) {}
 
   private final Shard shard;
   private final PublicKey device;
@@ -54,6 +55,7 @@ final class Reads {
     check(
         lease >= 0 && lease <= ReceiptDigests.LEASE_CAP_MILLIS, "the lease is longer than the cap");
     check(read.getNonce().size() <= MAX_NONCE_BYTES, "the nonce is too long");
+    check(Briefs.spacesIn(read) <= Briefs.MAX_SPACES, "a read names too many spaces");
     long leaseWait =
         lease > ReceiptDigests.TOKEN_LEASE_MILLIS ? shard.leases.waitMillis(device) : 0;
     for (Ask ask : asks) {
@@ -65,7 +67,8 @@ final class Reads {
     }
     if (read.getWatch()) {
       Map<Hash, Boolean> watched = new LinkedHashMap<>();
-      entries.forEach(one -> watched.put(Wire.hash(one.ask.getSpace()), !one.ask.getUnwatched()));
+      entries.forEach(
+          one -> one.spaces.forEach(each -> watched.put(each, !one.ask.getUnwatched())));
       shard.watchers.watch(request, device, watched, firstPath(), reply);
     }
     if (lease > 0 && !entries.isEmpty()) {
@@ -99,11 +102,19 @@ final class Reads {
     Hash space = Wire.hash(ask.getSpace());
     Replica replica = shard.replica(space);
     replica.requireVoting(ask.getEpoch());
+    Responder responder = new Responder(replica.verifiedStore, device);
+    if (Briefs.isBrief(ask)) {
+      BriefListing brief =
+          new BriefListing(replica.verifiedStore.store(), responder, ask, replica.slot());
+      entries.add(
+          new Entry(replica, ask, new Responder.Listed(brief.listing, List.of()), brief.readable));
+      brief.shown.forEach(shown::putIfAbsent);
+      return;
+    }
     Responder.Budget budget =
         new Responder.Budget(
             Math.max(0, Math.min(idsLeft, Responder.MAX_LISTED_IDS)), streamBytesLeft);
-    Responder.Listed listed =
-        new Responder(replica.verifiedStore, device).list(ask, replica.slot(), budget);
+    Responder.Listed listed = responder.list(ask, replica.slot(), budget);
     idsLeft -= listed.listing().getWeightsCount();
     Listing.Status status = listed.listing().getStatus();
     if (status == Listing.Status.FOLLOWS || status == Listing.Status.DIVERGED) {
@@ -111,7 +122,7 @@ final class Reads {
       addReceipt(replica, space, ask, listed.listing());
     }
     streamBytesLeft -= listed.listing().getStreamedBytes();
-    entries.add(new Entry(replica, ask, listed));
+    entries.add(new Entry(replica, ask, listed, Set.of(space)));
     shown.putIfAbsent(space, replica.verifiedStore.store().space(space).end().position());
   }
 

@@ -75,6 +75,9 @@ final class Workload {
   }
 
   private void visit(Tablet.Run run) {
+    if (world.scenario.actionGap() % 2 == 0) {
+      run.core.run(() -> run.core.following().setManySpaces(2)); // Half of all runs ask briefly.
+    }
     run.core.run(new SavedClaims(run)::checkSaved);
     new AttachmentClaims(run).checkStatuses();
     if (world.tablets.indexOf(run.tablet()) == TABLET_WITH_SMALL_BUDGET) {

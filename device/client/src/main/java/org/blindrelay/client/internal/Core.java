@@ -377,7 +377,7 @@ public final class Core implements LoopHost {
     return with(
         parts -> {
           boolean upgraded = Upgrades.publishIfDue(parts, space);
-          boolean mended = new LostWork(parts, space).mend();
+          boolean mended = LostWork.mend(parts, space);
           return parts.membership(space).closeDemotions() || upgraded || mended;
         });
   }

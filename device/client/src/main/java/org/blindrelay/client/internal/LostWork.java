@@ -40,6 +40,11 @@ final class LostWork {
     this.access = workspace.verifiedStore.access(space);
   }
 
+  /** As {@link #mend()}, but loads no access records unless the cluster has ever been restored. */
+  static boolean mend(Workspace workspace, Hash space) {
+    return workspace.holds.attestations.isRestored() && new LostWork(workspace, space).mend();
+  }
+
   /** For the overruled ids of a removal that settles this case, and with it the device's others. */
   List<Hash> markFor(OpenCase open) {
     Set<OpenCase> cases = new LinkedHashSet<>(holds.cases(access).of(open.device()));
@@ -72,9 +77,8 @@ final class LostWork {
   }
 
   /** Proves what it can, and as an admin admits it. Returns whether it recorded anything. */
-  boolean mend() {
-    if (!holds.attestations.isRestored()
-        || space.equals(workspace.organization.directory())
+  private boolean mend() {
+    if (space.equals(workspace.organization.directory())
         || workspace.verifiedStore.isAccessDamaged(space)
         || access.rights().removals().stream().allMatch(each -> settledBy(each).isEmpty())) {
       return false;

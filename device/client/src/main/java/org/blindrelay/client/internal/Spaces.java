@@ -216,7 +216,7 @@ public final class Spaces {
       new KeyRepairs(workspace, access).run();
     } else {
       // A former member catches up with nothing, and may alone have the receipts for its grant.
-      new LostWork(workspace, space).mend();
+      LostWork.mend(workspace, space);
     }
     if (role == Role.ADMIN) {
       Recalls.publish(access, workspace.outbox);
