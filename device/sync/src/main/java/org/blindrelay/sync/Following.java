@@ -49,7 +49,7 @@ public final class Following {
     return count >= manySpaces;
   }
 
-  /** Whether the device keeps to its {@link UsualReplicas}. It counts the inbox, as a read does. */
+  /** Whether its spaces are that many. It counts the inbox, as a read does. */
   boolean hasManySpaces() {
     return areMany(current().size() + 1);
   }

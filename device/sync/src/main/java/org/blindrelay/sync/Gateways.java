@@ -24,14 +24,16 @@ final class Gateways {
 
   /**
    * The replicas of its busiest space come first, so that most bytes cross no second link. Of
-   * those, the ones that it has read before can stream from its cursor, and then the more of its
-   * other spaces one holds the better.
+   * those, the ones that it has read before can stream from its cursor, and then come its {@link
+   * UsualReplicas}. Its other spaces do not count: a popular one would draw the fleet to its
+   * replicas.
    */
   static List<Integer> inOrder(SyncHost host) {
     ClusterMap map = host.map();
     Set<Hash> spaces = host.following().spaces();
     SpaceStore busiest = host.verifiedStore().store().space(busiest(host, spaces));
-    List<Integer> order = new ArrayList<>(map.partitionOf(busiest.id()).replicas());
+    List<Integer> order =
+        UsualReplicas.inOrder(map, map.partitionOf(busiest.id()), host.signer().publicKey());
     List<Integer> others = new ArrayList<>();
     for (int node = 0; node < map.nodes().size(); node++) {
       if (!order.contains(node)) {
@@ -40,22 +42,20 @@ final class Gateways {
     }
     order.removeIf(map::isGone);
     others.removeIf(map::isGone);
-    Collections.shuffle(order, host.random());
+
     Collections.shuffle(others, host.random());
-    Map<Integer, Integer> spacesHeld = new HashMap<>();
-    for (Hash space : spaces) {
-      map.partitionOf(space).replicas().forEach(node -> spacesHeld.merge(node, 1, Integer::sum));
-    }
+
     order.sort(
-        Comparator.comparing((Integer node) -> busiest.cursor(map.nodes().get(node).key()) == null)
-            .thenComparing(node -> -spacesHeld.getOrDefault(node, 0)));
+        Comparator.comparing(
+            (Integer node) -> busiest.cursor(map.nodes().get(node).key()) == null));
     order.addAll(others);
     return order;
   }
 
   /**
    * The space with most work to send. With none, the one that last had: a device's shipmates write
-   * where it does. Failing that, the largest.
+   * where it does. Failing that, its inbox, since the largest may be one that the whole fleet
+   * reads.
    */
   private static Hash busiest(SyncHost host, Set<Hash> spaces) {
     Engine engine = host.verifiedStore().store().engine();
@@ -63,16 +63,10 @@ final class Gateways {
     Hash last = row == null ? Hash.ZERO : Hash.fromBytes(row);
     Map<Hash, Long> unsent = new HashMap<>();
     host.outbox().entries().forEach(e -> unsent.merge(e.space(), (long) e.changes(), Long::sum));
-    if (spaces.isEmpty()) {
-      return Notice.inboxOf(host.signer().publicKey());
+    Hash busiest = spaces.contains(last) ? last : Notice.inboxOf(host.signer().publicKey());
+    for (Hash space : spaces) {
+      busiest = unsent.getOrDefault(space, 0L) > unsent.getOrDefault(busiest, 0L) ? space : busiest;
     }
-    Hash busiest =
-        Collections.max(
-            spaces,
-            Comparator.comparing((Hash space) -> unsent.getOrDefault(space, 0L))
-                .thenComparing(last::equals)
-                .thenComparing(
-                    space -> host.verifiedStore().store().space(space).end().position()));
     if (unsent.getOrDefault(busiest, 0L) > 0 && !busiest.equals(last)) {
       engine.write(Batch.recomputable().put(PRIVATE, BUSIEST, busiest.toBytes()));
     }

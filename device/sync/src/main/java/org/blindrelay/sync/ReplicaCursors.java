@@ -17,7 +17,7 @@ final class ReplicaCursors {
   private final List<Pull.Target> targets = new ArrayList<>();
   private final List<@Nullable ReadMark> marks = new ArrayList<>();
   private final int source;
-  private final @Nullable UsualReplicas usual;
+  private final UsualReplicas usual;
 
   ReplicaCursors(Round round, Hash space, @Nullable Topic topic) {
     this(round.host, round.quorums(space), round.gateway, space, topic);
@@ -31,9 +31,9 @@ final class ReplicaCursors {
       marks.add(markOf(target, host.verifiedStore().store()));
     }
     int gateway = quorums.members().indexOf(gatewayNode);
-    usual = host.following().hasManySpaces() ? new UsualReplicas(host, quorums, gatewayNode) : null;
-    int preferred = usual == null ? gateway : usual.source;
-    source = preferred >= 0 && marks.get(preferred) != null ? preferred : furthestRead(host);
+    usual = new UsualReplicas(host, quorums, gatewayNode);
+    int preferred = gateway < 0 || host.following().hasManySpaces() ? usual.source : gateway;
+    source = marks.get(preferred) != null ? preferred : furthestRead();
   }
 
   /**
@@ -61,9 +61,8 @@ final class ReplicaCursors {
     return furthest;
   }
 
-  /** Ties go by the device, so that a space's readers spread over its replicas. */
-  private int furthestRead(SyncHost host) {
-    int best = Math.floorMod(host.signer().publicKey().hashCode(), marks.size());
+  private int furthestRead() {
+    int best = usual.source;
     for (int slot = 0; slot < marks.size(); slot++) {
       best = position(slot) > position(best) ? slot : best;
     }
@@ -89,7 +88,7 @@ final class ReplicaCursors {
   Ask.Builder ask(long epoch) {
     Ask.Builder ask = targets.get(source).ask().setEpoch(epoch).setSource(source);
     marks.forEach(mark -> ask.addPlaces(Pull.place(mark)));
-    return usual == null ? ask : ask.setReserve(usual.reserve);
+    return ask.setReserve(usual.reserve);
   }
 
   /** The device's items that any of the replicas has listed, and so will not list again. */
