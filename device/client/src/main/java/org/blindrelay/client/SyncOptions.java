@@ -9,25 +9,32 @@ import org.jspecify.annotations.Nullable;
  * @param timeout how long to keep trying, from the call; if null, until a minute passes without
  *     progress
  * @param accessOnly whether to download only grants and keys, and no documents
+ * @param leases whether to take the read leases without which no sync is up to date
  */
-public record SyncOptions(@Nullable Duration timeout, boolean accessOnly, SyncListener listener) {
+public record SyncOptions(
+    @Nullable Duration timeout, boolean accessOnly, boolean leases, SyncListener listener) {
   /** A whole sync, which goes on until a minute passes without progress. */
   public static SyncOptions defaults() {
-    return new SyncOptions(null, false, new SyncListener() {});
+    return new SyncOptions(null, false, true, new SyncListener() {});
   }
 
   /** Gives up after this long, whatever the progress. The next sync resumes. */
   public SyncOptions withTimeout(Duration limit) {
-    return new SyncOptions(limit, accessOnly, listener);
+    return new SyncOptions(limit, accessOnly, leases, listener);
   }
 
   /** Whether to download only grants and keys. */
   public SyncOptions withAccessOnly(boolean only) {
-    return new SyncOptions(timeout, only, listener);
+    return new SyncOptions(timeout, only, leases, listener);
+  }
+
+  /** Holds up no writer, and so ends with only a {@link SyncResult#currentAsOf}. */
+  public SyncOptions withoutLeases() {
+    return new SyncOptions(timeout, accessOnly, false, listener);
   }
 
   /** Hears of each item as it is acked or stored. */
   public SyncOptions withListener(SyncListener newListener) {
-    return new SyncOptions(timeout, accessOnly, newListener);
+    return new SyncOptions(timeout, accessOnly, leases, newListener);
   }
 }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a {@link BackgroundSync} stands.
  *
- * @param upToDateAsOf when its latest complete sync ended, or null if none has
+ * @param upToDateAsOf when a sync last ended up to date, or null if none has. A renewal moves only
+ *     {@code currentAsOf}.
  * @param currentAsOf the latest {@link SyncResult#currentAsOf}, or null if no sync has had one
  * @param unackedChanges edits held here, this device's or a shipmate's, that are not yet saved
  * @param unackedAttachments the same for attachments

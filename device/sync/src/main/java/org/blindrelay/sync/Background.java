@@ -62,7 +62,8 @@ public final class Background {
   /**
    * What to show the user.
    *
-   * @param currentAsOf later than {@code asOf} if the link has since been too slow for leases
+   * @param currentAsOf later than {@code asOf} after a renewal, or if the link is too slow for
+   *     leases
    * @param nextAttempt when the wait ends, while it is {@link State#WAITING}
    * @param problems why the latest sync failed, until one completes
    */
@@ -93,7 +94,7 @@ public final class Background {
   /** A {@link LiveSync}, wherever it runs. */
   public interface Connection {
     /** Starts a whole sync, and tells the ending how it went. */
-    void sync(Ending ending);
+    void sync(boolean leases, Ending ending);
 
     /** See {@link LiveSync#syncPartly}. {@code done} may be called on any thread. */
     void syncPartly(boolean confirmPushes, Consumer<Boolean> done);
@@ -227,7 +228,10 @@ public final class Background {
     } else if (!host.isOnline() || !over.connection.isOpen()) {
       start();
     } else if (again || accessChanged || untilRenewal == 0) {
-      sync(over, again || unsent ? State.SYNCING : State.RENEWING);
+      // A renewal proves nothing new, so it holds up no writer. A slow link tries again to prove
+      // it.
+      boolean leases = again || accessChanged || !status.problems.isEmpty();
+      sync(over, again || unsent ? State.SYNCING : State.RENEWING, leases);
     } else {
       syncPartly(over, unsent ? State.SYNCING : State.RENEWING, now >= confirmAt);
     }
@@ -249,9 +253,9 @@ public final class Background {
     } else if (session == null || !session.connection.isOpen()) {
       hangUp();
       session = new Session();
-      sync(session, State.SYNCING);
+      sync(session, State.SYNCING, true);
     } else if (status.state == State.UP_TO_DATE) {
-      sync(session, State.RENEWING);
+      sync(session, State.RENEWING, true);
     } else {
       again = true;
     }
@@ -280,12 +284,12 @@ public final class Background {
                 }));
   }
 
-  private void sync(Session over, State state) {
+  private void sync(Session over, State state, boolean leases) {
     begin(state);
     again = false;
     confirmAt = Long.MAX_VALUE;
     over.connection.sync(
-        (asOf, current, problems) -> over.decide(() -> ended(asOf, current, problems)));
+        leases, (asOf, current, problems) -> over.decide(() -> ended(asOf, current, problems)));
   }
 
   private void ended(@Nullable Instant asOf, @Nullable Instant currentAsOf, List<String> problems) {

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Invariant;
-import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.sync.Outbox.Entry;
@@ -81,7 +80,10 @@ public final class ClusterSync {
   private final Deadline deadline;
   private final Set<String> troubles = new LinkedHashSet<>();
   private @Nullable PartialPass partialPass;
+
+  /** Without leases, this is when the last round began. */
   private @Nullable Moment completed;
+
   private @Nullable Instant currentAsOf;
   private long troubledAt;
   private long progressWhenTroubled = -1;
@@ -279,8 +281,7 @@ public final class ClusterSync {
 
   private void startPass() {
     enter(Stage.PASSES);
-    Topic topic = options.accessOnly() ? Topic.ACCESS : null;
-    new Pass(rounds, findings, topic, staysOnline, new PassEvents()).start();
+    new Pass(rounds, findings, options, staysOnline, new PassEvents()).start();
   }
 
   private final class PassEvents implements Pass.Events {
@@ -291,7 +292,7 @@ public final class ClusterSync {
     public void completing() {
       Invariant.hold(stage == Stage.PASSES, "only a pass completes a sync");
       Invariant.hold(tally.isDurable(), "a sync completes with all that it stored fsynced");
-      completed = environment.lastReading.get();
+      completed = options.leases() ? environment.lastReading.get() : new Moment(began, 0);
     }
 
     @Override
@@ -475,7 +476,7 @@ public final class ClusterSync {
     tally.makeDurable();
     done.accept(
         new SyncOutcome(
-            completed,
+            options.leases() ? completed : null,
             completed == null ? currentAsOf : completed.time,
             new Moved(
                 tally.changesSent,

@@ -40,7 +40,7 @@ final class Download {
   private final SignedRead read;
   private final Map<Hash, SpaceDownload> spaces = new LinkedHashMap<>();
   private final Deque<SpaceDownload> ready = new ArrayDeque<>();
-  private final boolean leases;
+
   private int running;
   private int streaming;
   private int unfinished;
@@ -58,7 +58,7 @@ final class Download {
     this.topic = topic;
     this.events = events;
     this.quorumOnly = options.getQuorumOnly();
-    this.leases = options.getLeaseMs() > 0;
+
     this.read = new SignedRead(round, options.setWithReceipts(true), this::streamed);
     this.brief = new BriefRead(round, ids, this::topicOf, quorumOnly);
     add(brief.others());
@@ -79,11 +79,6 @@ final class Download {
 
   ByteString nonce() {
     return read.nonce();
-  }
-
-  /** A round that takes leases uploads nothing, so every ack came before it asked. */
-  boolean followsAllAcks() {
-    return leases;
   }
 
   /** Those that it reads one by one. */

@@ -34,6 +34,7 @@ final class Gateways {
     SpaceStore busiest = host.verifiedStore().store().space(busiest(host, spaces));
     List<Integer> order =
         UsualReplicas.inOrder(map, map.partitionOf(busiest.id()), host.signer().publicKey());
+    int reserve = order.get(2);
     List<Integer> others = new ArrayList<>();
     for (int node = 0; node < map.nodes().size(); node++) {
       if (!order.contains(node)) {
@@ -43,11 +44,12 @@ final class Gateways {
     order.removeIf(map::isGone);
     others.removeIf(map::isGone);
 
+    Collections.shuffle(order, host.random());
     Collections.shuffle(others, host.random());
 
     order.sort(
-        Comparator.comparing(
-            (Integer node) -> busiest.cursor(map.nodes().get(node).key()) == null));
+        Comparator.comparing((Integer node) -> busiest.cursor(map.nodes().get(node).key()) == null)
+            .thenComparing(node -> node == reserve));
     order.addAll(others);
     return order;
   }

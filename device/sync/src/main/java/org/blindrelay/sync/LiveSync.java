@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * A device that stays online. It runs its syncs one at a time over one connection, keeps a {@link
  * Standby}, and stores what the replicas push over either. While that keeps it current, an edit or
  * a push without its item takes only a {@link PartialPass}. Anything else starts a whole sync, and
- * so does a new connection or a while without one. Only a whole sync ever says "up to date".
+ * so does a new connection or a while without one. Only a whole sync that was asked for takes
+ * leases, and says "up to date".
  *
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
  */
@@ -203,7 +204,9 @@ public final class LiveSync {
     Request request = requests.poll();
     runningUnasked = request == null;
     run(
-        request != null ? request : new Request(SyncRequest.defaults(), result -> {}),
+        request != null
+            ? request
+            : new Request(SyncRequest.defaults().withoutLeases(), result -> {}),
         request == null
             && mayBePartial()
             && toRead.stream().allMatch(host.following()::wantsDocuments));

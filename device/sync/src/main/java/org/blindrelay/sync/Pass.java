@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A round with nothing to upload takes read leases. The sync completes only if that round's
  * signed answers named nothing that is not now on disk, and the leases still stand after the fsync.
  * A round gives its leases up as soon as it has more than a little to fetch, so no bulk transfer
- * holds one, and no round both holds leases and waits for receipts.
+ * holds one, and no round both holds leases and waits for receipts. A sync that wants no leases
+ * goes the same way, and is current as of the start of its last round.
  */
 final class Pass implements Download.Events {
   /** How much a round may fetch and still be the last. A fast link moves it within a lease. */
@@ -62,15 +63,19 @@ final class Pass implements Download.Events {
   private final Upload upload;
   private final ClusterAttachments attachments;
   private final RevocationRound revocations;
+  private final boolean onlyReads;
   private final int leaseMillis;
   private LongSupplier sinceSent = () -> Long.MAX_VALUE;
   private long fetchedBytes;
-  private boolean leased;
+
+  /** Whether it can still be the last round. Until it cannot, it keeps any leases. */
+  private boolean mayBeLast;
+
   private boolean leftBacklog;
   private int jobsLeft = 4;
 
-  /** Begins the next round. {@code topic} limits what is read. {@code watch} asks for pushes. */
-  Pass(Rounds rounds, Findings findings, @Nullable Topic topic, boolean watch, Events events) {
+  /** Begins the next round. {@code watch} asks the replicas to push what comes later. */
+  Pass(Rounds rounds, Findings findings, SyncRequest request, boolean watch, Events events) {
     this.rounds = rounds;
     this.round = rounds.next();
     this.host = round.host;
@@ -82,10 +87,11 @@ final class Pass implements Download.Events {
     this.damage = findings.damageIn(spaces);
     damage.addAll(findings.sheets.due());
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
-    this.topic = topic;
+    this.topic = request.accessOnly() ? Topic.ACCESS : null;
     this.pending = acks.pending(false);
-    boolean mayBeLast = pending.isEmpty() && damage.isEmpty();
-    leaseMillis = mayBeLast ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
+    onlyReads = pending.isEmpty() && damage.isEmpty();
+    leaseMillis =
+        onlyReads && request.leases() ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
     Read.Builder options = Read.newBuilder().setLeaseMs(leaseMillis).setWatch(watch);
     download =
         new Download(round, intake, spaces, topic, options.setQuorumOnly(!findings.asksAll), this);
@@ -104,7 +110,7 @@ final class Pass implements Download.Events {
   }
 
   void start() {
-    leased = leaseMillis > 0;
+    mayBeLast = onlyReads;
     sinceSent = round.leaseTimer();
     round.onEnd(this::release);
     revocations.start();
@@ -125,15 +131,15 @@ final class Pass implements Download.Events {
   }
 
   private void release() {
-    if (leased) {
-      leased = false;
+    if (mayBeLast && leaseMillis > 0) {
       round.tell(Frame.newBuilder().setRelease(Release.newBuilder().setNonce(download.nonce())));
     }
+    mayBeLast = false;
   }
 
   @Override
   public void done() {
-    revocations.afterDownload(leaseMillis > 0 ? download : null, this::jobDone);
+    revocations.afterDownload(onlyReads ? download : null, this::jobDone);
     fetchAttachments();
   }
 
@@ -167,7 +173,7 @@ final class Pass implements Download.Events {
     download.spaces().forEach(each -> findings.rescue.queue(each.space(), each.copies()));
     boolean accounted = true;
     for (SpaceDownload each : download.spaces()) {
-      accounted &= acks.refused.containsKey(each.space()) || each.accountForAll(pending);
+      accounted &= acks.refused.containsKey(each.space()) || each.accountForAll(pending, onlyReads);
     }
     download.spaces().forEach(this::settleWhatWasHeld);
     download.spaces().forEach(this::noteIfReadInFull);
@@ -187,14 +193,14 @@ final class Pass implements Download.Events {
             && spaces.containsAll(followed())
             && acks.pending(false).isEmpty();
     boolean complete = download.isComplete() && attachments.isComplete() && !leftBacklog;
-    if (settled && complete && leaseMillis > 0 && !accounted) {
+    if (settled && complete && onlyReads && !accounted) {
       acks.doubtConfirmed();
       events.unfinished(round);
-    } else if (leased && settled && complete && findings.damageIn(spaces).isEmpty()) {
+    } else if (mayBeLast && settled && complete && findings.damageIn(spaces).isEmpty()) {
       acks.retireConfirmed(topic == null);
       tryToComplete();
     } else {
-      if (!leased && leaseMillis > 0 && settled && complete) {
+      if (!mayBeLast && onlyReads && settled && complete) {
         rounds.pacing.fetchedTooMuch();
       }
       release();
@@ -215,7 +221,7 @@ final class Pass implements Download.Events {
   private void settleWhatWasHeld(SpaceDownload read) {
     Hash space = read.space();
     long held = findings.firstLengths.computeIfAbsent(space, unused -> read.lengthWhenAsked());
-    if (!acks.refused.containsKey(space) && read.vouch(leased)) {
+    if (!acks.refused.containsKey(space) && read.vouch(mayBeLast)) {
       confirm(space, held);
     }
   }
@@ -295,7 +301,7 @@ final class Pass implements Download.Events {
       return;
     }
     round.tally.makeDurable();
-    boolean inTime = Pacing.stands(leaseMillis, sinceSent.getAsLong());
+    boolean inTime = leaseMillis == 0 || Pacing.stands(leaseMillis, sinceSent.getAsLong());
     if (inTime && problems.isEmpty()) {
       events.completing();
     }

@@ -170,8 +170,9 @@ final class SpaceDownload implements SignedRead.Question {
    * quorum. Any other goes back to the outbox, where only receipts can clear it.
    *
    * @param offered what the same round has offered
+   * @param followsAllAcks whether the round uploads nothing, so that every ack came before it asked
    */
-  boolean accountForAll(List<Outbox.Entry> offered) {
+  boolean accountForAll(List<Outbox.Entry> offered, boolean followsAllAcks) {
     if (!quorumEnded(Outcome.COMPLETE)) {
       return true;
     }
@@ -187,7 +188,7 @@ final class SpaceDownload implements SignedRead.Question {
     List<Hash> unlisted = unlisted(listed, lengthWhenAsked).collect(toList());
     intake.acks.unlistedWithoutParts(space, removeThoseWithoutParts(unlisted));
     intake.acks.unlisted(space, unlisted, offered);
-    if (download.followsAllAcks()) {
+    if (followsAllAcks) {
       intake.acks.unlistedAfterAcks(space, unlisted);
     }
     return unlisted.isEmpty();

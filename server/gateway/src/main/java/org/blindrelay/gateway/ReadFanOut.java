@@ -4,6 +4,7 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -70,6 +71,14 @@ final class ReadFanOut {
               || position(ask.getSource()) - NEGLECTED_ENTRIES > position(slot));
     }
 
+    /**
+     * Whether a replica whose short log the device has never read takes the second's place. Asked
+     * as well, a slower one would answer too late in every sync.
+     */
+    boolean standsIn(int third, int second) {
+      return isNeglected(third) && position(third) == 0 && position(second) > 0;
+    }
+
     boolean isStale(int slot) {
       int fresher = 0;
       for (int other = 0; other < members.size(); other++) {
@@ -116,6 +125,10 @@ final class ReadFanOut {
       boolean few = read().getQuorumOnly() && slots.size() == ClusterMap.REPLICAS;
       if (few) {
         slots.sort(preference(question, used, spared));
+        if (question.standsIn(slots.get(2), slots.get(1))
+            && !spared.test(question.members.get(slots.get(2)))) {
+          Collections.swap(slots, 1, 2);
+        }
         slots
             .subList(question.needed, slots.size())
             .removeIf(

@@ -107,7 +107,7 @@ final class BackgroundRun implements Background.Host {
     }
 
     @Override
-    public void sync(Background.Ending ending) {
+    public void sync(boolean leases, Background.Ending ending) {
       interrupt = () -> ending.ended(null, null, WRITE_FAILED);
       if (!isOpen()) {
         interrupt.run();
@@ -115,7 +115,7 @@ final class BackgroundRun implements Background.Host {
       }
       Uplink.sync(
           run,
-          SyncOptions.defaults(),
+          leases ? SyncOptions.defaults() : SyncOptions.defaults().withoutLeases(),
           result -> {
             interrupt = () -> {};
             ending.ended(result.asOf(), result.currentAsOf(), result.problems());

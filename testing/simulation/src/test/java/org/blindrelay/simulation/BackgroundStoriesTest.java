@@ -116,7 +116,20 @@ class BackgroundStoriesTest {
       quay.edit(quay.anna, space, 1);
       quay.scheduler.sleep(SECOND);
     }
-    assertThat(reads).hasSize(2).allMatch(read -> read.getLeaseMs() > 0);
+    assertThat(reads).hasSize(2).allMatch(Read::getWatch); // Only a whole sync's read watches.
+  }
+
+  @Test
+  void aRenewalTakesNoLeaseAndSoIsOnlyCurrent() {
+    Background.Status before = anna.status();
+    List<Read> reads = annasReads();
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(30 * SECOND);
+    assertThat(reads).anyMatch(Read::getWatch).allMatch(read -> read.getLeaseMs() == 0);
+    assertThat(anna.status().asOf()).isEqualTo(before.asOf());
+    assertThat(anna.status().currentAsOf()).isAfter(before.currentAsOf());
+    assertThat(anna.status().problems()).isEmpty();
   }
 
   /** From now on. The standby's have no nonce, and are left out. */
@@ -136,7 +149,7 @@ class BackgroundStoriesTest {
     Server only = serverThatPushesToAnna();
     quay.loses =
         (from, frame) ->
-            (frame.hasPut() || frame.hasObjects())
+            ((frame.hasPut() && !frame.getPut().getQuery()) || frame.hasObjects())
                 && quay.world.tabletOf(from.other().program()) == null
                 && quay.world.tabletOf(from.program()) == null
                 && !from.other().program().equals(only.program());

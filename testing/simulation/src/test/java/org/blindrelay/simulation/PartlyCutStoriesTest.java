@@ -22,7 +22,8 @@ class PartlyCutStoriesTest {
   @Test
   void oneThatCannotAckAndCannotReachOneOfTheOthers() {
     quay.world.tablets.forEach(quay::upToDate);
-    quay.world.servers.get(0).disk().fullUntil(Long.MAX_VALUE);
+    // A device avoids one of the three, and node 0 is the one that Anna's key picks.
+    quay.world.servers.get(1).disk().fullUntil(Long.MAX_VALUE);
     Set<String> cut = Set.of(Server.host(0), Server.host(1));
     quay.loses =
         (from, frame) -> {
@@ -39,7 +40,7 @@ class PartlyCutStoriesTest {
       quay.upToDate(quay.anna);
     }
 
-    assertThat(dialled).contains(Server.host(0));
+    assertThat(dialled).contains(Server.host(1));
   }
 
   @Test

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -127,8 +126,7 @@ public final class Scheduler implements BackgroundSync {
     if (closed || !online) {
       return closed ? Phase.CLOSED : Phase.OFFLINE;
     }
-    boolean proved = Objects.equals(status.asOf(), status.currentAsOf());
-    Phase settled = proved ? Phase.UP_TO_DATE : Phase.SLOW_LINK;
+    Phase settled = status.problems().isEmpty() ? Phase.UP_TO_DATE : Phase.SLOW_LINK;
     return switch (status.state()) {
       case OFFLINE, SYNCING -> Phase.SYNCING;
       case UP_TO_DATE, RENEWING -> nothingToDo ? settled : Phase.SYNCING;
@@ -248,14 +246,16 @@ public final class Scheduler implements BackgroundSync {
     }
 
     @Override
-    public void sync(Background.Ending ending) {
-      waiter.execute(() -> await(ending));
+    public void sync(boolean leases, Background.Ending ending) {
+      SyncOptions options =
+          leases ? SyncOptions.defaults() : SyncOptions.defaults().withoutLeases();
+      waiter.execute(() -> await(options, ending));
     }
 
-    private void await(Background.Ending ending) {
+    private void await(SyncOptions options, Background.Ending ending) {
       try {
         int coverage = core.following().coverage().version();
-        SyncResult result = sync.apply(link, SyncOptions.defaults());
+        SyncResult result = sync.apply(link, options);
         if (result.currentAsOf() != null) {
           leftOut = result.leftOut();
           syncedCoverage = coverage;

@@ -17,7 +17,8 @@ public final class SyncTypes {
   private SyncTypes() {}
 
   public static SyncRequest request(SyncOptions options) {
-    return new SyncRequest(options.timeout(), options.accessOnly(), options.listener());
+    return new SyncRequest(
+        options.timeout(), options.accessOnly(), options.leases(), options.listener());
   }
 
   /** The same, for a sync that runs under that lock. */

@@ -1,0 +1,191 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.Quay.sends;
+import static org.blindrelay.simulation.machine.Disk.Rot.FAILS_CHECKSUM;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.client.SyncResult;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Briefs;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.Ask;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Read;
+import org.junit.jupiter.api.Test;
+
+/** Anna is in 70 spaces, and her syncs cost what is new in them. Ben writes in the first. */
+class ManySpacesStoriesTest {
+  private static final int SPACES = 70;
+
+  private final Quay quay =
+      new Quay(1, new Scenario(Scenario.Host.FORGETFUL, 4, 3, 2, 3, 0, 0, 0), 20 * MILLI);
+  private final Hash busy = quay.found(quay.anna, quay.ben);
+  private final List<Frame> sent = new ArrayList<>();
+
+  ManySpacesStoriesTest() {
+    while (quay.world.spaces.size() < SPACES) {
+      quay.found(quay.anna);
+    }
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.upToDate(quay.anna);
+    quay.loses = (from, frame) -> sends(quay.anna, from) && !sent.add(frame);
+  }
+
+  @Test
+  void anIdleSyncAsksInFullOnlyAboutTheInbox() {
+    SyncResult idle = sync();
+
+    assertThat(askedInFull()).hasSize(1);
+    assertThat(idle.bytesSent() + idle.bytesReceived()).isLessThan(1500 + 12 * SPACES);
+  }
+
+  @Test
+  void onlyASpaceWithNewsIsReadAndItIsThenLevelAgain() {
+    bensEdit();
+
+    assertThat(sync().changesReceived()).isEqualTo(1);
+    assertThat(askedInFull()).hasSize(2).contains(busy);
+    sync();
+    assertThat(askedInFull()).hasSize(1);
+  }
+
+  @Test
+  void anUploadPrefetchesOnlyWhatHasChanged() {
+    bensEdit();
+    quay.edit(quay.anna, quay.world.spaces.get(1), 1);
+
+    assertThat(sync().changesReceived()).isEqualTo(1);
+    assertThat(sent.stream().filter(Frame::hasList).map(one -> Wire.hash(one.getList().getSpace())))
+        .containsOnly(busy, quay.world.spaces.get(1));
+  }
+
+  @Test
+  void anAckWaitsForTheLeaseOnASpaceThatWasUnchanged() {
+    quay.loses = (from, frame) -> frame.hasRelease() && sends(quay.anna, from);
+    quay.upToDate(quay.anna);
+    long start = quay.scheduler.now();
+    bensEdit();
+
+    assertThat(quay.scheduler.now() - start).isGreaterThan(500 * MILLI);
+  }
+
+  @Test
+  void aLogThatWasRolledBackAndHasGrownToItsOldLengthIsNotUnchanged() {
+    Runnable restore = quay.backUp();
+    quay.edit(quay.anna, busy, 1);
+    sync();
+    sync();
+    restore.run();
+    bensEdit();
+
+    SyncResult result = sync();
+    assertThat(result.changesReceived()).isEqualTo(1);
+    assertThat(result.losses()).hasSize(1);
+  }
+
+  @Test
+  void norIsOneWithAnItemThatTheReplicasCannotRead() {
+    bensEdit();
+    sync();
+    quay.scheduler.sleep(5 * SECOND);
+    List<Item> items = Quay.inOrder(quay.anna, busy);
+    var body = Wire.bytes(items.get(items.size() - 1).encoded());
+    quay.world.servers.forEach(server -> server.disk().rot(body, FAILS_CHECKSUM));
+    quay.world.servers.forEach(server -> server.kill(quay.scheduler.now() + SECOND));
+    quay.awaitVoting();
+    assertThat(quay.sync(quay.admin).upToDate()).isFalse(); // The replicas now know.
+
+    assertThat(sync().warnings()).anyMatch(warning -> warning.contains("cannot read"));
+    quay.upToDate(quay.admin);
+  }
+
+  @Test
+  void aReplicaThatIsDownCostsOneReadInFullOfWhatTheThirdHasNotListed() {
+    bensEdit();
+    sync();
+    for (Server server : quay.world.servers) {
+      server.kill(quay.scheduler.now() + 15 * SECOND);
+      sync();
+      sync();
+      assertThat(askedInFull()).hasSize(1);
+      quay.scheduler.sleep(15 * SECOND);
+      quay.awaitVoting();
+    }
+  }
+
+  /** As a release before 0.4.0 does, they skip the fields that they do not know. */
+  @Test
+  void replicasThatRefuseBriefAsksAreAskedInFull() {
+    bensEdit();
+    quay.world.network.tap(
+        (from, frame) -> {
+          Read.Builder old = frame.getRead().toBuilder().clearAsks();
+          for (Ask ask : frame.getRead().getAsksList()) {
+            old.addAsks(ask.toBuilder().clearPrefixes().clearEnds().clearReserve());
+          }
+          return List.of(frame.hasRead() ? frame.toBuilder().setRead(old).build() : frame);
+        });
+
+    assertThat(sync().changesReceived()).isEqualTo(1);
+    assertThat(askedInFull()).containsAll(quay.world.spaces);
+  }
+
+  @Test
+  void aSubscriberIsPushedWhatReachesAnUnchangedSpaceAndItsStandbyAsksBriefly() {
+    Uplink.subscribe(quay.anna.run());
+    sync();
+    quay.scheduler.sleep(SECOND);
+    assertThat(sent).anyMatch(frame -> frame.getRead().hasStandbyFor());
+    assertThat(askedInFull()).doesNotContain(busy);
+    sent.clear();
+    bensEdit();
+    quay.scheduler.sleep(100 * MILLI);
+
+    assertThat(Quay.inOrder(quay.anna, busy)).hasSameSizeAs(Quay.inOrder(quay.ben, busy));
+    assertThat(sent).noneMatch(Frame::hasRead);
+  }
+
+  @Test
+  void anUnfollowedSpaceCostsNoMoreAndItsLossIsStillNoticed() {
+    Runnable restore = quay.backUp();
+    bensEdit();
+    sync();
+    SyncResult followed = sync();
+    core(quay.anna).run(() -> core(quay.anna).keyring().setFollowed(busy, false));
+
+    for (int i = 0; i < 2; i++) {
+      assertThat(sync().bytesSent()).isLessThanOrEqualTo(followed.bytesSent());
+      assertThat(sent).noneMatch(Frame::hasPut);
+    }
+    bensEdit();
+    assertThat(sync().changesReceived()).isZero();
+    assertThat(sent).noneMatch(Frame::hasPut);
+    restore.run();
+    assertThat(sync().changesSent()).isEqualTo(1);
+  }
+
+  private void bensEdit() {
+    quay.edit(quay.ben, busy, 1);
+    quay.upToDate(quay.ben);
+  }
+
+  private SyncResult sync() {
+    sent.clear();
+    return quay.upToDate(quay.anna);
+  }
+
+  private List<Hash> askedInFull() {
+    return sent.stream()
+        .flatMap(frame -> frame.getRead().getAsksList().stream())
+        .filter(ask -> !Briefs.isBrief(ask))
+        .map(Ask::getSpace)
+        .map(Wire::hash)
+        .toList();
+  }
+}
