@@ -24,6 +24,8 @@ class QuotaStoriesTest {
 
   @Test
   void aCarrierAtItsOwnQuotaSavesAShipmatesPhotoAtOnceAndTheAuthorPays() {
+    // A part that a replica copies from a peer before its Put arrives is charged to nobody there.
+    quay.loses = (from, frame) -> frame.hasReplica() && frame.hasObjects();
     int photo = QUOTA * 9 / 10;
     quay.attach(quay.anna, space, photo);
     quay.upToDate(quay.anna);
