@@ -1,10 +1,15 @@
 package org.blindrelay.client;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.blindrelay.client.coverage.Attachments;
 import org.blindrelay.client.documents.SnapshotWorker;
 import org.blindrelay.client.internal.Core;
@@ -21,7 +26,13 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
       SyncOptions options, Function<SyncOptions, SyncResult> clusterSync, BooleanSupplier hasTime) {
     TimeLimit limit = new TimeLimit(options.timeout());
     Coverage coverage = core.following().coverage();
+    Set<Hash> wantedBefore =
+        core.transact(() -> wanted().map(AttachmentIndex.Row::id).collect(toSet()));
+    int meterings = core.transact(coverage::meterings);
     SyncResult result = snapshotWorker.sync(limit.cut(options), clusterSync);
+    // A later sync may have begun to fetch another. That was not left out, if the link was free.
+    Predicate<Hash> wasLeft =
+        id -> wantedBefore.contains(id) || coverage.wasMeteredSince(meterings);
     List<String> warnings = core.with(parts -> parts.erasure().obeyRemovals());
     Attachments attachments = new Attachments(core, syncers, limit);
     if (result.currentAsOf() != null && !options.accessOnly()) {
@@ -30,10 +41,16 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
     core.run(() -> core.outbox().cache().trim());
     warnings.forEach(options.listener()::warning);
     return result.with(
-        warnings, attachments.bytesReceived(), core.transact(() -> leftOut(coverage, options)));
+        warnings,
+        attachments.bytesReceived(),
+        core.transact(() -> leftOut(coverage, options, wasLeft)));
   }
 
-  private List<String> leftOut(Coverage coverage, SyncOptions options) {
+  private Stream<AttachmentIndex.Row> wanted() {
+    return core.outbox().attachments().rows(AttachmentIndex.State.WANTED).stream();
+  }
+
+  private List<String> leftOut(Coverage coverage, SyncOptions options, Predicate<Hash> wasLeft) {
     if (options.accessOnly()) {
       return List.of("all documents");
     }
@@ -46,8 +63,7 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
     }
     AttachmentIndex index = core.outbox().attachments();
     if (!coverage.bareAfter(null, 1).isEmpty()
-        || index.rows(AttachmentIndex.State.WANTED).stream()
-            .anyMatch(row -> coverage.isFollowed(row.space()))) {
+        || wanted().anyMatch(row -> coverage.isFollowed(row.space()) && wasLeft.test(row.id()))) {
       leftOut.add("some attachments");
     }
     if (index.hasAny(AttachmentIndex.State.LEFT)) {

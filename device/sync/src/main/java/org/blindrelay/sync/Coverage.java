@@ -47,6 +47,7 @@ public final class Coverage {
   private final Engine engine;
   private volatile int version;
   private boolean metered;
+  private int meterings;
 
   public Coverage(Engine engine) {
     this.engine = engine;
@@ -68,7 +69,17 @@ public final class Coverage {
   }
 
   public void setMetered(boolean now) {
+    meterings += now == metered ? 0 : 1;
     metered = now;
+  }
+
+  /** Rises whenever the link becomes metered, or ceases to be. */
+  public int meterings() {
+    return meterings;
+  }
+
+  public boolean wasMeteredSince(int earlierMeterings) {
+    return metered || meterings != earlierMeterings;
   }
 
   public boolean isFollowed(Hash space) {

@@ -85,6 +85,10 @@ final class Storm {
       }
       devices.join();
     }
+    // Only now can a desk have all that this worker's devices have saved.
+    Tasks.allAtOnce(
+        live.stream().filter(tablet -> tablet.role() == Fleet.Role.DESK).toList(),
+        desk -> Tablets.guard(desk, violations, () -> desk.sync(Purpose.LIVE, Clock.now())));
   }
 
   String status() {
@@ -140,7 +144,7 @@ final class Storm {
     if (isInBackground(tablet)) {
       long end = zero + Workload.nanos(settings.windowSeconds());
       Clock.sleepUntil(end);
-      if (tablet.role() != Fleet.Role.FOLLOWER) { // One claim of "up to date" has it all checked.
+      if (edits(tablet)) { // One claim of "up to date" has it all checked.
         tablet.sync(Purpose.LIVE, end);
       }
     }
