@@ -37,9 +37,15 @@ public final class LiveSync {
 
   /**
    * How long a pushed bundle of several changes waits for others to share its fsync. It has waited
-   * at its author already, often for weeks. A single change is someone typing, and never waits.
+   * at its author already, often for weeks. A single change is someone typing, and waits only for a
+   * busy disk.
    */
   private static final int BACKLOG_COMMIT_MILLIS = 500;
+
+  /**
+   * After an fsync for pushes, the next waits this many times as long, so that edits get the disk.
+   */
+  private static final int DISK_REST_FACTOR = 9;
 
   /** A gateway says nothing until it has a whole frame, and a longer one may take its time. */
   private static final int MAX_DOUBTED_BYTES = 16 << 10;
@@ -81,7 +87,9 @@ public final class LiveSync {
   private @Nullable ClusterSync running;
   private @Nullable PriorityUpload priorityUpload;
   private Loop.@Nullable Timer next;
-  private Loop.@Nullable Timer backlogCommit;
+  private Loop.Timer commit = () -> {};
+  private long commitAt = Long.MAX_VALUE;
+  private long diskRestsUntil = Long.MIN_VALUE;
   private long startedAt;
   private long changesSynced;
   private boolean runningUnasked;
@@ -175,20 +183,18 @@ public final class LiveSync {
 
   /** Tells the listeners of what has been stored so far. */
   public void report() {
-    cancelBacklogCommit();
+    cancelCommit();
     arrivals.report();
   }
 
-  private void cancelBacklogCommit() {
-    if (backlogCommit != null) {
-      backlogCommit.cancel();
-      backlogCommit = null;
-    }
+  private void cancelCommit() {
+    commit.cancel();
+    commitAt = Long.MAX_VALUE;
   }
 
   /** Disconnects, without touching the store. */
   public void stop() {
-    cancelBacklogCommit();
+    cancelCommit();
     if (running != null) {
       running.abandon();
     }
@@ -436,11 +442,27 @@ public final class LiveSync {
     }
     verifiedStore.add(verified, host.outbox().attachments().adding(item, false, new Batch()));
     pushed.stored(item);
-    if (item.changeCount() == 1) {
-      environment.loop().execute(pushed::makeDurable); // Pushes that have arrived share an fsync.
-    } else if (backlogCommit == null) {
-      backlogCommit = environment.loop().after(BACKLOG_COMMIT_MILLIS, this::report);
-    }
+    commitPushes(
+        item.changeCount() == 1
+            ? diskRestsUntil
+            : environment.loop().nowMillis() + BACKLOG_COMMIT_MILLIS);
     return true;
+  }
+
+  /** Pushes that have arrived by then share an fsync. */
+  private void commitPushes(long at) {
+    if (at < commitAt) {
+      cancelCommit();
+      commitAt = at;
+      long now = environment.loop().nowMillis();
+      commit = environment.loop().after(at > now ? at - now : 0, this::commitPushes);
+    }
+  }
+
+  private void commitPushes() {
+    long began = environment.loop().nowMillis();
+    report();
+    long now = environment.loop().nowMillis();
+    diskRestsUntil = now + Math.min(DISK_REST_FACTOR * (now - began), BACKLOG_COMMIT_MILLIS);
   }
 }
