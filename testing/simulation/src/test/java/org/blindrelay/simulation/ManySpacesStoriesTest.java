@@ -76,6 +76,37 @@ class ManySpacesStoriesTest {
   }
 
   @Test
+  void oneReplicaThatHasMissedAnEditDoesNotMakeItsSpaceUnchanged() {
+    for (int node : quay.world.map.partitionOf(busy).replicas()) {
+      Server deaf = quay.world.servers.get(node);
+      quay.loses =
+          (from, frame) ->
+              from.other().program().equals(deaf.program())
+                  && (frame.hasObjects()
+                      || frame.getPut().getItemsCount() > 0
+                      || (frame.getHello().hasDeviceCredential() && sends(quay.ben, from)));
+      bensEdit();
+      assertThat(sync().changesReceived()).isEqualTo(1);
+      quay.loses = (from, frame) -> false;
+      quay.scheduler.sleep(10 * SECOND);
+      sync();
+    }
+  }
+
+  @Test
+  void aPushThatTheHostHasSinceLostIsUploadedAgain() {
+    Runnable restore = quay.backUp();
+    Uplink online = Uplink.subscribe(quay.anna.run());
+    sync();
+    bensEdit();
+    quay.scheduler.sleep(100 * MILLI);
+    online.close();
+    restore.run();
+
+    assertThat(sync().changesSent()).isEqualTo(1);
+  }
+
+  @Test
   void aLogThatWasRolledBackAndHasGrownToItsOldLengthIsNotUnchanged() {
     Runnable restore = quay.backUp();
     quay.edit(quay.anna, busy, 1);
