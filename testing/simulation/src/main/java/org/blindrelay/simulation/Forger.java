@@ -66,7 +66,8 @@ final class Forger {
 
   /** {@code space} is the listing's, if that is known. */
   Listing listing(Listing truth, @Nullable Hash space) {
-    Listing.Builder lie = truth.toBuilder().clearChanged(); switch (dice.between(0, 5)) {
+    Listing.Builder lie = truth.toBuilder().clearChanged();
+    switch (dice.between(0, 5)) {
       case 0, 1 -> {
         List<Integer> streamed = new ArrayList<>(truth.getStreamedList());
         Collections.shuffle(streamed, dice.random);

@@ -324,7 +324,9 @@ final class Tablet implements AutoCloseable {
 
   /** Notes the last steps of one sync. */
   private final class Watcher extends LossNotes {
-    private final SyncListener notes = subscribed ? new SyncListener() {} : new Notes();
+    /** Also for a subscriber, since a sync opens a link of its own while that has none. */
+    private final SyncListener notes = new Notes();
+
     long lastAck;
     long lastStore;
     long textAcked;
@@ -341,12 +343,14 @@ final class Tablet implements AutoCloseable {
 
     @Override
     public void stored(Item item) {
+      notes.stored(item);
       lastStore = Clock.now();
       textStored = item instanceof Bundle ? lastStore : textStored;
     }
 
     @Override
     public void downloaded(AttachmentHeader attachment) {
+      notes.downloaded(attachment);
       lastStore = Clock.now();
     }
   }
