@@ -96,11 +96,11 @@ class ManySpacesStoriesTest {
   @Test
   void aPushThatTheHostHasSinceLostIsUploadedAgain() {
     Runnable restore = quay.backUp();
-    Uplink online = Uplink.subscribe(quay.anna.run());
+    Uplink.subscribe(quay.anna.run());
     sync();
     bensEdit();
     quay.scheduler.sleep(100 * MILLI);
-    online.close();
+    quay.anna.run().subscription.close();
     restore.run();
 
     assertThat(sync().changesSent()).isEqualTo(1);
