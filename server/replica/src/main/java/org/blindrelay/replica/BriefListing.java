@@ -35,12 +35,13 @@ final class BriefListing {
       if (space != null) {
         readable.add(space.id());
       }
-      if (position == 0) {
-        continue;
-      } else if (space != null && space.end().position() == position && space.damage(1).isEmpty()) {
+      if (position > 0
+          && space != null
+          && space.end().position() == position
+          && space.damage(1).isEmpty()) {
         unchanged.add(space.id(), space.end());
         shown.put(space.id(), position);
-      } else {
+      } else if (position > 0) {
         listing.addChanged(index);
       }
     }

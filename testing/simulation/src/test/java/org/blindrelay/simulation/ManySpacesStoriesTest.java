@@ -77,8 +77,9 @@ class ManySpacesStoriesTest {
 
   @Test
   void oneReplicaThatHasMissedAnEditDoesNotMakeItsSpaceUnchanged() {
-    for (int node : quay.world.map.partitionOf(busy).replicas()) {
-      Server deaf = quay.world.servers.get(node);
+    List<Integer> replicas = quay.world.map.partitionOf(busy).replicas();
+    for (int turn = 0; turn < 12; turn++) { // Either of two replicas may answer first.
+      Server deaf = quay.world.servers.get(replicas.get(turn % replicas.size()));
       quay.loses =
           (from, frame) ->
               from.other().program().equals(deaf.program())
