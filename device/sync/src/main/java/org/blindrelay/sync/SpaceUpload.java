@@ -303,6 +303,7 @@ final class SpaceUpload {
     return Put.newBuilder()
         .setSpace(Wire.bytes(space))
         .setEpoch(quorums.epoch())
+        .setBacklog(isBatch)
         .setWithContext(true);
   }
 

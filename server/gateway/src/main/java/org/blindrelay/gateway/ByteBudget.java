@@ -32,6 +32,9 @@ final class ByteBudget {
   /** Uploads that one node has yet to answer. More would only delay what follows on its link. */
   private static final int UPLOAD_WINDOW_BYTES = 8 * 1024 * 1024;
 
+  /** A backlog of attachments may have this much of that for each shard, and once more. */
+  private static final int BACKLOG_BYTES_PER_SHARD = 1024 * 1024;
+
   /** Replies that one other node has yet to send. */
   private static final int REPLY_WINDOW_BYTES = 24 * 1024 * 1024;
 
@@ -55,7 +58,9 @@ final class ByteBudget {
     /** Devices to read what has been queued for them. */
     LINKS,
     /** Replicas, or its turn. */
-    NODES
+    NODES,
+    /** A lull in other uploads, or its turn among the backlogs of attachments. */
+    LULL
   }
 
   /** One device's session. */
@@ -73,6 +78,7 @@ final class ByteBudget {
   private final Loop loop;
   private final int self;
   private final long budget;
+  private final int backlogWindowBytes;
   private final Supplier<ClusterMap> maps;
   private final IntPredicate suspect;
   private final IntPredicate spared;
@@ -90,12 +96,16 @@ final class ByteBudget {
   /** It was a fetch, which smaller ones behind it would otherwise starve. */
   private boolean bulkWaits;
 
+  /** Since the last look, a backlog has lacked room. Only other backlogs wait behind it. */
+  private boolean backlogWaits;
+
   private boolean lookDue;
   private boolean looking;
 
   ByteBudget(
       Loop loop,
       int self,
+      int shards,
       long budget,
       Supplier<ClusterMap> maps,
       IntPredicate suspect,
@@ -103,6 +113,8 @@ final class ByteBudget {
     this.loop = loop;
     this.self = self;
     this.budget = budget;
+    this.backlogWindowBytes =
+        Math.min((shards + 1) * BACKLOG_BYTES_PER_SHARD, UPLOAD_WINDOW_BYTES * 3 / 4);
     this.maps = maps;
     this.suspect = suspect;
     this.spared = spared;
@@ -118,7 +130,11 @@ final class ByteBudget {
     }
     boolean isBulk = request.hasGet() || request.hasDescend();
     measure();
-    if (!uploading && isOverShare(link.queuedBytes() + replies.of(session, spared))) {
+    if (uploading && request.getPut().getBacklog()) {
+      boolean waits = ((contended || backlogWaits) && !looking) || awaitsNodes(request);
+      backlogWaits |= waits;
+      return waits ? Lack.LULL : Lack.NOTHING;
+    } else if (!uploading && isOverShare(link.queuedBytes() + replies.of(session, spared))) {
       return Lack.LINKS;
     } else if (contended && !looking) {
       return Lack.NODES;
@@ -135,11 +151,12 @@ final class ByteBudget {
   }
 
   private boolean awaitsNodes(Frame request) {
-    IntPredicate uploadsWait = node -> uploads.at(node) >= UPLOAD_WINDOW_BYTES;
+    int window = request.getPut().getBacklog() ? backlogWindowBytes : UPLOAD_WINDOW_BYTES;
+    IntPredicate uploadsWait = node -> uploads.at(node) >= window;
     IntPredicate repliesWait = node -> node != self && replies.at(node) >= REPLY_WINDOW_BYTES;
     try {
       if (request.hasPut()) {
-        return uploads.total() >= UPLOAD_WINDOW_BYTES
+        return uploads.total() >= window
             && lacksQuorum(request.getPut().getSpace(), uploadsWait);
       } else if (request.hasRead()) {
         return replies.total() >= REPLY_WINDOW_BYTES
@@ -265,6 +282,7 @@ final class ByteBudget {
     lookDue = false;
     contended = false;
     bulkWaits = false;
+    backlogWaits = false;
     looking = true;
     new ArrayList<>(waiting).forEach(Tenant::retry);
     looking = false;

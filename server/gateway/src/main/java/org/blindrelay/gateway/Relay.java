@@ -94,7 +94,9 @@ final class Relay {
       return;
     }
     Frame any = routes.values().iterator().next();
-    awaited.sent(any.getRequest(), routes.keySet(), hasSpare);
+    if (!any.getPut().getBacklog()) { // It may last for minutes, and is held back by its bytes.
+      awaited.sent(any.getRequest(), routes.keySet(), hasSpare);
+    }
     long now = gateway.loop.nowMillis();
     List<Integer> failed = new ArrayList<>();
     routes.forEach(

@@ -83,6 +83,31 @@ class PhotoStoriesTest {
   }
 
   @Test
+  void otherShipsBacklogsFillNoGatewayForText() {
+    Quay busy = new Quay(Scenario.Host.HONEST, 8, 60 * MILLI);
+    List<Tablet> others = busy.world.tablets.subList(2, 8);
+    Hash texts = busy.found(busy.anna);
+    List<Hash> ships = others.stream().map(busy::found).toList();
+    busy.world.tablets.forEach(busy::upToDate);
+    for (int i = 0; i < others.size(); i++) {
+      busy.attach(others.get(i), ships.get(i), 5 * MEGABYTE);
+    }
+    busy.edit(busy.anna, texts, 200);
+    // All have one gateway, and its peers have yet to come to their photos.
+    busy.loses =
+        (from, frame) ->
+            (frame.getHello().hasDeviceCredential()
+                    && !from.other().program().host().equals(Server.host(0)))
+                || (frame.getPut().getPartsCount() > 0 && frame.getSession() != 0);
+    others.forEach(other -> Uplink.sync(other.run(), SyncOptions.defaults(), unused -> {}));
+    busy.scheduler.sleep(2 * SECOND);
+
+    long start = busy.scheduler.now();
+    busy.upToDate(busy.anna);
+    assertThat(busy.scheduler.now() - start).isLessThan(2 * SECOND);
+  }
+
+  @Test
   void aShortCallSavesTextAndPreviewsAndNothingSaysMore() {
     throttle(quay.anna);
     photograph("hull", 2, 3 * MEGABYTE);
