@@ -26,6 +26,7 @@ The [manual](../README.md#documentation) describes the present product. [bugs/](
 - [How a courier with no keys gets work acked](courier.md)
 - [A grant whose notice the courier left out](couriers-and-notices.md)
 - [Text before photos](text-before-photos.md)
+- [A cold tier for attachments](cold-tier.md)
 - [What limits MindooDB, and what we do about it](mindoodb-limits.md)
 
 ## Speed of the port sync
