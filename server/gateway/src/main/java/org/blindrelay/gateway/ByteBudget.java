@@ -156,8 +156,7 @@ final class ByteBudget {
     IntPredicate repliesWait = node -> node != self && replies.at(node) >= REPLY_WINDOW_BYTES;
     try {
       if (request.hasPut()) {
-        return uploads.total() >= window
-            && lacksQuorum(request.getPut().getSpace(), uploadsWait);
+        return uploads.total() >= window && lacksQuorum(request.getPut().getSpace(), uploadsWait);
       } else if (request.hasRead()) {
         return replies.total() >= REPLY_WINDOW_BYTES
             && request.getRead().getAsksList().stream()

@@ -78,7 +78,13 @@ public final class Gateway {
     this.admission = new Admission(loop, environment.shards().size(), this::keepsUp);
     this.room =
         new ByteBudget(
-            loop, self, environment.shards().size(), config.bufferBytes(), maps::current, nodes::isSuspect, this::spares);
+            loop,
+            self,
+            environment.shards().size(),
+            config.bufferBytes(),
+            maps::current,
+            nodes::isSuspect,
+            this::spares);
     this.replyTimes = new ReplyTimes();
     this.reception = new Reception(loop, nodes::isCaughtUp);
     this.revocations =

@@ -93,18 +93,25 @@ class PhotoStoriesTest {
       busy.attach(others.get(i), ships.get(i), 5 * MEGABYTE);
     }
     busy.edit(busy.anna, texts, 200);
-    // All have one gateway, and its peers have yet to come to their photos.
+    // Only one gateway hears devices, and its peers have yet to come to their photos.
+    List<Long> annasPuts = new ArrayList<>();
     busy.loses =
-        (from, frame) ->
-            (frame.getHello().hasDeviceCredential()
-                    && !from.other().program().host().equals(Server.host(0)))
-                || (frame.getPut().getPartsCount() > 0 && frame.getSession() != 0);
+        (from, frame) -> {
+          if (busy.world.tabletOf(from.program()) == null) {
+            return frame.getPut().getPartsCount() > 0;
+          }
+          boolean isHeard = from.other().program().host().equals(Server.host(0));
+          if (isHeard && Quay.sends(busy.anna, from) && frame.hasPut()) {
+            annasPuts.add(busy.scheduler.now());
+          }
+          return !isHeard;
+        };
     others.forEach(other -> Uplink.sync(other.run(), SyncOptions.defaults(), unused -> {}));
-    busy.scheduler.sleep(2 * SECOND);
+    busy.scheduler.sleep(2500 * MILLI);
 
-    long start = busy.scheduler.now();
     busy.upToDate(busy.anna);
-    assertThat(busy.scheduler.now() - start).isLessThan(2 * SECOND);
+
+    assertThat(busy.scheduler.now() - annasPuts.get(0)).isLessThan(SECOND / 2);
   }
 
   @Test
