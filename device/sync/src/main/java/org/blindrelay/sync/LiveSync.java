@@ -140,8 +140,7 @@ public final class LiveSync {
       return;
     }
     if (confirmPushes) {
-      Saved saved = host.outbox().saved();
-      saved.spacesEverGranted().stream().filter(saved::hasUnconfirmed).forEach(toRead::add);
+      toRead.addAll(host.outbox().saved().spacesWithUnconfirmed());
     }
     awaitingEnd.add(done);
     if (running != null) {

@@ -1,5 +1,6 @@
 package org.blindrelay.sync;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,6 +62,9 @@ public final class Saved {
   /** The spaces that have gained items since they were counted. */
   private final Set<Hash> grown = new HashSet<>();
 
+  /** Any other space is known to have no unconfirmed item. */
+  private final Set<Hash> touched = new LinkedHashSet<>();
+
   Saved(VerifiedStore verifiedStore, Outbox outbox, PublicKey self) {
     this.verifiedStore = verifiedStore;
     this.outbox = outbox;
@@ -71,7 +75,7 @@ public final class Saved {
   /** All that the device holds, and that is not saved. */
   public Count unsaved() {
     Count count = Count.of(outbox.entries().stream());
-    for (Hash space : spacesEverGranted()) {
+    for (Hash space : spacesWithUnconfirmed()) {
       count = count.plus(countUnconfirmed(space));
     }
     return count;
@@ -81,8 +85,15 @@ public final class Saved {
     return Count.of(outbox.entries(space).stream()).plus(countUnconfirmed(space));
   }
 
-  boolean hasUnconfirmed(Hash space) {
-    return countUnconfirmed(space).items > 0;
+  /** It costs what has happened since the last call, not the number of spaces. */
+  Set<Hash> spacesWithUnconfirmed() {
+    listGranted();
+    for (Hash space : new ArrayList<>(touched)) {
+      if (!granted.contains(space) || countUnconfirmed(space).items == 0) {
+        touched.remove(space);
+      }
+    }
+    return new LinkedHashSet<>(touched);
   }
 
   /** The positions in a space's log of the items that are not saved. It reads none of them. */
@@ -157,12 +168,17 @@ public final class Saved {
 
   /** All that the device can have read from the cluster, also those that it has since left. */
   Set<Hash> spacesEverGranted() {
+    listGranted();
+    return new LinkedHashSet<>(granted);
+  }
+
+  private void listGranted() {
     if (grantedAtVersion != verifiedStore.accessVersion()) {
       granted.clear();
       granted.addAll(Following.everGranted(verifiedStore, self));
+      touched.addAll(granted);
       grantedAtVersion = verifiedStore.accessVersion();
     }
-    return new LinkedHashSet<>(granted);
   }
 
   /** Whether a quorum has ever vouched for the item, whatever has been found out since. */
@@ -246,6 +262,7 @@ public final class Saved {
 
   /** One that mends an earlier place in the log was left out of the count. */
   private void arrived(Item item) {
+    touched.add(item.space());
     Counted earlier = counted.get(item.space());
     if (earlier != null && stored(item.space()).position(item.id()) <= earlier.upTo) {
       recount(item.space());
@@ -256,6 +273,7 @@ public final class Saved {
 
   /** An attachment was left out of the count while it lacked parts. */
   void gotParts(Hash space, Hash header) {
+    touched.add(space);
     Counted earlier = counted.get(space);
     if (earlier != null
         && stored(space).position(header) <= earlier.upTo
@@ -267,11 +285,13 @@ public final class Saved {
   /** Call it when a stored item has entered or left the outbox, or has been redacted. */
   public void recount(Hash space) {
     counted.remove(space);
+    touched.add(space);
   }
 
   /** Forgets what is in memory. */
   public void reload() {
     counted.clear();
+    touched.addAll(granted);
   }
 
   private SpaceStore stored(Hash space) {
