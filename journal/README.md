@@ -109,6 +109,7 @@ The [manual](../README.md#documentation) describes the present product. [bugs/](
 - [Strings that become text, counters that are reset, and held edits](merge-rules.md)
 - [Conflicts for garbled text and for edits to removed things](conflicts-for-text-and-removals.md)
 - [Text conflicts are judged by the sentence](sentence-conflicts.md)
+- [The merge module's packages](merge-packages.md)
 - [Reviewing the merges of a long text (text-1)](long-texts.md)
 - [Which rows `put` takes for the same](pairing-rows.md)
 - [Admitted work that was covered unseen](covered-work.md)

@@ -10,6 +10,13 @@ was shown. Choosing it wrote the mix anew, as a sound string. The same held for 
 **Fix.** In a rebuilt value, a text that has a conflict reads as its last editor left it. The other editors' versions were already outcomes. With more than 16 of
 those the mix stays on offer, because some work is nowhere else.
 
+**Two more sources.** AtSea's judge had looked only at outcomes that someone chose. Made to look at every outcome of a `value` or `removed` conflict, it found four stories in 60,000.
+
+| Seeds | Source | Fix |
+| --- | --- | --- |
+| 36005228, 36005632 | `UnseenEdits` adds the others' work that fits to an author's version. | Not if that makes a sentence conflict. |
+| 36036937, 36055573 | A rival text that does not show is taken from the state, where it is a merge. | If it has a conflict, its authors' own versions stand for it. |
+
 **Not chosen.** Leaving out the splices that the remover had seen mends this seed, but two stranded typists still make a mix. Dropping the outcome loses the merged plain fields of a row.
 
-**Tests.** `OverwrittenTextTest.whatARemovalTookIsNotOfferedAsAMixThatNobodySaw` and the seed in `AtSeaTest` failed before.
+**Tests.** `OverwrittenTextTest.whatARemovalTookIsNotOfferedAsAMixThatNobodySaw` and the seeds in `AtSeaTest` failed before.

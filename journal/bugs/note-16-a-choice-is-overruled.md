@@ -23,8 +23,8 @@ of its sentences, and `GuessedRow` offers a chosen row unless it is what shows. 
 In 91075594 three people met in one passage: one corrected a date, one erased that sentence, and one changed the next. The eraser then undid, without having seen the conflict.
 The restored copy made the text read as the third author's, which counted as settled, and the corrected date was offered nowhere. This was a real loss.
 
-Now such a reading settles it only if each other side has been edited there since, by someone who had it. Demanding that the last editors had the whole conflict was the
-alternative; it would keep a conflict open after its only rival had taken the edit back. `SentenceConflictTest.anUndoByOneWhoLacked…` failed before.
+Now such a reading settles it only if all who last edited there had the conflict, or if each other side has gone on without it, as when its author takes the edit back.
+`SentenceConflictTest.anUndoByOneWhoLacked…` failed before. My first rule let any later editor of a side count. Seed 95041752 refused that: one who had the conflict left it open, and a shipmate's redo then ended it.
 
 ## The judge's two
 

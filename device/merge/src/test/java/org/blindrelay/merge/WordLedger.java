@@ -141,6 +141,13 @@ final class WordLedger {
   void show(JsonObject value, List<Conflict> conflicts) {
     requireWholeWords(calmTexts(value, conflicts));
     fragmentsIn(value).forEach(shownFragments::add);
+    // Only a text conflict says that its outcomes are mixed.
+    conflicts.stream()
+        .filter(conflict -> conflict.kind() != Conflict.Kind.TEXT)
+        .flatMap(conflict -> conflict.values().stream())
+        .flatMap(outcome -> fragmentsIn(outcome.value()))
+        .filter(broken -> !broken.isEmpty())
+        .forEach(broken -> require(shownFragments.contains(broken), "offered unseen", broken));
   }
 
   void keepTexts(JsonElement chosen) {

@@ -157,7 +157,7 @@ record Removed(
    * A choice writes its value anew, which would pass a mixed text off as sound. So such a text
    * reads as one author left it. The {@link OwnVersions} have the others.
    */
-  private static JsonElement unmixed(Slot slot, int editor, History history) {
+  static JsonElement unmixed(Slot slot, int editor, History history) {
     if (slot.type() == ValueType.MAP) {
       JsonObject members = new JsonObject();
       slot.map()

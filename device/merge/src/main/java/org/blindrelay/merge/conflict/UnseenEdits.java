@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A value that is rebuilt from the history shows only its winners. So for each edit that neither
  * the document nor an outcome has, this rebuilds the value as that edit's author had it, with the
- * others' work that fits.
+ * others' work that fits and garbles no sentence.
  */
 final class UnseenEdits {
   /**
@@ -270,11 +270,12 @@ final class UnseenEdits {
     Step own = edit.step;
     Predicate<Step> isUnseen = step -> !had(own, step);
     List<Step> alone = Step.holding(steps, isUnseen);
+    List<Step> fitting = Step.holding(steps, isUnseen.and(competes(own, lacking, steps)));
+    Slot merged = Removed.replay(place, fitting, history);
+    boolean isMixed =
+        merged.isVisible() && !Json.equal(merged.toJson(), Removed.unmixed(merged, own.node(), history));
     List<Step> version =
-        Stream.of(
-                Step.holding(steps, isUnseen.and(competes(own, lacking, steps))),
-                alone,
-                opened(alone, own))
+        (isMixed ? Stream.of(alone, opened(alone, own), fitting) : Stream.of(fitting, alone, opened(alone, own)))
             .filter(each -> has(Removed.replay(place, each, history), place.length, edit, false))
             .findFirst()
             .orElse(null);

@@ -3,9 +3,11 @@ package org.blindrelay.merge.conflict;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.blindrelay.merge.Conflict;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.conflict.Suspects.AtSlot;
@@ -18,6 +20,7 @@ import org.blindrelay.merge.crdt.TextReview;
 import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.crdt.ValueType;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.text.Clash;
 import org.jspecify.annotations.Nullable;
 
 /** The outcomes for the whole value of a place that shows one. They may all be equal. */
@@ -47,6 +50,7 @@ final class ValueConflict {
     this.outcomes = new Outcomes(history);
     boolean wasSplicedApart = own.keySet().stream().anyMatch(this::lacksRival);
     addWrites(blind, wasSplicedApart || !at.editors().isEmpty());
+    boolean hadMix = dropMixes(own);
     addSurvivors(removed != null);
     offersRemoved = removed != null && isWorthOffering(removed, own);
     if (removed != null && offersRemoved) {
@@ -55,6 +59,7 @@ final class ValueConflict {
     boolean showsNobodysText =
         slot.type() == ValueType.TEXT && own.values().stream().noneMatch(this::shows);
     if (wasSplicedApart
+        || hadMix
         || values.stream().anyMatch(each -> showsNobodysText || !shows(each.value()))) {
       values.addAll(outcomes.values(own));
     }
@@ -76,6 +81,27 @@ final class ValueConflict {
       written.forEach((value, node) -> values.add(outcomes.value(slot.toJson(value), node)));
     }
     joined.forEach((node, text) -> values.add(outcomes.value(new JsonPrimitive(text), node)));
+  }
+
+  /**
+   * A rival text that is taken from the state may be a mix. If it has a conflict and reads as none
+   * of its authors left it, their own versions stand for it, unless there are too many to list.
+   */
+  private boolean dropMixes(Map<Integer, JsonElement> own) {
+    if (own.isEmpty()
+        || own.size() >= Clash.MAX_SIDES
+        || values.isEmpty()
+        || !slot.wasSpliced()
+        || slot.text().review(slot.writes(), history) == null) {
+      return false;
+    }
+    Set<JsonElement> written = new HashSet<>(own.values());
+    slot.writes().stream()
+        .filter(write -> write.value().type() == ValueType.STRING)
+        .forEach(write -> written.add(write.value().toJson()));
+    return values
+        .subList(1, values.size())
+        .removeIf(each -> Json.isString(each.value()) && !written.contains(each.value()));
   }
 
   /** Those who had such a write may not have seen it. */

@@ -74,15 +74,15 @@ final class Repairs {
   }
 
   /**
-   * The present can read as one side by chance, as when a third author's undo arrives. That is a
-   * repair only if each other side has been edited here since, by someone who had it.
+   * The present can read as one side by chance, as when a third author's undo arrives. Unless all
+   * who last edited it had the dispute, each other side must have gone on without it.
    */
   private boolean dropsNoSide() {
-    return sides.stream()
-        .allMatch(
-            side ->
-                IntStream.of(laterSplices).anyMatch(side.changes::isSeenBy)
-                    || readAlike(side, present));
+    int[] unaware = IntStream.of(laterSplices).filter(each -> !dispute.isSeenBy(each)).toArray();
+    return Frontier.of(IntStream.of(laterSplices), history).heads().allMatch(dispute::isSeenBy)
+        || sides.stream()
+            .allMatch(
+                side -> IntStream.of(unaware).anyMatch(side.changes::isSeenBy) || readAlike(side, present));
   }
 
   private Version afterMerge(Frontier changes) {
