@@ -61,13 +61,16 @@ Each is a single run on a busy machine, where repeats differ by up to a third.
 The parts of step 5 were not timed apart. By the profile, the rule is the second column's gain, and the limit on outcomes is the listing's. Step 5 had a quadratic of my own in the last column:
 `BitSet.nextClearBit` ran to the end of the text for every sentence. Step 7 is within the noise here; its last part is for short texts with many small disputes.
 
+Removing `SentenceLengths` cost the short texts of `busy-small.json` its shortcut: their review went from 18 to 40 ms a device, by another's profile.
+
+With the limits set to 12 and 24 characters, so that most passages are long, 8,000 Figures stories and 10,000 of AtSea passed, and 3,000 of `IncrementalConflictTest`.
 Where no passage is long, the answers are the same: every listing and the last snapshot agree with the old code's in 3,000 random stories of two to six authors.
 `LongSentenceCostTest` now also bounds the ancestry questions for each turn of 20 authors. They stay at 55,000; before, they grew from 67,000 at 120 turns to 334,000 at 480.
 
 ## What is left
 
 Time now grows as the edits do, but each edit is examined at every merge that lacks it in some branch, so about once for each author. The script in `known-bugs/` wants a text within four
-times the cost of a list, and measures seven to eight. Its profile is flat: joining sections takes a quarter, and no other part more than a fifth.
+times the cost of a list, and measures seven to eight. With 1,000 turns of 22 lines, a device's first read with conflicts took 5.3 s of CPU, and a list's 0.4 s. Its profile is flat: joining sections takes a quarter, and no other part more than a fifth.
 
 Two ways to lose the factor were rejected on paper. Skipping a passage because another merge has examined it makes a snapshot depend on which merge arrived first. Remembering verdicts needs a key of
 each nearby splice's branches, which costs about as much as the verdict.

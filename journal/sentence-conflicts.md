@@ -96,7 +96,29 @@ cells in a row that showed twice, and did not know that going back may write a r
 For note-11, two other rules failed on paper. Keeping erasers by the write that they were made in depends on the order of arrival, since the state forgets
 overwritten writes. Keeping each eraser who lacked the erased character adds one for every typo that is corrected. Only the editor knows cheaply which version it edits, so it says so.
 
-## Still open
+## The runs after note-14 and note-16
 
-The judge takes a fragment that follows a sentence for a part of it (72082221, 73042091, 73066859, 73093402, 74003090, 74097881, 75063704, 76007199), and cannot tell two copies of a row apart
-(73076986, 74036643). It also wants an undo to keep offering a sentence that the same user had overwritten (74096124).
+The Figures judge now runs after every act, and in the last row, AtSea's reads every outcome. Each run is 100,000 fresh stories of each fuzzer, half of them with ids.
+
+| Code | First seeds | AtSea | Figures |
+| --- | --- | --- | --- |
+| With the first fixes of [note-14](bugs/note-14-a-conflict-offers-a-mix.md) and [note-16](bugs/note-16-a-choice-is-overruled.md) | 33,000,000 and 93,000,000 | 1, the judge's | 3, the judge's |
+| With the rule for [long passages](long-texts.md) | 34,000,000 and 94,000,000 | 0 | 0 |
+| The same, split into packages | 35,000,000 and 95,000,000 | 0 | 2: one fixed (95041752), one below |
+| With all of their fixes | 37,000,000 and 97,000,000 | 0 | 2, both below |
+
+The judge's four were mended. It missed a word that an undo typed without its space (33020599), and the stop that an outcome adds to an unfinished sentence (93008431, 93062625).
+It also did not count going back as replacing (93082290).
+
+## Reports that are left
+
+In none of these does an edit go that nobody replaced, and the judge was left as strict as it is.
+
+| Seeds | What the judge objects to |
+| --- | --- |
+| 95047657, and earlier 72082221, 73042091, 73066859, 73093402, 74003090, 74097881, 75063704, 76007199 | It takes a fragment that follows a sentence for a part of it. In the first, the user retypes a lone digit that was all the merge had left, which settles the conflict as erasing does. One outcome there had put a sentence inside a later one, beside the author's exact version. |
+| 73076986, 74036643 | It cannot tell two copies of a row apart. |
+| 74096124, 97070336 | An undo ends a guessed row's conflict, one of whose outcomes had a sentence that someone had knowingly overwritten. |
+| 97040074 | One person overwrites a note and goes back, in a row that another has removed and restored. The other then removes that same note from the copy. |
+
+Of the earlier seeds, only 74096124 was run again. With eight times its usual seeds, `NoEditIsLostTest.amongAllOfThem` fails at 1167, as it did before these fixes: a redo does not bring back an edit that has since been held.

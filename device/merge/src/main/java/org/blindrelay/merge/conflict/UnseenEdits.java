@@ -273,9 +273,12 @@ final class UnseenEdits {
     List<Step> fitting = Step.holding(steps, isUnseen.and(competes(own, lacking, steps)));
     Slot merged = Removed.replay(place, fitting, history);
     boolean isMixed =
-        merged.isVisible() && !Json.equal(merged.toJson(), Removed.unmixed(merged, own.node(), history));
+        merged.isVisible()
+            && !Json.equal(merged.toJson(), Removed.unmixed(merged, own.node(), history));
     List<Step> version =
-        (isMixed ? Stream.of(alone, opened(alone, own), fitting) : Stream.of(fitting, alone, opened(alone, own)))
+        (isMixed
+                ? Stream.of(alone, opened(alone, own), fitting)
+                : Stream.of(fitting, alone, opened(alone, own)))
             .filter(each -> has(Removed.replay(place, each, history), place.length, edit, false))
             .findFirst()
             .orElse(null);

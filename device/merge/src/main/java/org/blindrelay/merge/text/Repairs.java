@@ -82,7 +82,9 @@ final class Repairs {
     return Frontier.of(IntStream.of(laterSplices), history).heads().allMatch(dispute::isSeenBy)
         || sides.stream()
             .allMatch(
-                side -> IntStream.of(unaware).anyMatch(side.changes::isSeenBy) || readAlike(side, present));
+                side ->
+                    IntStream.of(unaware).anyMatch(side.changes::isSeenBy)
+                        || readAlike(side, present));
   }
 
   private Version afterMerge(Frontier changes) {
