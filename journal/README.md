@@ -45,6 +45,8 @@ The [manual](../README.md#documentation) describes the present product. [bugs/](
 - [What a sync costs its device](device-sync-cost.md)
 - [A device's CPU in a storm](device-in-a-storm.md)
 - [A tablet's CPU in the port sync](tablet-cpu.md)
+- [A tablet's CPU, profiled in the whole storm](tablet-cpu-at-full-size.md)
+- [The CPU of a cold `sync`](cold-sync.md)
 - [Testing a key's order with a pairing](subgroup-check.md)
 - [What limits the heavy knobs](heavy-knobs.md)
 - [The new sync path beside 96df573](side-by-side.md)
