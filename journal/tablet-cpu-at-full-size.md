@@ -35,7 +35,7 @@ Counts in the small fleet showed no repeated checks: 451 for 472 stored items, o
 | A pushed bundle of several changes waits up to 500 ms for others | Live devices' commits, with their writes | 40 | 21 | Small |
 | Items that arrive together share a row of the topic index | Returning devices' writes | 17 | 12 | Small |
 | A device keeps its logs' ends in memory, and remembers absent rows | SQLite's reads | 21 | 13 | Small |
-| [A pairing tests a key's order](subgroup-check.md) | Testing new keys | 8.0 | 2.5 | Small |
+| [A pairing tests a key's order](subgroup-check.md) | Testing new keys | 8.0 | 2.3 | Small |
 | AWS-LC checks signatures | Signatures | 42 | 27 | Small |
 | A version remembers its answers while a text is reviewed | Reviews | 40 | 20 | Small; the machine was a fifth quicker in the second run |
 | A space moves in the feed only once that has been read | Six rows of a push's fourteen | | | Too small to see |
@@ -53,7 +53,7 @@ The first three were in one run, but concern different rows. Nothing that the si
 ## What made `port-dense.json` dearer
 
 We suspected times, attachment queues and proofs. In a fifth of that workload, a32073fe took 88 ms without the compilers, and 9ef06453 took 115 on a busier machine. Snapshots rose from 10 to 19, nearly all in the review of texts:
-`Settlements.isRepaired` built up to 64 texts for each dispute, and now compares lengths first. Handling receipts rose from 2.9 to 5.5, and the compilers from 21 to 35, since there is more code.
+`Settlements.isRepaired` built up to 64 texts for each dispute, and now compares lengths first. With that, reviews fell from 11.9 to 7.9; a32073fe had about 5. Handling receipts rose from 2.9 to 5.5, and the compilers from 21 to 35, since there is more code.
 
 ## Tried or weighed, and not kept
 
