@@ -2,6 +2,7 @@ package org.blindrelay.merge.text;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ public final class Wordings {
   private final History history;
   private final BitSet present;
   private final Map<String, Wording> found = new LinkedHashMap<>();
+
+  /** Sides share their merges. */
+  private final Map<Dispute, BitSet> merges = new HashMap<>();
 
   private Wordings(Clash clash, Transcript transcript, History history) {
     this.transcript = transcript;
@@ -44,8 +48,7 @@ public final class Wordings {
     add(transcript.text(present), latest);
     for (Side side : sides) {
       BitSet own = shownIn(side.version);
-      LaterTyping later =
-          new LaterTyping(shownIn(side.dispute.merge()), present, transcript, history);
+      LaterTyping later = new LaterTyping(merged(side.dispute), present, transcript, history);
       int node = side.version.latest();
       add(setApart(later.withAllEdits(own, node), side), node);
       add(setApart(later.withNewSentences(own), side), node);
@@ -115,7 +118,7 @@ public final class Wordings {
 
   /** Where one author's addition runs into another's, if all only added at the start or the end. */
   private BitSet seams(Dispute dispute) {
-    BitSet merged = shownIn(dispute.merge());
+    BitSet merged = merged(dispute);
     BitSet base = shownIn(edit -> dispute.sides().stream().allMatch(side -> side.test(edit)));
     BitSet seams = new BitSet();
     if (!base.stream().allMatch(merged::get)) {
@@ -140,6 +143,10 @@ public final class Wordings {
 
   private boolean isBreak(int index) {
     return transcript.codePointAt(index) == '\n';
+  }
+
+  private BitSet merged(Dispute dispute) {
+    return merges.computeIfAbsent(dispute, each -> shownIn(each.merge()));
   }
 
   private BitSet shownIn(IntPredicate version) {
