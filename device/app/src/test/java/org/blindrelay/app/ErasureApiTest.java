@@ -1,10 +1,23 @@
 package org.blindrelay.app;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.blindrelay.client.Changes;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.Erasures;
+import org.blindrelay.client.Filter;
+import org.blindrelay.client.Index;
+import org.blindrelay.client.Query;
+import org.blindrelay.client.Space;
+import org.blindrelay.store.Engine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +57,58 @@ class ErasureApiTest {
       assertThat(feed.restarted()).isTrue();
       assertThat(feed.documents()).isEmpty();
     }
+  }
+
+  @Test
+  void aMembersStoreKeepsNoNameAndNoIndexedWord(@TempDir Path dir) {
+    try (Ship ship = new Ship(dir)) {
+      Space space = ship.tablet.space(Ship.SPACE);
+      space.declare(Index.text("words"));
+      ship.theirs("cookmedical").put("{\"note\": \"has tuberculosis\"}");
+      ship.theirs("survey").put("{\"note\": \"has rust\"}");
+      ship.meet();
+      Query both = Query.all().where(Filter.matches("words", "has"));
+      assertThat(space.query(both).total()).isEqualTo(2);
+      assertThat(wordsIn(ship.tablet)).hasSize(2);
+
+      Erasures erasures = ship.shipmate.space(Ship.SPACE).erasures();
+      List<String> names = List.of("cookmedical");
+      erasures.confirm(
+          names,
+          erasures.plan(names).code(),
+          ship.shipmate.organization().exportRecoveryKey(),
+          null);
+      ship.meet();
+
+      assertThat(wordsIn(ship.tablet)).isEmpty();
+      assertThat(ship.tablet.space(Ship.SPACE).query(both).total()).isEqualTo(1);
+    }
+  }
+
+  /** The files are encrypted, so this reads every row. */
+  private static Set<String> wordsIn(Device device) {
+    StringBuilder rows = new StringBuilder();
+    Engine engine = device.core().verifiedStore().store().engine();
+    byte[] end = new byte[64];
+    Arrays.fill(end, (byte) 0xff);
+    for (Engine.Table table : Engine.Table.values()) {
+      device
+          .core()
+          .run(
+              () ->
+                  engine.scan(
+                      table,
+                      new byte[0],
+                      end,
+                      (key, value) -> {
+                        rows.append(new String(key, ISO_8859_1))
+                            .append(new String(value, ISO_8859_1));
+                        return true;
+                      }));
+    }
+    return Stream.of("cookmedical", "tuberculosis")
+        .filter(rows.toString()::contains)
+        .collect(toSet());
   }
 
   private static String confirmation(Ship ship, JsonObject plan) {
