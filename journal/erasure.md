@@ -67,6 +67,15 @@ The scrub is off, since it would hide a missed part.
 - 82 of the first 200 seeds: a replica that was sent a tombstone took it for a header when it charged the quota.
 - Two seeds of the next 200 (300000146 and 300000163): a node had chunks of a large photo without their index part, and so no way to find them. Listing every chunk would put
   1.5 KB for each photo into every member's records. We left those to the scrub, said so in the guide, and the search now leaves them out.
+- With buckets, seed 400000203 of 400: a replica that had one part of a pack hot again wrote a pack of just that part, and left the partition. No other replica could name it.
+  Only whole packs are written now.
+- Chunks that followed a listing were stored after another sync had carried out their erasure, and then nothing led to them. The reader now passes over all that is under an erased top part.
+
+Four faults are planted. The first seed catches three, and `erased-item-is-taken-again` takes 86 seeds. A reader that never fetches an erasure early passes 100 seeds,
+since its next round succeeds; `ErasureApiTest` catches that.
+
+`chaos --extras` erases under its faults, and then searches the devices' stores, the nodes' files and the buckets. By hand, devices of 0.3.0 stopped at an erasure, asked for an upgrade,
+and carried it out after one, with their unsent edits saved. [The guide](../docs/erasure.md#how-long-it-takes) has the timings.
 
 ## What is left
 
