@@ -119,21 +119,25 @@ public final class Wordings {
   /** Where one author's addition runs into another's, if all only added at the start or the end. */
   private BitSet seams(Dispute dispute) {
     BitSet merged = merged(dispute);
-    BitSet base = shownIn(edit -> dispute.sides().stream().allMatch(side -> side.test(edit)));
     BitSet seams = new BitSet();
-    if (!base.stream().allMatch(merged::get)) {
-      return seams;
-    }
     int previous = merged.nextSetBit(0);
     for (int at = previous; at >= 0; previous = at, at = merged.nextSetBit(at + 1)) {
       int left = transcript.runAt(previous).inserter();
       int right = transcript.runAt(at).inserter();
-      if (!history.saw(left, right) && !history.saw(right, left) && isAtEdge(at, base)) {
+      if (left != right && !history.saw(left, right) && !history.saw(right, left)) {
         int before = present.previousSetBit(at - 1);
         seams.set(at, present.get(at) && before >= 0 && !isBreak(before) && !isBreak(at));
       }
     }
-    return seams;
+    if (seams.isEmpty()) {
+      return seams;
+    }
+    BitSet base = shownIn(Frontier.common(dispute.sides()));
+    BitSet atEdges = new BitSet();
+    if (base.stream().allMatch(merged::get)) {
+      seams.stream().filter(at -> isAtEdge(at, base)).forEach(atEdges::set);
+    }
+    return atEdges;
   }
 
   private boolean isAtEdge(int index, BitSet base) {
