@@ -53,7 +53,9 @@ The first three were in one run, but concern different rows. Nothing that the si
 ## What made `port-dense.json` dearer
 
 We suspected times, attachment queues and proofs. In a fifth of that workload, a32073fe took 88 ms without the compilers, and 9ef06453 took 115 on a busier machine. Snapshots rose from 10 to 19, nearly all in the review of texts:
-`Settlements.isRepaired` built up to 64 texts for each dispute, and now compares lengths first. With that, reviews fell from 11.9 to 7.9; a32073fe had about 5. Handling receipts rose from 2.9 to 5.5, and the compilers from 21 to 35, since there is more code.
+`Settlements.isRepaired` built up to 64 texts for each dispute, and now compares lengths first. With that, reviews fell from 11.9 to 7.9; a32073fe had about 5.
+
+One run of that fifth for each, at the same time on the same four cores, then gave 151 ms for e180c33c and 141 for a32073fe. That is 1.07, or 1.01 without the compilers, which the whole workload spreads thinner. Handling receipts rose from 2.9 to 5.5, and the compilers from 21 to 35, since there is more code.
 
 ## Tried or weighed, and not kept
 
