@@ -26,7 +26,7 @@ It showed keys and signatures as a seventh of the cost. They were over a quarter
 | **The process**, with a flat rest | **640** | **494** | About 100, with TLS |
 
 The host kept the first run waiting three times as long as the second, which flatters the gain: rows that did not change fell by up to a seventh.
-Counts in the small fleet showed no repeated checks: 451 for 472 stored items, of which a device signs 13 itself, and 60 for answers and receipts. Handshakes are 2 ms.
+Counts in the small fleet showed no repeated checks: a returning device made 451 for 446 bundles received, and 60 for attachments, answers and receipts. Handshakes are 2 ms.
 
 ## Each change
 
