@@ -38,6 +38,9 @@ final class LinkMonitor {
   private Loop.@Nullable Timer timer;
   private int restingPulseMillis;
   private long roundTripMillis;
+  private long quickestReplyMillis;
+  private long timedRequest;
+  private long timedSince;
   private int promisedPulseMillis;
   private int patience;
   private long patienceSince;
@@ -59,6 +62,8 @@ final class LinkMonitor {
   void start(Link opened, long roundTrip) {
     link = opened;
     roundTripMillis = roundTrip;
+    quickestReplyMillis = roundTrip;
+    timedRequest = 0;
     promisedPulseMillis = 0;
     bytesAccountedFor = opened.bytesReceived();
     sentOnceDrained = 0;
@@ -73,7 +78,10 @@ final class LinkMonitor {
     checkAfresh();
   }
 
-  /** As the handshake showed it. */
+  /**
+   * The least that the handshake or any reply has shown. A link may last for weeks, and have opened
+   * while its gateway was cold or swamped.
+   */
   long roundTripMillis() {
     return roundTripMillis;
   }
@@ -93,6 +101,7 @@ final class LinkMonitor {
     if (link == null) {
       return;
     }
+    time(frame.getRequest());
     Frame built = frame.setPulseMs(pulseMillis()).build();
     if (gatewayRests && built.getSerializedSize() > LONG_FRAME_BYTES) {
       Frame.Builder ahead = Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true));
@@ -101,6 +110,15 @@ final class LinkMonitor {
     gatewayRests = built.getRelease().getIdle();
     sentOnceDrained = Math.max(sentOnceDrained, link.bytesSent()) + built.getSerializedSize();
     link.send(built);
+  }
+
+  /** A shorter round trip counts only from a frame that asks the gateway for quicker pulses. */
+  private void time(long request) {
+    roundTripMillis = quickestReplyMillis;
+    if (timedRequest == 0 || loop.nowMillis() - timedSince >= roundTripMillis) {
+      timedRequest = request;
+      timedSince = loop.nowMillis();
+    }
   }
 
   /** Ten pulses a second, with TCP's replies, would take a fifth of a link of 20 kbit/s. */
@@ -121,6 +139,10 @@ final class LinkMonitor {
   void received(Frame frame) {
     if (link == null) {
       return;
+    }
+    if (timedRequest != 0 && frame.getRequest() == timedRequest) {
+      timedRequest = 0;
+      quickestReplyMillis = Math.min(quickestReplyMillis, loop.nowMillis() - timedSince);
     }
     bytesAccountedFor = link.bytesReceived();
     long delivered = Math.min(frame.getPulse().getReceivedBytes(), link.bytesSent());

@@ -42,11 +42,13 @@ final class Leases {
     /** For each space, how far the answer showed its log. */
     final Map<Hash, Long> shown;
 
+    final long expiresAt;
     final List<Runnable> onEnd = new ArrayList<>();
     Loop.@Nullable Timer expiry;
     long stallingSince;
 
-    Lease(PublicKey reader, ByteString nonce, Map<Hash, Long> shown) {
+    Lease(PublicKey reader, ByteString nonce, Map<Hash, Long> shown, long expiresAt) {
+      this.expiresAt = expiresAt;
       this.reader = reader;
       this.nonce = nonce;
       this.shown = shown;
@@ -66,7 +68,7 @@ final class Leases {
 
   /** Takes a lease on spaces whose logs an answer showed up to the given positions. */
   void take(PublicKey reader, ByteString nonce, Map<Hash, Long> shown, long millis) {
-    Lease lease = new Lease(reader, nonce, shown);
+    Lease lease = new Lease(reader, nonce, shown, loop.nowMillis() + millis);
     shown.keySet().forEach(space -> index(bySpace, space, lease));
     index(byNonce, nonce, lease);
     lease.expiry = loop.after(millis, () -> end(lease));
@@ -111,10 +113,12 @@ final class Leases {
     unindex(byNonce, lease.nonce, lease);
     if (!lease.onEnd.isEmpty()) {
       long now = loop.nowMillis();
+      // If this node stood still, the lease ends late, and that is not the reader's doing.
+      long charged = Math.max(0, Math.min(now, lease.expiresAt) - lease.stallingSince);
       allowances
           .computeIfAbsent(
               lease.reader, unused -> new TokenBucket(STALLING_SHARE, STALLING_BURST_MILLIS, now))
-          .spend((double) (now - lease.stallingSince), now);
+          .spend((double) charged, now);
       events.took(Measure.LEASE_STALL, now - lease.stallingSince);
       lease.onEnd.forEach(Runnable::run);
     }
