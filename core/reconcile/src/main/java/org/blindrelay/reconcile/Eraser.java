@@ -156,7 +156,7 @@ public final class Eraser {
   /** Does a few milliseconds of work. With none to do it reads nothing, after its first call. */
   public Left step() {
     Left left = Left.NOTHING;
-    Hash space = mayHaveWork ? queue.spaceAfter(null) : null;
+    Hash space = mayHaveWork ? firstSpace() : null;
     for (; space != null; space = queue.spaceAfter(space)) {
       if (!verifiedStore.isAccessDamaged(space) && step(space)) {
         return Left.WORK;
@@ -165,6 +165,16 @@ public final class Eraser {
     }
     mayHaveWork = left != Left.NOTHING;
     return left;
+  }
+
+  /**
+   * A sweep that has begun goes on, or an earlier space that is blocked would restart it for ever.
+   */
+  private @Nullable Hash firstSpace() {
+    if (sweep != null && verifiedStore.isAccessDamaged(sweep.space)) {
+      sweep = null;
+    }
+    return sweep != null ? sweep.space : queue.spaceAfter(null);
   }
 
   /** Returns false if the space must wait. */

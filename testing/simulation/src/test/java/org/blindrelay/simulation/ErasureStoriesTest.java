@@ -41,6 +41,7 @@ import org.blindrelay.sync.FileOutput;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Anna writes a memo and a report in the same bundles, and the memo is erased. */
 class ErasureStoriesTest {
@@ -144,6 +145,33 @@ class ErasureStoriesTest {
   private void read(Tablet tablet, List<Frame> file) {
     assertThat(new FileIntake(core(tablet), "stick", () -> Quay.file(file)).read().problems())
         .isEmpty();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void twoSpacesWhoseSweepsMustWaitForAnUnreadableItemDoNotHangADevice() {
+    Hash second = quay.found(anna);
+    quay.upToDate(admin);
+    quay.upToDate(anna);
+    for (String name : List.of(MEMO, REPORT)) {
+      Reader.open(anna.run(), new Edits.Place(second, name))
+          .attach("scan", quay.scheduler.bytes(50_000));
+    }
+    quay.upToDate(anna);
+    quay.upToDate(admin);
+    for (Hash each : List.of(space, second)) {
+      assertThat(Erasures.erase(admin.run(), each, List.of(MEMO))).isTrue();
+      quay.upToDate(admin);
+      Quay.inOrder(admin, each).stream()
+          .filter(AttachmentHeader.class::isInstance)
+          .map(left -> ByteString.copyFrom(left.encoded()))
+          .forEach(left -> anna.image().disk().rot(left, Disk.Rot.FAILS_CHECKSUM));
+    }
+    assertThat(anna.image().disk().hasRot()).isTrue();
+
+    quay.upToDate(anna);
+    quay.upToDate(anna);
+    assertHasOnlyTheReport(anna);
   }
 
   @Test
