@@ -15,6 +15,7 @@ The [manual](../README.md#documentation) describes the present product. [bugs/](
 - [A sync is rounds that start from the disk](sync-rounds.md)
 - [Streaming from one replica, vouching at two](streaming-sync.md)
 - [What read leases cost](read-leases.md)
+- [Reads whose cost follows what is new](many-spaces.md)
 - [Knowing exactly what the cluster lacks](exact-comparison.md)
 - [A crew that uploads the same work at once](reservations.md)
 - [Announcements, in place of a request held open for each partition](announcements.md)

@@ -32,8 +32,9 @@ final class ReplicaCursors {
     }
     int gateway = quorums.members().indexOf(gatewayNode);
     usual = new UsualReplicas(host, quorums, gatewayNode);
-    int preferred = gateway < 0 || host.following().hasManySpaces() ? usual.source : gateway;
-    source = marks.get(preferred) != null ? preferred : furthestRead();
+    boolean mayStream =
+        gateway >= 0 && (gateway != usual.reserve || !host.following().hasManySpaces());
+    source = mayStream && marks.get(gateway) != null ? gateway : furthestRead();
   }
 
   /**
@@ -61,12 +62,13 @@ final class ReplicaCursors {
     return furthest;
   }
 
+  /** Of the usual two if possible, so that one which has been down for a while is passed over. */
   private int furthestRead() {
     int best = usual.source;
     for (int slot = 0; slot < marks.size(); slot++) {
-      best = position(slot) > position(best) ? slot : best;
+      best = slot != usual.reserve && position(slot) > position(best) ? slot : best;
     }
-    return best;
+    return position(best) < 0 && position(usual.reserve) >= 0 ? usual.reserve : best;
   }
 
   /** Of the replicas on neither of two nodes, the one that has been read furthest. */
