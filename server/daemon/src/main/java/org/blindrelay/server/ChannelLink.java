@@ -56,7 +56,7 @@ final class ChannelLink extends FramedLink {
 
   /** Each worker's buffers for writing, before and after encryption. */
   private static final ThreadLocal<ByteBuffer> PLAIN =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(Records.MAX_BYTES));
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(FULL_WRITE_BYTES));
 
   private static final ThreadLocal<ByteBuffer> OUTGOING =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(Records.MAX_BYTES + TLS_SLACK_BYTES));
@@ -305,10 +305,11 @@ final class ChannelLink extends FramedLink {
       }
       byte[] encoded = ENCODED.get();
       records.writeTo(encoded);
-      ByteBuffer plain = PLAIN.get().clear().put(encoded, 0, records.size());
+      ByteBuffer plain = PLAIN.get();
       ByteBuffer out = OUTGOING.get().clear();
-      for (plain.flip(); plain.hasRemaining(); ) {
-        encrypt(plain, out);
+      for (int at = 0; at < records.size(); at += plain.position()) {
+        int bytes = Math.min(records.size() - at, plain.capacity());
+        encrypt(plain.clear().put(encoded, at, bytes).flip(), out);
       }
       transmit(out.flip());
     }

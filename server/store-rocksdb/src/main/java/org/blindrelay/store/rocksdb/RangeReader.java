@@ -11,12 +11,16 @@ import java.util.concurrent.locks.LockSupport;
 final class RangeReader {
   private static final int WINDOW_BYTES = 64 << 10;
 
+  /** A reader that has skipped more than this will likely skip again, as from header to header. */
+  private static final int NARROW_WINDOW_BYTES = 4 << 10;
+
   final long size;
   private final DiskFile file;
   private final int tries;
   private final long pauseMillis;
   private final ByteBuffer window = ByteBuffer.allocate(WINDOW_BYTES).limit(0);
   private long windowOffset;
+  private long readUpTo;
 
   RangeReader(DiskFile file) throws IOException {
     this(file, 1, 0);
@@ -36,11 +40,12 @@ final class RangeReader {
     }
     byte[] bytes = new byte[length];
     boolean inWindow = offset >= windowOffset && offset + length <= windowOffset + window.limit();
-    if (inWindow || (length < WINDOW_BYTES && moveWindow(offset))) {
+    if (inWindow || (length < WINDOW_BYTES && moveWindow(offset, length))) {
       window.get((int) (offset - windowOffset), bytes);
     } else {
       insist(bytes, offset);
     }
+    readUpTo = offset + length;
     return bytes;
   }
 
@@ -58,10 +63,12 @@ final class RangeReader {
     }
   }
 
-  private boolean moveWindow(long offset) {
+  private boolean moveWindow(long offset, int length) {
+    boolean skipped = offset - readUpTo > NARROW_WINDOW_BYTES;
+    int bytes = skipped ? Math.max(length, NARROW_WINDOW_BYTES) : WINDOW_BYTES;
     windowOffset = offset;
     try {
-      file.read(window.clear().limit((int) Math.min(WINDOW_BYTES, size - offset)), offset);
+      file.read(window.clear().limit((int) Math.min(bytes, size - offset)), offset);
       return true;
     } catch (IOException e) {
       window.limit(0); // The bad sector may lie beyond the range that is wanted.
