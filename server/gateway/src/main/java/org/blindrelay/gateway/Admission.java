@@ -16,9 +16,9 @@ import org.blindrelay.reconcile.Loop;
 final class Admission {
   /**
    * Filled under any load. Other gateways feed this node's replicas too, so a line that stopped for
-   * their backlog would starve.
+   * their backlog would starve. More would only lengthen the queue that live edits meet.
    */
-  static final int MIN_PLACES = 6;
+  static final int MIN_PLACES_PER_SHARD = 2;
 
   /** Filled while the replicas keep up, as when syncs wait only for slow disks. */
   static final int MAX_PLACES = 64;
@@ -96,8 +96,8 @@ final class Admission {
     if (admitting || line.isEmpty()) {
       return;
     }
-    int places = MIN_PLACES;
-    if (morePlaces > 0 && busy >= MIN_PLACES && busy < MAX_PLACES && keepsUp.getAsBoolean()) {
+    int places = MIN_PLACES_PER_SHARD * shards;
+    if (morePlaces > 0 && busy >= places && busy < MAX_PLACES && keepsUp.getAsBoolean()) {
       places = Math.min(busy + morePlaces, MAX_PLACES);
     }
     admitting = true;

@@ -46,10 +46,13 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private static final int MAX_EARLIER_WAIT_MILLIS = 15 * 60_000;
 
   /**
-   * A sync tries another gateway once it has stood in this line so long, and for twice its earlier
-   * age. So moves are rare on slow links, and when all lines are long.
+   * A sync may try another gateway once it has stood in this line so long, and for twice its earlier
+   * age. So moves are rare on slow links, and when no line moves at all.
    */
   private static final int MIN_PATIENCE_MILLIS = 300;
+
+  /** Of its age. Long lines always differ a little, and each move costs the nodes a handshake. */
+  private static final int TOLERATED_FRACTION = 4;
 
   private enum Stage {
     /** It has yet to ask for anything. */
@@ -131,8 +134,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
     this.mayMove = waited > 0;
     // An overloaded node may read a hello seconds after it was written.
-    this.beganAt =
-        loop.nowMillis() - link.millisSinceHandshake() - Math.min(waited, MAX_EARLIER_WAIT_MILLIS);
+    this.beganAt = loop.nowMillis() - link.millisSinceHandshake() - Math.min(waited, MAX_EARLIER_WAIT_MILLIS);
   }
 
   private void pulse(Pulse.Builder pulse) {
@@ -275,12 +277,19 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     } else if (stage == Stage.IN_LINE) {
       setPulses();
       if (mayMove) {
-        patience = loop.after(Math.max(MIN_PATIENCE_MILLIS, 2 * waited), this::moveOn);
+        long since = syncingSince - waited;
+        patience = loop.after(Math.max(MIN_PATIENCE_MILLIS, 2 * waited), () -> moveOnIfOvertaken(since));
       }
     }
   }
 
-  private void moveOn() {
+  private void moveOnIfOvertaken(long since) {
+    long age = loop.nowMillis() - since;
+    long ahead = age - gateway.otherLines.usualWaitMillis(loop.nowMillis());
+    if (ahead < Math.max(MIN_PATIENCE_MILLIS, age / TOLERATED_FRACTION)) {
+      patience = loop.after(MIN_PATIENCE_MILLIS, () -> moveOnIfOvertaken(since));
+      return;
+    }
     gateway.events.measured(Measure.DEVICES_SENT_ON, 1);
     serveNoMore();
     Reception.sendOn(link, "its line is long");
@@ -420,6 +429,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
 
   private Frame onBehalf(Frame.Builder request) {
     request.clearPulseMs().clearReplica().setNode(gateway.self).setSession(number);
+    request.setLineMs((int) gateway.admission.waitMillis());
     return gateway.nodes.stamp(request).setDevice(Wire.bytes(device)).build();
   }
 

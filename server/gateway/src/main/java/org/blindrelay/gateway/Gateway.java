@@ -51,6 +51,7 @@ public final class Gateway {
   final Admission admission;
   final ByteBudget room;
   final ReplyTimes replyTimes;
+  final OtherLines otherLines = new OtherLines();
   final Reception reception;
   final NodeEvents events;
   private final Organization organization;
@@ -208,6 +209,11 @@ public final class Gateway {
   /** Whether to leave a node out of what others can do as well. */
   boolean spares(int node) {
     return nodes.isSuspect(node) || replyTimes.isSlow(node, loop.nowMillis());
+  }
+
+  /** Notes what another gateway's request says of its line. Any thread may call. */
+  public void heardOfLine(int node, Frame request) {
+    otherLines.heard(node, Integer.toUnsignedLong(request.getLineMs()), loop.nowMillis());
   }
 
   /** Takes what a node has replied to a request, or has pushed. */

@@ -64,10 +64,10 @@ class AdmissionTest {
     keepsUp = false;
     IntStream.range(0, 100).forEach(number -> admission.join(waiter(number), 0));
     loop.advance(1000);
-    assertThat(admitted).hasSize(Admission.MIN_PLACES);
+    assertThat(admitted).hasSize(Admission.MIN_PLACES_PER_SHARD);
 
     IntStream.range(0, 10).forEach(unused -> admission.setBusy(false));
-    assertThat(admitted).hasSize(Admission.MIN_PLACES + 10).isSorted();
+    assertThat(admitted).hasSize(Admission.MIN_PLACES_PER_SHARD + 10).isSorted();
   }
 
   @Test
@@ -76,7 +76,7 @@ class AdmissionTest {
     IntStream.range(0, 100).forEach(number -> admission.join(waiter(number), 0));
     keepsUp = true;
     loop.advance(3 * Admission.LOOK_EVERY_MILLIS);
-    assertThat(admitted).hasSize(Admission.MIN_PLACES + 3);
+    assertThat(admitted).hasSize(Admission.MIN_PLACES_PER_SHARD + 3);
 
     loop.advance(1000);
     assertThat(admitted).hasSize(Admission.MAX_PLACES);
@@ -115,7 +115,7 @@ class AdmissionTest {
     keepsUp = true;
 
     loop.advance(12 * Admission.LOOK_EVERY_MILLIS);
-    assertThat(admitted).hasSize(Admission.MIN_PLACES + 12 * 4);
+    assertThat(admitted).hasSize((Admission.MIN_PLACES_PER_SHARD + 12) * 4);
   }
 
   @Test

@@ -116,6 +116,7 @@ final class Inbound implements Link.Listener {
       revocations.heard(node, frame.getRevocationsHash());
       neighbours.news.heard(node, frame.getMapVersion());
       if (Shards.isForDevice(frame)) {
+        gateway.heardOfLine(node, frame);
         shards.serve(frame, link::send);
       } else {
         shards.dispatch(
