@@ -82,4 +82,36 @@ on a quiet machine, three times, with no violation. The later two also have that
 So the storm ends sooner than at cc7ea4bf, but **the old rules kept better order, and their live acks were twice as quick.** They fell to two places, where there are now six. Moves that gain nothing also cost
 up to a fifth of the CPU. My guess for the long leases is that a device sizes its lease by its last handshake, which a starved node makes slow.
 
-Not tried: sure places in proportion to the cores, and a lease sized by the quickest handshake. The gain beside one slow gateway is shown only by `LineStoriesTest`; I did not run `server-faults/slow-cpu.json`.
+The gain beside one slow gateway is shown only by `LineStoriesTest`; I did not run `server-faults/slow-cpu.json`.
+
+## Two places a core, and moves only to younger lines
+
+The same fleet came at 90 a second to three nodes on one core, which is three to four times what they finished. Four variants ran side by side on a quiet VM, each with seven cores for its devices, which were under 60% busy.
+No run had a violation, and nobody gave up. Compare only within a group: the machine was slower in the first.
+
+| Variant | Live acks, p50 / p99, s | Longest overtaken, s | Moves a device | p99 of the first; second sync, s | Server CPU, ms |
+| --- | --- | --: | --: | --- | --: |
+| a32073fe | 3.2 / 7.8 | 6.2 | 0.4 | 22.9; 34.2 | 62 |
+| Six places, moves by time alone | 4.2 / 9.1 | 11.9 | 2.7 | 20.9; 20.9 | 52 |
+| Six places, moves only to younger lines | 4.4 / 10.4 | 11.5 | 1.0 | 21.6; 20.4 | 53 |
+| **Two places, and those moves** | 4.7 / 7.4 | 11.6 | 1.3 | 25.4; 23.0 | 59 |
+| | | | | | |
+| a32073fe | 3.4 / 6.1 | 10.3 | 0.2 | 22.4; 30.8 | 59 |
+| Six places, moves by time alone | 2.7 / 7.1 | 7.4 | 3.1 | 17.0; 16.5 | 42 |
+| **Two places, and those moves** | 1.1 / 2.9 | 3.4 | 0.2 | 13.2; 13.2 | 37 |
+| And paced: a further place only every 50 ms, for a second after a backlog | 1.1 / 4.9 | 4.6 | 0.2 | 15.7; 14.7 | 40 |
+| | | | | | |
+| Paced again | 1.7 / 4.6 | 7.4 | 0.6 | 14.4; 13.3 | 38 |
+| And no further place while other lines are older | 1.7 / 4.1 | 5.5 | 0.2 | 12.9; 13.1 | 38 |
+| Paced, with one place, and replies within 50 ms | 0.8 / 3.9 | 6.4 | 0.1 | 15.2; 14.4 | 38 |
+| Paced, with two handshakes a round and not eight | 2.3 / 5.3 | 9.2 | 0.7 | 20.6; 21.1 | 49 |
+
+So one number of the gossip is back, in one class. Pacing, yielding and fewer handshakes showed no gain beyond the noise, and were not kept.
+
+In those runs a sync's patience grew by a quarter of its age. `BusyGatewayStoriesTest` then showed devices moving again and again while no line moved at all, since a gateway that admits nobody tells nothing of its line.
+So the patience doubles as before, and the gossip only forbids moves. That last form was measured only in the simulation, where 500 devices moved 47 times, against 304.
+
+**The price** is paid where replies take over 100 ms with idle processors, as between distant nodes. Only the sure places are filled there, so a node of one core serves a third as many as before. One of four cores has eight places, where it had six.
+
+**Live acks still miss 1 s.** A trace of the slowest shows that an edit's put alone takes 0.5 to 3 s, and that its leased read often outlasts the lease and is repeated. They stand in no line, and even one place left 3.9 s.
+My guess is that a sync frees its place whenever its device is at work and takes it back without asking, so the places do not bound the queue. Not tried: making an admitted sync's bulk requests wait for a place too.

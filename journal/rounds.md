@@ -3,7 +3,7 @@
 **Problem.** A wake-up, an fsync and a small packet each cost more than the frames in them. Three mechanisms each delayed one of those: `WritePace`, [paced fsyncs](paced-fsyncs.md)
 and the gateway's `Replies`. A study, not my own, had saved 14 to 22 ms of 170 a device by reading only every 20 ms.
 
-**Decision.** The reactor always goes in rounds: read all, handle all, one fsync, one write for each link. On a busy node a round lasts 10 ms. The three mechanisms are gone.
+**Decision.** The reactor always goes in rounds: read all, handle all, one fsync, one write for each link. On a busy node a round lasted 10 ms; its length now [follows the devices' round trip](#how-long-a-round-is). The three mechanisms are gone.
 
 | Question | Chosen | Rejected, by argument only |
 | --- | --- | --- |
@@ -29,6 +29,32 @@ In one profiled run of `port-dense.json` the median sync took 234 ms, where earl
 **An answer waits only for its own spaces.** A shard notes the last upload to each space. Any other write, such as an incarnation, still holds up every answer. Its gain was not measured by itself:
 with a quick disk, the round's writes wait for the fsync anyway.
 
+## How long a round is
+
+`port-dense.json` then waited 1.6 times as long as with a32073fe. These are single runs with seed 640217, one after another on a quiet 32-core VM, of 9ef06453 with only the round's length changed.
+
+| | First sync, p50 / p99, ms | Live acks' p99, ms | Server CPU a device, ms | Fsyncs a device |
+| --- | --- | --: | --: | --: |
+| `port-dense.json`, a32073fe | 113 / 870 | 157 | 36.2 | 5.1 |
+| Rounds of 10 ms | 175 / 1,259 | 476 | 34.0 | 3.8 |
+| No waiting | 91 / 515 | 139 | 34.1 | 5.0 |
+| `busy-small.json`, rounds of 10 ms | 986 / 3,707 | 1,350 | 130 | 21.5 |
+| No waiting | 1,435 / 6,736 | 4,080 | 178 | 22.9 |
+
+The last run had one failed sync, whose description I did not keep. Its devices also cost 13% more, so some of its loss may be the machine's.
+
+So rounds were the whole regression and saved nothing in `port-dense.json`, but `busy-small.json` needs them. **The wrong guess was that a node should wait only when it is short of CPU.**
+By arithmetic the nodes of `port-dense.json` are about 80% busy at the peak, and those of `busy-small.json` 35%. Both get 1,200 to 1,500 frames a second. What differs is the devices' round trip: none, and 60 ms.
+
+| A round lasts | Verdict |
+| --- | --- |
+| Longer as the node's CPU fills, or as its frames get many | Argued only: either delays the wrong workload. |
+| Until nothing is left to read | Argued only: at 35% busy, that is the same as no waiting. |
+| **A share of the devices' round trip** | Chosen. The delay is bounded by what the link costs anyway. A full node is slow to shake hands, so its rounds lengthen too. |
+
+The round trip is the median of the last 15 handshakes, so that a few office machines do not end the ships' sharing. The share was first a sixth, up to 10 ms, and is now a third, up to 20.
+With that and the same day's other work, one run of `port-dense.json` on another such VM gave 67 / 280 ms, 92 ms for live acks, and 28.4 ms of CPU.
+
 ## Bulk bytes: measured, and not improved
 
 That run of `port-dense.json` cost 37.9 ms a device, before the flat data path and the native verifier. The profile has 27.9 of them, and lacks the killed process.
@@ -52,3 +78,40 @@ but the compilers ran 1.7 s longer on a loaded machine, which cancels it in a st
 
 Three cold nodes on a loaded machine took in 288 MB of photos and sent them once, for 32 CPU-seconds a GB. Compiling and loading classes were 11 of those, SHA-256 3.0, TLS 2.9, the disk 2.6, sockets 2.0, and copies
 with their allocation about 3.7. The largest single copy, from a frame into a part's own array, is 1.0. Removing it needs an engine that takes slices, which was not built.
+
+## Bulk bytes: a second attempt
+
+One device sent 334 photos of 3 MB to three cold nodes, and another fetched them. These are the servers' CPU-seconds, in two pairs that ran side by side on a quiet VM.
+
+| | a32073fe | With the two small changes below |
+| --- | --- | --- |
+| Taking in 1 GB | 12.5, 13.1 | 12.9, 13.9 |
+| Sending it | 2.4, 2.4 | 1.6, 1.6 |
+
+**The release's 21 to 28 s did not recur.** On a machine that had just started, the present code took 22.6 s with a profiler, and 4.6 of those were the kernel touching fresh memory for the page cache. Minutes later
+it took 12.0 without one. So 0.4 of the release's figure is 5 s on equal terms, which is less than the work that cannot be avoided:
+
+| For 1 GB, of 11.8 s in one profile | s |
+| --- | --: |
+| SHA-256, once on each of three nodes, at 1.7 GB/s | 1.8 |
+| The page cache and fsync | 1.8 |
+| Sockets; TLS, for 3 GB in and 2 GB out | 1.3; 1.2 |
+| Our copies: into a frame, a part, the log's buffer, and a link's two buffers | 1.2 |
+| Compilers, the collector and other threads | 1.0 |
+| Waking threads | 0.6 |
+| RocksDB | 0.5 |
+| All else | 2.4 |
+
+Nothing is hashed twice, TLS records are full, and their buffers are direct. Each change below was profiled by itself, once, on a loaded machine whose speed moved by a quarter between runs. So each is judged by the methods that it touches.
+
+| Change | Result, in s for 1 GB | Verdict |
+| --- | --- | --- |
+| Parts stay slices of their frame, down to the log | The copy's 0.4 goes. Against sockets and TLS, the total fell by 4.5%. In `port-dense.json` that copy is at most 0.2 ms of 40. | Not kept: every engine and `Part` would have to know slices. |
+| Direct I/O for writes of 256 KB or more | Writing and fsync fell from 1.9 to 1.3. Reading back rose from 0.14 to 0.23. | Not kept: shipmates' downloads would wait for the disk, on a shard's loop. |
+| The log's buffer at 256 KB, to stay in the core's cache | No gain; the writes cost more. | Not kept. |
+| A sealed segment's headers are read with a narrow window | From 0.15 to 0.10. It had read every byte of a segment of photos, only to find that packing was not worthwhile. | Kept. |
+| Encrypting from a buffer of one record | Too small to see. It frees 1 MB for each worker. | Kept. |
+
+In `port-dense.json` bulk bytes are no larger a share. Of 40 ms a device in a profile of 640 devices, parsing and hashing were 3.3, TLS with two handshakes 3.9, sockets 2.6, the disk 3.1 and copies about 1.5.
+Our own Java and protobuf were 13.6, over 52 frames, and no method of ours took 1%. A change costs five blocks of SHA-256 on each replica, which is 1.2 ms a device whatever surrounds it.
+Reaching 0.65 of the release would take about 5 ms from the present 28, and I see under 2 in bulk bytes.

@@ -46,8 +46,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private static final int MAX_EARLIER_WAIT_MILLIS = 15 * 60_000;
 
   /**
-   * A sync may try another gateway once it has stood in this line so long, and for twice its earlier
-   * age. So moves are rare on slow links, and when no line moves at all.
+   * A sync may try another gateway once it has stood in this line so long, and for twice its
+   * earlier age. So moves are rare on slow links, and when no line moves at all.
    */
   private static final int MIN_PATIENCE_MILLIS = 300;
 
@@ -134,7 +134,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
     this.mayMove = waited > 0;
     // An overloaded node may read a hello seconds after it was written.
-    this.beganAt = loop.nowMillis() - link.millisSinceHandshake() - Math.min(waited, MAX_EARLIER_WAIT_MILLIS);
+    this.beganAt =
+        loop.nowMillis() - link.millisSinceHandshake() - Math.min(waited, MAX_EARLIER_WAIT_MILLIS);
   }
 
   private void pulse(Pulse.Builder pulse) {
@@ -278,7 +279,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       setPulses();
       if (mayMove) {
         long since = syncingSince - waited;
-        patience = loop.after(Math.max(MIN_PATIENCE_MILLIS, 2 * waited), () -> moveOnIfOvertaken(since));
+        patience =
+            loop.after(Math.max(MIN_PATIENCE_MILLIS, 2 * waited), () -> moveOnIfOvertaken(since));
       }
     }
   }
