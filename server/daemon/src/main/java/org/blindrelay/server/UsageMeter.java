@@ -18,7 +18,10 @@ final class UsageMeter {
   /** Roughly what a body's rows take in the index. */
   private static final int INDEX_BYTES_PER_BODY = 200;
 
-  private static final int STEPS_BETWEEN_PASSES = 20;
+  /** It rests for so many steps for each that a pass took, up to a minute. */
+  private static final int RESTS_PER_STEP = 20;
+
+  private static final int MAX_RESTING_STEPS = 120;
 
   private final RocksEngine engine;
   private final Path data;
@@ -26,7 +29,8 @@ final class UsageMeter {
   private final Deque<Integer> partitionsLeft = new ArrayDeque<>();
   private final Usage.Builder pass = Usage.newBuilder();
   private byte @Nullable [] resumeAt;
-  private int restingSteps = STEPS_BETWEEN_PASSES;
+  private int restingSteps = RESTS_PER_STEP;
+  private int steps;
   private int bodiesLeft;
   private long bytes;
   private volatile Usage latest = Usage.getDefaultInstance();
@@ -49,6 +53,7 @@ final class UsageMeter {
       }
       partitionsLeft.addAll(Store.namespaces(engine));
     }
+    steps++;
     bodiesLeft = engine.isInRush() ? BODIES_PER_STEP_IN_A_RUSH : BODIES_PER_STEP;
     while (bodiesLeft > 0 && !partitionsLeft.isEmpty()) {
       measure(partitionsLeft.element());
@@ -58,7 +63,8 @@ final class UsageMeter {
       long room = new StoreFolder(data).bytes() + data.toFile().getUsableSpace();
       latest = pass.setCapacityBytes(Math.min(maxBytes, room)).build();
       pass.clear();
-      restingSteps = STEPS_BETWEEN_PASSES;
+      restingSteps = Math.min(RESTS_PER_STEP * steps, MAX_RESTING_STEPS);
+      steps = 0;
     }
   }
 
