@@ -41,6 +41,7 @@ The [manual](../README.md#documentation) describes the present product. [bugs/](
 - [A busy node works in rounds](rounds.md)
 - [A flatter data path](flat-data-path.md)
 - [A native verifier first](native-verifier.md)
+- [What a busy node's CPU still goes on](node-cpu.md)
 - [The optimizing compiler for SHA-256 alone](optimizing-compiler.md)
 - [A heap that grows in a storm](heap-in-a-storm.md)
 - [What a sync costs its device](device-sync-cost.md)

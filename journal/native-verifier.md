@@ -25,4 +25,6 @@ One replay each, in ms a device. The machine's speed varied, so parsing and hash
 
 BoringSSL was chosen, since every node loads it already. AWS-LC would save 5.6 ms more here, and an estimated 3.5 now that tablets bring fewer bundles.
 It costs a library of 9.6 MB, unpacked at each start, and 130 ms of CPU to load. Its jars for x86-64 and ARM64 are separate, and only the first was tried.
-To take it after all, pass its provider to `Primitives.use`, with its property `registerEdKeyFactory` set. That was the whole trial.
+
+**Later it was taken after all,** for signing too, once [devices](subgroup-check.md) had brought it into the jars. Side by side in [one replay](node-cpu.md) it saved 2.4 of 96.8 ms, and cost 0.2 s of CPU at the start.
+Where it cannot be loaded, as on ARM64, a node uses BoringSSL. The argument above holds for both, and the test asks each.
