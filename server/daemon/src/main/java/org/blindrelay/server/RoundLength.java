@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * of frames would not show that, since one device can send many.
  */
 final class RoundLength {
-  static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   static final int WINDOW_MILLIS = 200;
   static final int MANY_DEVICES = 8;
   static final int HANDSHAKES = 15;
