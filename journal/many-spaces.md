@@ -81,6 +81,16 @@ But nobody hears the result of a timed sync as "up to date now": by the time it 
 The 1,170 came with no lease in the way, while other programs used the same cores and disk. We did not find its cause.
 Partial syncs had already taken the median from the 593 ms of a32073fe, a figure from an earlier study.
 
+At the peak hour's rate, 160 devices brought 2,000 changes each to four nodes in 18 s. That was `head-office.json` cut down, with its 5,001 spaces and
+unthrottled links, and all on four cores.
+
+| Desks | Ships' first sync, p50 / p99, ms | From an ack to a desk's store, p50 / p99 / max, ms |
+| --- | --- | --- |
+| None | 150 / 491 | |
+| Three | 134 / 578 | 31 / 731 / 1,232 |
+
+The desks share those cores, so this cannot resolve a tenth. Two runs of the whole file, on 32 cores, were cut off at 190 s, before their reports.
+
 A desk's status also walked all its spaces at each push. It now counts only those that were touched (aac57356). That was not timed by itself.
 
 ## A board that the fleet reads
@@ -118,5 +128,9 @@ readers make that certain and no longer likely, but one lease still bounds the w
 We expected the servers to be full, and they were 80% idle. The devices used 58% of their 20 cores. Each edit is pushed to 74 devices, which
 makes 10,000 fsyncs a second on the one disk that the servers use too. So our guess is that this run measures the simulator's disk.
 A device now rests its disk for nine times as long as its last fsync of pushes took (dfb9ecdf). That has not been run at this size.
+
+A third as many editors at half the pace, on four cores for everything, had acks of 125 / 1,001 ms before and 164 / 3,371 ms after all changes. Those cores were
+the limit and the machine was busy, but it shows no gain. Answers fell by a fifth, and frames rose by 6%. We take that to be pushes of popular spaces, which
+now cross a second link more often.
 
 The workload also found a wrong word: a sync said that it had left out attachments, when a later partial sync had only begun to fetch one (d363c30f).
