@@ -41,7 +41,9 @@ are places in the same log. Reading the access records on from there keeps what 
 Two cases remain dearer than following: a freed space, whose heads are asked about once on each connection, and a space that held
 a pushed item which no read had listed when it was unfollowed.
 
-Four faults are planted, as `planted/brief-*`. Each fails a story in `ManySpacesStoriesTest`. Half of the seeded runs now ask briefly from two spaces on.
+Half of the seeded runs now ask briefly from two spaces on. We planted four faults, and each fails a story in `ManySpacesStoriesTest`.
+Seeds 16 and 9 also catch the two that are kept as `planted/brief-*`: no lease on an unchanged space, and a space that is level with unlisted items.
+A few hundred seeds did not catch the other two, which were to believe one replica of the quorum, and to skip the digest. Only the stories guard those.
 
 ## Which replicas, and which gateway
 
