@@ -303,9 +303,18 @@ final class Calm {
         // One that any member or server has is among the survivors, and so is on this disk.
         if (file.downloaded()
             || !(run.tablet().hasSmallBudget || file.status() == AttachmentInfo.Status.NOT_SENT)) {
-          document.attachment(file.name(), OutputStream.nullOutputStream());
+          readAttachment(run, document, file.name());
         }
       }
+    } catch (BlindrelayException e) {
+      troubles.add(run.tablet() + ": " + e.getMessage());
+    }
+  }
+
+  /** Only a read finds damage, so one that fails must not keep the others for a later pass. */
+  private void readAttachment(Tablet.Run run, Document document, String name) {
+    try {
+      document.attachment(name, OutputStream.nullOutputStream());
     } catch (BlindrelayException e) {
       troubles.add(run.tablet() + ": " + e.getMessage());
     }
