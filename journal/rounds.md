@@ -115,3 +115,9 @@ Nothing is hashed twice, TLS records are full, and their buffers are direct. Eac
 In `port-dense.json` bulk bytes are no larger a share. Of 40 ms a device in a profile of 640 devices, parsing and hashing were 3.3, TLS with two handshakes 3.9, sockets 2.6, the disk 3.1 and copies about 1.5.
 Our own Java and protobuf were 13.6, over 52 frames, and no method of ours took 1%. A change costs five blocks of SHA-256 on each replica, which is 1.2 ms a device whatever surrounds it.
 Reaching 0.65 of the release would take about 5 ms from the present 28, and I see under 2 in bulk bytes.
+
+## The relay benchmark in rounds
+
+It syncs one device at a time, so no round waits. [Its figures](../docs/relay-benchmark.md#figures) are no higher than at 50c212d, where the four warm medians were 25, 30, 23 and 13 ms, on 12 cores of a busier or slower machine.
+But Jazz then took 122, 68, 114 and 27 ms, and has gained more, so the download's two ratios went from 0.44 and 0.48 to about 0.6 and 0.7. On a quiet VM it took 83, 46, 81 and 19 ms; our run beside that one was lost to a trace of mine.
+I did not run the two commits side by side, or try to shorten a download.
