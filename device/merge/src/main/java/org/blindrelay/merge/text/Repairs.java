@@ -66,7 +66,15 @@ final class Repairs {
             .boxed()
             .sorted(history::compare)
             .limit(MAX_REPAIRS)
-            .anyMatch(splice -> readsAsASide(afterMerge(Frontier.of(splice, history))));
+            .map(splice -> afterMerge(Frontier.of(splice, history)))
+            .anyMatch(version -> readsAsASide(version) && changedItsSentences(version.changes));
+  }
+
+  /** They may have run into their neighbours since, whose edits were no repairs at the time. */
+  private boolean changedItsSentences(Frontier version) {
+    Range extent = dispute.extent(transcript, version);
+    List<Run> then = transcript.runs(extent.from(), extent.to(), version);
+    return !transcript.text(then, version).equals(transcript.text(then, merge.changes));
   }
 
   private boolean readsAsASide(Version version) {
