@@ -44,14 +44,31 @@ class OverruledChoiceTest extends TwoTypists {
     assertThat(texts(only())).contains("Bow 1. Keel 2. Gap 1/8.", "Bow 1. Keel 2. Gap 3/4.");
   }
 
+  // rows-8
   @Test
-  void theCopyOfARowThatWasKeptIsOfferedBesideAShipmatesEditOfIt() {
+  void removingOneEachOfTwoKeptCopiesIsAConflict() {
+    doubleARow();
+    a.resolve(a.conflicts().get(0), 0);
+    merged();
+    assertThat(b.conflicts()).isEmpty();
+    a.edit(edit -> edit.remove("/l/0"));
+    b.edit(edit -> edit.remove("/l/1"));
+    merged();
+    assertThat(a.view()).contains("'mm':13");
+  }
+
+  private void doubleARow() {
     start("{'l':[{'id':1,'mm':13}]}");
     Hash first = a.document.heads().get(0);
     a.edit(edit -> edit.remove("/l/0"));
     merged();
     List.of(a, b).forEach(device -> device.goBackTo(first));
     merged();
+  }
+
+  @Test
+  void theCopyOfARowThatWasKeptIsOfferedBesideAShipmatesEditOfIt() {
+    doubleARow();
     a.edit(edit -> edit.remove("/l/1"));
     b.edit(edit -> edit.set("/l/0/mm", 7));
     merged();

@@ -54,6 +54,20 @@ public record Doubts(BitSet guessed, Map<Integer, SortedSet<Integer>> copies) {
     return doubts;
   }
 
+  /** The same, with the copies that someone has chosen to keep side by side. */
+  static Doubts withKeptCopies(List<Item> items, History history) {
+    Doubts doubts = among(items, history);
+    if (!history.isLinear()) {
+      doubts.addCopies(
+          items,
+          Doubts::likenessOf,
+          (one, other) ->
+              !history.saw(Ids.node(one.id), Ids.node(other.id))
+                  && !history.saw(Ids.node(other.id), Ids.node(one.id)));
+    }
+    return doubts;
+  }
+
   /** Compares the items that have one key. An item without a key is no copy. */
   private void addCopies(
       List<Item> items, Function<Item, @Nullable Object> keyOf, BiPredicate<Item, Item> areCopies) {

@@ -12,7 +12,7 @@ final class RowCopies {
   RowCopies(Location list, History history) {
     this.list = list;
     SharedList rows = list.slot().list();
-    rows.doubts(history)
+    Doubts.withKeptCopies(rows.shownItems(), history)
         .copies()
         .forEach(
             (row, copies) ->
