@@ -57,6 +57,10 @@ public final class Quorums {
     this.leaver = move == null ? -1 : members.indexOf(move.from());
   }
 
+  public ClusterMap map() {
+    return map;
+  }
+
   public ClusterMap.Partition placement() {
     return placement;
   }

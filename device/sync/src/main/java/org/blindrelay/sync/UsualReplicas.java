@@ -28,7 +28,7 @@ final class UsualReplicas {
 
   UsualReplicas(SyncHost host, Quorums quorums, int gateway) {
     this.quorums = quorums;
-    this.nodes = inOrder(host.map(), quorums.placement(), host.signer().publicKey());
+    this.nodes = inOrder(quorums.map(), quorums.placement(), host.signer().publicKey());
     this.source = slotOf(nodes.get(1) == gateway ? 1 : 0);
     this.reserve = slotOf(2);
   }
