@@ -40,6 +40,20 @@ Beside 2,000 photos the text is larger too, by the 2,000 changes that attach the
 
 The uplink's share is the photos' time at 10 Mbit/s over the sync's, less 2 s for each drop.
 
+## Other ships' text
+
+One tablet's text went first, but the cluster did not know photos from text. An upload of minutes held one of a gateway's places whenever a frame of it was unanswered, and a few filled the 8 MiB that text must pass too.
+A backlog's `Put` now says what it is. It takes no place, and waits while a node has 2 MiB unanswered, or up to 6 with more shards. So the queue forms on the tablets, and not at the replicas.
+
+| `photos/storm.json` | Text-only p50 | Text-only p99 | Live edits' p99 | Last photo saved | Server CPU a tablet |
+| --- | --: | --: | --: | --: | --: |
+| No photos, three runs | 0.60 to 0.62 s | 0.93 to 1.01 s | 0.30 to 0.35 s | | 33 to 39 ms |
+| Photos, as before, one run | 3.05 s | 7.21 s | 5.33 s | 34 s | 216 ms |
+| Photos that give way, three runs | 0.69 to 0.76 s | 1.25 to 1.37 s | 0.56 to 0.57 s | 24 to 28 s | 135 to 143 ms |
+
+The goal was a p99 within 1.5 times, and the three pairs gave 1.35, 1.35 and 1.33. I expected the photos to pay for it, but they finished sooner and cost less; I did not find out why.
+I did not time the two rules apart. The slice has about half the full storm's photos for each core, and far more text. Downloads of photos still take places, and a third lane for backlogs in the shards is not tried.
+
 ## What went wrong
 
 - **A shipmate who dropped out held up the crew for 47 s,** where `CrewStoriesTest` allows 20. Its text now arrived before its link died, and the replica took those few kilobytes for a measure of a very slow link. Less than 16 KiB now shows no rate.
