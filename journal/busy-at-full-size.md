@@ -62,3 +62,8 @@ The tail is gone, and the goal is met. **This does not show that the new rule di
 The same commit also stopped live edits from taking a gateway's places, which may matter more. `server-faults/slow-cpu.json` can tell those apart on one machine.
 
 In all three runs some live edit took at least as long as a fault lasted. That is not traced.
+
+## The third question
+
+Rounds, admissions, reads and the devices have all changed since. Do `port-busy.json` and `port-surge.json` meet their goals as written, and which live edits are the slow ones? The two share one set of device machines, in turn.
+On those machines we also run `live-whole.json`, whose 600 live devices overload the one disk of a single machine.
