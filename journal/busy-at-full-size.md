@@ -67,3 +67,7 @@ In all three runs some live edit took at least as long as a fault lasted. That i
 
 Rounds, admissions, reads and the devices have all changed since. Do `port-busy.json` and `port-surge.json` meet their goals as written, and which live edits are the slow ones? The two share one set of device machines, in turn.
 On those machines we also run `live-whole.json`, whose 600 live devices overload the one disk of a single machine.
+
+## The fourth question
+
+Live acks' p99 rose past its goal, with rounds of 20 ms, while the servers were a third to a half idle. Does a shorter round on a larger node bring it back, and at what cost? The machines and the kit are the same.

@@ -45,7 +45,7 @@ final class Reactor implements Loop {
   final ByteBuffer decrypted = ByteBuffer.allocateDirect(READ_BYTES);
 
   /** The links tell it what they hear, on this loop. */
-  final RoundLength roundLength = new RoundLength();
+  final RoundLength roundLength;
 
   private final Selector selector;
   private final Workers workers;
@@ -72,6 +72,7 @@ final class Reactor implements Loop {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    roundLength = new RoundLength(cores);
     workers = new Workers(cores, selector::wakeup, onFailure);
     alarms = new Alarms(workers::interruptSelector);
   }

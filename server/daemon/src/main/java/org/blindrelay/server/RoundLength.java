@@ -12,7 +12,9 @@ import java.util.concurrent.TimeUnit;
  * of frames would not show that, since one device can send many.
  */
 final class RoundLength {
+  /** On one core. A round's wake-ups, fsync and packets are no more on a node that has several. */
   static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   static final int WINDOW_MILLIS = 200;
   static final int MANY_DEVICES = 8;
   static final int HANDSHAKES = 15;
@@ -20,6 +22,7 @@ final class RoundLength {
   /** A request waits half a round at each of three hops, which makes half a round trip. */
   private static final int ROUNDS_PER_TRIP = 3;
 
+  private final long longestNanos;
   private final long[] tripNanos = new long[HANDSHAKES];
   private int oldestTrip;
   private long nanos;
@@ -29,6 +32,10 @@ final class RoundLength {
 
   private long previous;
   private long window;
+
+  RoundLength(int cores) {
+    longestNanos = MAX_NANOS / cores;
+  }
 
   /** Takes any number that is the same for one device, and evenly spread over all. */
   void heardFrom(int device) {
@@ -40,7 +47,7 @@ final class RoundLength {
     oldestTrip = (oldestTrip + 1) % HANDSHAKES;
     long[] sorted = tripNanos.clone();
     Arrays.sort(sorted);
-    nanos = Math.min(MAX_NANOS, sorted[HANDSHAKES / 2] / ROUNDS_PER_TRIP);
+    nanos = Math.min(longestNanos, sorted[HANDSHAKES / 2] / ROUNDS_PER_TRIP);
   }
 
   long nanos(long nowMillis) {

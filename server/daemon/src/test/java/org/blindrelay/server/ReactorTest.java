@@ -165,7 +165,7 @@ class ReactorTest {
 
   @Test
   void aNodeIsQuietAgainSoonAfterItsDevicesHaveGone() {
-    RoundLength length = new RoundLength();
+    RoundLength length = new RoundLength(1);
     hear(length, RoundLength.MANY_DEVICES, FAR);
     assertThat(length.nanos(RoundLength.WINDOW_MILLIS)).isEqualTo(RoundLength.MAX_NANOS);
     assertThat(length.nanos(2 * RoundLength.WINDOW_MILLIS)).isZero();
@@ -173,7 +173,7 @@ class ReactorTest {
 
   @Test
   void roundsFollowMostDevicesAndNotAFewOthers() {
-    RoundLength length = new RoundLength();
+    RoundLength length = new RoundLength(1);
     hear(length, RoundLength.MANY_DEVICES, NEAR);
     IntStream.range(0, 3).forEach(unused -> length.shookHands(FAR.toNanos()));
     assertThat(length.nanos(0)).isLessThan(NEAR.toNanos());
@@ -181,6 +181,13 @@ class ReactorTest {
     hear(length, RoundLength.MANY_DEVICES, FAR);
     IntStream.range(0, 3).forEach(unused -> length.shookHands(NEAR.toNanos()));
     assertThat(length.nanos(0)).isEqualTo(RoundLength.MAX_NANOS);
+  }
+
+  @Test
+  void aNodeWithMoreCoresHasShorterRounds() {
+    RoundLength length = new RoundLength(4);
+    hear(length, RoundLength.MANY_DEVICES, FAR);
+    assertThat(length.nanos(0)).isEqualTo(RoundLength.MAX_NANOS / 4);
   }
 
   private static void hear(RoundLength length, int devices, Duration roundTrip) {
