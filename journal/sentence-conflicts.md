@@ -106,6 +106,18 @@ The Figures judge now runs after every act, and in the last row, AtSea's reads e
 | With the rule for [long passages](long-texts.md) | 34,000,000 and 94,000,000 | 0 | 0 |
 | The same, split into packages | 35,000,000 and 95,000,000 | 0 | 2: one fixed (95041752), one below |
 | With all of their fixes | 37,000,000 and 97,000,000 | 0 | 2, both below |
+| The same | 38,000,000 and 98,000,000 | 0 | 4: two fixed, note-17, and one below |
+| With the fix for 98016489 | 39,000,000 and 99,000,000 | 6: rows-9, and five outcomes that lack a space | 1 in the first 50,000, below |
+
+So one clean run proved little. A few stories in 100,000 still fail, and those that were tried on the code before these fixes failed there too.
+
+| Seed | Fault | State |
+| --- | --- | --- |
+| 98016489 | A sentence ran into its neighbour, whose earlier edit then passed for a repair of its conflict. | Fixed. A repair must have changed the sentences as they were then. |
+| 98070517 (rows-8) | After someone kept both copies of a row, two people each removed another copy, and the row was gone. | Fixed. Removing a copy chooses the other, even if both were kept. |
+| 39044635 (rows-9) | One declines a removed row, since going back has put a copy there. Its author meanwhile undoes the going back. | Open. Declining should probably choose that copy. |
+| 98064940 (note-17) | Two bring a sentence back into a note that was overwritten without it, and one corrects it. It shows twice. | Open. Nothing records that a sentence was there, so they are two new ones. |
+| 39032966, 39045565, 39049900, 39060823, 39073040 | An outcome lacks a space that every author's version had. Each author's words are offered. | Open, and not traced to its source. It is what remains of note-14. |
 
 The judge's four were mended. It missed a word that an undo typed without its space (33020599), and the stop that an outcome adds to an unfinished sentence (93008431, 93062625).
 It also did not count going back as replacing (93082290).
@@ -117,7 +129,8 @@ In none of these does an edit go that nobody replaced, and the judge was left as
 | Seeds | What the judge objects to |
 | --- | --- |
 | 95047657, and earlier 72082221, 73042091, 73066859, 73093402, 74003090, 74097881, 75063704, 76007199 | It takes a fragment that follows a sentence for a part of it. In the first, the user retypes a lone digit that was all the merge had left, which settles the conflict as erasing does. One outcome there had put a sentence inside a later one, beside the author's exact version. |
-| 73076986, 74036643 | It cannot tell two copies of a row apart. |
+| 99017964 | The user erases what is left of a sentence, which is too short for the judge to take it for one. |
+| 73076986, 74036643, 98063140 | It cannot tell two copies of a row apart. |
 | 74096124, 97070336 | An undo ends a guessed row's conflict, one of whose outcomes had a sentence that someone had knowingly overwritten. |
 | 97040074 | One person overwrites a note and goes back, in a row that another has removed and restored. The other then removes that same note from the copy. |
 

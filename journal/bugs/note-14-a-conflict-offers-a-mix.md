@@ -1,6 +1,6 @@
 # note-14: a conflict offered a mix that nobody saw
 
-Status: fixed.
+Status: fixed, but for [outcomes that lack a space](../sentence-conflicts.md#the-runs-after-note-14-and-note-16).
 
 **Found** by AtSea's seed 5092531. Ada types in a note and goes back. Meanwhile Bo types in it, and then overwrites it. The conflict offered `w1 w2w8`.
 
