@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AtSeaTest {
   private static final int[] ONCE_FAILED = {
     5045512, 5045781, 5059068, 5092531, 6011342, 31077382, 33020599, 36005228, 36005632, 36036937,
-    36055573
+    36055573, 39044635
   };
 
   @ParameterizedTest

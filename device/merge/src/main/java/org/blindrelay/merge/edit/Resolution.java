@@ -125,6 +125,7 @@ public final class Resolution implements Consumer<Transaction> {
       // Removing it again, now that its edits have been seen, ends the conflict.
       editor.emit(Kind.REMOVE, path, Value.NULL);
       if (chosen.removed()) {
+        chooseCopies(editor, parent, conflict);
         return null;
       }
       int index = bringBack(editor, parent, conflict, chosen.value(), start);
@@ -140,6 +141,19 @@ public final class Resolution implements Consumer<Transaction> {
     }
     editor.set(path, start.apply(chosen.value()));
     return conflict.pointer();
+  }
+
+  /** One who declines a row may trust a copy that shows, which a shipmate may be removing. */
+  private static void chooseCopies(Editor editor, Location list, Conflict conflict) {
+    List<SharedList.Item> items = list.slot().list().shownItems();
+    for (int i = 0; i < items.size(); i++) {
+      JsonElement row = items.get(i).slot.toJson();
+      if (row.isJsonObject()
+          && conflict.values().stream().anyMatch(each -> Json.equal(each.value(), row))) {
+        GuessMark.addChoice(editor, list.item(i).path);
+        return;
+      }
+    }
   }
 
   private static void settleText(Editor editor, Finding finding, Conflict.Value chosen) {
