@@ -107,7 +107,8 @@ The Figures judge now runs after every act, and in the last row, AtSea's reads e
 | The same, split into packages | 35,000,000 and 95,000,000 | 0 | 2: one fixed (95041752), one below |
 | With all of their fixes | 37,000,000 and 97,000,000 | 0 | 2, both below |
 | The same | 38,000,000 and 98,000,000 | 0 | 4: two fixed, note-17, and one below |
-| With the fix for 98016489 | 39,000,000 and 99,000,000 | 6: rows-9, and five outcomes that lack a space | 1 in the first 50,000, below |
+| With the fix for 98016489 | 39,000,000 and 99,000,000 | 6: rows-9, and five outcomes that lack a space | 2, both below |
+| With the fixes of rows-8 and rows-9, and only 8,000 and 5,000 stories | 40,000,000 and 100,000,000 | 1 outcome that lacks a space (40003772) | 0 |
 
 So one clean run proved little. A few stories in 100,000 still fail, and those that were tried on the code before these fixes failed there too.
 
@@ -129,6 +130,7 @@ In none of these does an edit go that nobody replaced, and the judge was left as
 | Seeds | What the judge objects to |
 | --- | --- |
 | 95047657, and earlier 72082221, 73042091, 73066859, 73093402, 74003090, 74097881, 75063704, 76007199 | It takes a fragment that follows a sentence for a part of it. In the first, the user retypes a lone digit that was all the merge had left, which settles the conflict as erasing does. One outcome there had put a sentence inside a later one, beside the author's exact version. |
+| 99091251 | Two copies of a row without an id were kept, and one was then changed. Two people each remove one of what are now different rows, and both go. |
 | 99017964 | The user erases what is left of a sentence, which is too short for the judge to take it for one. |
 | 73076986, 74036643, 98063140 | It cannot tell two copies of a row apart. |
 | 74096124, 97070336 | An undo ends a guessed row's conflict, one of whose outcomes had a sentence that someone had knowingly overwritten. |
