@@ -71,7 +71,7 @@ In all, answers' receipts then took 1.9 ms: 0.6 for contexts and looking up unpr
 | Memory once open, MB | 184; 189 | 188; 184 |
 | Peak memory, MB | 229; 229 | **250; 242** |
 
-The causes of the two worse rows were not traced.
+The two worse rows were [traced later](node-cpu.md#a-restart).
 
 ## What failed, and wrong guesses
 

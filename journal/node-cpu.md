@@ -16,7 +16,7 @@ For each device it causes 520 frames, 54 answers and 61 receipts. Real clients a
 
 **How the figures below were made.** Twelve nodes and the replay shared four cores of a busy AMD EPYC VM, on JDK 17, and each JVM was told that it had one core.
 The same code cost 104 to 126 ms in different runs. So each run gave other code or flags to nodes 0 to 3, 4 to 7 and 8 to 11, which carry the same load.
-With no difference those groups agreed within 1.5% in eight runs. Each comparison is **one run**, in ms a device, scaled to twelve nodes.
+With no difference those groups agreed within 2%. Each comparison is **one run**, in ms a device, scaled to twelve nodes.
 
 ## The profile
 
@@ -31,11 +31,49 @@ A device's 810 frames leave the nodes in 380 writes. A quarter of the frames are
 | Change | Without | With | Kept |
 | --- | --: | --: | --- |
 | Rounds of 20 ms for far devices, not 10 | 106.2 | 93.6 | Yes |
-| Rounds of 30 ms | 106.2 | 85.5 | See below |
+| Rounds of 30 ms | 106.2 | 85.5 | For nodes of one core |
 | Small things together: no sorted sets or streams for each frame, a heap of timers, one timer for a watcher's life, an inbox's id hashed once | 98.8 | 96.8 | Yes |
 | [AWS-LC](native-verifier.md) signs and verifies | 96.8 | 94.4 | Yes |
 | Partitions are measured less often (that thread's own CPU) | 1.7 | 0.6 | Yes |
 | A first young generation of 72 MB, not 96, for a restart's memory | 111.4 | 111.5 | Yes. Collections took 1 to 2 ms more, which the total does not show. |
+
+## All together
+
+Whole clusters, one run each, one after another, so the machine's drift is in them. They include the read fan-out's changes of the same time. Waits are p50 / p99, in ms.
+
+| | CPU | First sync | Live ack | Devices a second at `--speed 300` |
+| --- | --: | --: | --: | --: |
+| 9ef06453 | 113.5 | 846 / 2,128 | 95 / 431 | 27.6 |
+| Rounds of up to 20 ms | 98.0 | 938 / 2,357 | 121 / 471 | |
+| Half the round trip, up to 30 ms | 83.2 | 976 / 2,287 | 147 / 497 | |
+| **A third of it, up to 30 ms** (f32e83f4) | 84.4 | 996 / 2,320 | 147 / 534 | 28.6 |
+
+So the CPU fell to 0.74. With 9ef06453 at 0.67 of a32073fe, that suggests 0.50, and **the goal of 0.45 is missed**. Most of the gain is the longer round, and it is paid for in waits.
+**It hardly raises what full nodes finish,** since those gather work anyway: 4% here, where the replay took a third of the same four cores.
+At full size, rounds of 20 ms took live acks' p99 from 471 to 548 ms (not my runs). A round's fixed cost is for each node, so one with several cores should have shorter ones.
+
+Real clients confirm none of this yet. Two runs on 32 cores had no violation, but their host withheld 39 and 49% of the CPU that they asked for. They gave 197 ms with rounds of 20 ms, and 150 with 30.
+
+## A restart
+
+`bench restart --store server --changes 1000000` had a slower first sync than a32073fe, and a higher peak.
+
+- **The sync.** A log of the device's frames showed two cases. Through the node that had stayed up, it took 88 ms. Through the restarted one it took 171, since the prefetch paged through 15 listings of a log that the device held already.
+  Only a signed root may move a cursor. But an unsigned one may end the prefetch, which it now does. The old code has the same fault, and both pick between the two gateways at random, so I think that the factor of 1.9 was chance.
+- **The memory.** In one pair, the old generation and the survivors each held 6 MB more, and the archive of classes 3. Which objects those were was not traced. The first young generation, all of which a start touches, is now 24 MB smaller.
+
+Three alternating pairs on four busy cores:
+
+| | a32073fe | f32e83f4 |
+| --- | --- | --- |
+| Opening, ms | 1,263; 987; 1,265 | 1,038; 1,300; 950 |
+| Voting, ms | 1,853; 1,620; 1,921 | 1,569; 2,172; 1,537 |
+| First sync, ms | 164; 119; 107 | 127; **199; 149** |
+| First read, ms | 910; 705; 901 | 756; 966; 738 |
+| Memory once open, MB | 192; 193; 191 | 184; 185; 185 |
+| Peak memory, MB | 248; 252; 234 | 232; 231; 229 |
+
+The first sync's median is still 1.25 times the old one, with ranges that overlap. A quiet machine would have to settle that.
 
 ## What failed
 
@@ -70,4 +108,4 @@ The gains are estimates from the profile, of about 97 ms.
 | Leases and watchers in the space's own object | 1 | Both together cost 1.7. |
 | Small bodies go into memory when written, not when first read | 1 | It adds to a restart's memory. |
 
-Outside Java a device needs about 50 ms here: the kernel 21, TLS 7, signatures 6, RocksDB 4, and the rest in the JVM's own code. The study's roofline was 16 at tight-loop prices, and 37 inside a running node.
+Of those 97 ms, compiled and interpreted Java is 41, the kernel 21, and native code 35, which includes TLS, signatures, RocksDB and the JVM itself. The study's roofline was 16 at tight-loop prices, and 37 inside a running node.
