@@ -65,6 +65,7 @@ The [manual](../README.md#documentation) describes the present product. [bugs/](
 - [Shortening the surge's line](surge.md)
 - [Preparing for 1,200 servers and 1,000 workers](a-thousand-machines.md)
 - [The busy storm at full size](busy-at-full-size.md)
+- [Slow, frozen, cut-off and wiped nodes in a storm](faults-in-a-storm.md)
 - [The surge on the new data path](surge-at-full-size.md)
 
 ## Storage

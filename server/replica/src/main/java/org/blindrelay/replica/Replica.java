@@ -320,10 +320,11 @@ final class Replica implements ColdKeeper.Owner {
     if (epoch != quorums.epoch()) {
       throw Refused.wrongEpoch();
     }
+    // Even if it refuses: its peers then carry its devices, and have least time to be copied from.
+    shard.slowLane.yieldForAWhile();
     if (!isInQuorums()) {
       throw new Refused(Refusal.Reason.NOT_READY, "the replica is catching up");
     }
-    shard.slowLane.yieldForAWhile();
   }
 
   /** The numbers to put in a receipt or an answer. Read them after the data is durable. */

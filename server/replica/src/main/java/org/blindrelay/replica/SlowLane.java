@@ -6,7 +6,7 @@ import org.blindrelay.reconcile.Loop;
 
 /**
  * A shard's work on copying partitions, at either end. It runs in short slices, each behind all
- * else that has arrived. While the shard serves devices it gets a fixed share of the time, so it
+ * else that has arrived. While devices call on the shard it gets a fixed share of the time, so it
  * neither crowds them out nor starves.
  */
 final class SlowLane {
@@ -33,7 +33,7 @@ final class SlowLane {
     this.loop = loop;
   }
 
-  /** The shard has just served a device. */
+  /** A device has just asked something of the shard. */
   void yieldForAWhile() {
     busyUntil = loop.nowMillis() + BUSY_FOR_MILLIS;
   }

@@ -75,6 +75,7 @@ public final class Disk {
   private long fullUntil;
   private long failingUntil;
   private long stalledUntil;
+  private long writeMicros;
   private long callsUntilFailure = -1;
   private Failure failure = Failure.IO_ERROR;
 
@@ -149,6 +150,11 @@ public final class Disk {
   /** An fsync that begins before then lasts until then. */
   public void stalledUntil(long time) {
     stalledUntil = time;
+  }
+
+  /** Each write then holds up its loop for so long. */
+  public void slowWrites(long micros) {
+    writeMicros = micros;
   }
 
   /** Until then some writes and fsyncs throw, and take unsynced batches with them. */
@@ -287,6 +293,9 @@ public final class Disk {
     @Override
     public void write(Batch batch) {
       program.requireAlive();
+      if (writeMicros > 0) {
+        program.block(writeMicros);
+      }
       maybeFail();
       Batch copy = batch.isRecomputable() ? Batch.recomputable() : new Batch();
       for (Batch.Write write : batch.writes()) {
