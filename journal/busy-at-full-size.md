@@ -61,7 +61,7 @@ A sync now leaves a line in which it has waited long, and each push goes once. D
 The tail is gone, and the goal is met. **This does not show that the new rule did it.** The machines were others, their slowest was less slow, and only one more device in a hundred moved.
 The same commit also stopped live edits from taking a gateway's places, which may matter more. `server-faults/slow-cpu.json` can tell those apart on one machine.
 
-In all three runs some live edit took at least as long as a fault lasted. That is not traced.
+In all three runs some live edit took at least as long as a fault lasted. [The likely cause](faults-in-a-storm.md) was found later.
 
 ## The third question
 
