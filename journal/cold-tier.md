@@ -39,7 +39,7 @@ Each part keeps about 370 bytes on the disk.
 - A write that times out may still land after an erasure has deleted its pack. Nothing lists the buckets for such strays.
 - A hostile writer can name an erased attachment's parts in another document. A replica that has seen this keeps them, while one that has not deletes their pack. Only that ciphertext is lost.
 - A cluster that is restored to before an erasure counts the deleted packs as damage, until a device tells it of the erasure.
-- Seeds 400,001,000 to 400,001,399 had two failures at 7869bc31, and neither is fixed.
-  - In 400,001,322 an erased photo's pack stays in a bucket. The whole cluster had gone back to a backup between a move and the erasure, so most likely no node could name the pack. Keys that start with the header's id would let an erasure find it.
-  - In 400,001,284 a device is up to date, yet shows as not saved an acked item that it had downloaded in its previous sync. That errs on the safe side. The item seems to be an attachment, and the device was removed from its space between the stream that brought it and the read that followed. I did not find the cause.
+- Seeds 400,001,000 to 400,001,399 had two failures at 7869bc31.
+  - In 400,001,322 an erased photo's pack stays in a bucket, after the whole cluster has gone back to a backup. That is [cold-1](bugs/cold-1-an-erased-photo-stays-in-a-bucket.md).
+  - 400,001,284 was no fault of the cold tier, and is fixed: [photos-3](bugs/photos-3-a-photo-stays-unsaved-after-a-removal.md).
 - It has run against SeaweedFS 4.18 only, over HTTP and once over HTTPS, and never against a provider or over a real distance.

@@ -20,6 +20,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.PositionSet;
 import org.blindrelay.sync.AttachmentIndex.Row;
 import org.blindrelay.sync.AttachmentIndex.State;
 import org.jspecify.annotations.Nullable;
@@ -158,6 +159,19 @@ public final class AttachmentCache {
     Set<Hash> withFew = AttachmentIndex.spacesWithUpTo(AttachmentBacklog.BATCH_BYTES, rows);
     rows.removeIf(row -> withFew.contains(row.space()) && settle(row, false, arrived));
     return rows;
+  }
+
+  /**
+   * For a space that no quorum will list again, so that no download looks at its attachments. Those
+   * whose parts are here must count as held, since only those are offered for receipts.
+   */
+  void settleUnvouched(Hash space, Consumer<AttachmentHeader> arrived) {
+    List<Row> rows = index.rows(State.WANTED, space);
+    if (!rows.isEmpty()) {
+      PositionSet vouched = saved.vouched(space);
+      rows.removeIf(row -> vouched.contains(index.position(row)));
+      rows.forEach(row -> settle(row, false, arrived));
+    }
   }
 
   /** Notes an attachment as held if all its parts are here, and returns whether they are. */

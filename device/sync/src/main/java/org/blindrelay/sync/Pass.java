@@ -260,6 +260,7 @@ final class Pass implements Download.Events {
    */
   private void confirmInSpacesLeft() {
     for (Hash space : acks.spacesLeft()) {
+      host.outbox().cache().settleUnvouched(space, attachments::arrived);
       confirm(space, host.verifiedStore().store().space(space).end().position());
       Hash last = host.lastOwnBundle(space);
       if (last != null) {

@@ -20,7 +20,9 @@ import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.internal.SpaceEviction;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Line;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,36 @@ class PhotoStoriesTest {
     assertThat(quay.world.counts)
         .containsEntry("peer sync done", 2L)
         .doesNotContainKey("peer sync failed");
+  }
+
+  @Test
+  void aPhotoThatCameWholeJustBeforeARemovalGetsItsReceipts() {
+    quay.attach(quay.admin, space, 5 * MEGABYTE);
+    quay.upToDate(quay.admin);
+    core(quay.ben).run(() -> core(quay.ben).following().coverage().setMetered(true));
+    quay.upToDate(quay.ben);
+    core(quay.ben).run(() -> core(quay.ben).following().coverage().setMetered(false));
+    quay.attach(quay.anna, space, 5000);
+    quay.upToDate(quay.anna);
+    Item small =
+        Quay.inOrder(quay.anna, space).stream()
+            .filter(one -> one instanceof AttachmentHeader photo && photo.contentBytes() < MEGABYTE)
+            .findFirst()
+            .orElseThrow();
+    quay.edit(quay.ben, space, 1); // So that he downloads beside an upload, ahead of any read.
+    quay.loses = (from, frame) -> Quay.sends(quay.ben, from) && frame.hasRead();
+    assertThat(quay.sync(quay.ben).upToDate()).isFalse();
+    quay.loses = (from, frame) -> false;
+    List<Hash> missing =
+        core(quay.ben).with(unused -> core(quay.ben).verifiedStore().missingParts(small));
+    assertThat(missing).as("it came behind the text").isEmpty();
+    core(quay.admin).remove(space, quay.ben.name);
+    quay.upToDate(quay.admin);
+
+    quay.upToDate(quay.ben);
+
+    boolean saved = core(quay.ben).with(unused -> new SavedClaims(quay.ben.run()).isSaved(small));
+    assertThat(saved).isTrue();
   }
 
   @Test
