@@ -62,3 +62,66 @@ These used the command and the local API, on real processes.
 | A fleet of 12 with photos of 2 to 4 MB | 07746385 | 0 |
 | `port-small.json`, on four cores that three other clusters shared | 07746385 | 485: failed syncs, unfinished devices and missed deadlines, but no wrong answer |
 | `port-small.json`, alone on four cores | 80339515 | 0 |
+
+## From 9ef06453 to 5aeb160c
+
+Again someone who wrote none of it read every difference in existing tests, checks, `known-bugs/`, `release/` and `workloads/`. Test files that are new in this range were not read for strictness.
+
+### What had become weaker
+
+| Check | What it would have let through | Now |
+| --- | --- | --- |
+| The seeds that CI runs | An answer whose signature leaves out the nonce. Seed 67 once caught that, and now none of the first 600 does. | `StaleAnswerStoriesTest` fails on it, with full asks and with brief ones. |
+| `LineStoriesTest` | Six late devices, though its node now has two sure places. | Two. |
+| `CellLedger.wasReplaced` | It was eased for going back, but excused a choice too. | Only going back. The pinned seeds pass, and 1,000 fresh ones from 77,100,000. |
+| `NativeVerifierTest` | AWS-LC failing to load, or a library that refuses everything. | Both must load on Linux on x86-64, accept an honest signature, and refuse it with any multiple of L added to S. |
+
+These are looser, for a stated reason, and stay:
+
+- **Figures.** A sentence may be kept in the wording that a later author saw undisputed, or with a stop added. In return the judge runs after every act. **AtSea** counts a word that an undo typed without its space.
+- **Runs with a cold tier.** A header and two buckets stand for a part. Once both buckets have lied, any warning is allowed for the rest of that run, whatever it is about. Other seeds are judged as before.
+- **Erasure.** A redacted item counts as the whole one, if an erasure lists it. `FragmentsTest` follows the larger limit for those.
+- **Timed syncs** take no lease, so the simulation no longer checks P4 when they end. It checks a background renewal's "current as of". A subscriber's unasked sync claims nothing, and is not checked.
+- **`JarsTest`** allows BouncyCastle's field arithmetic.
+
+The rest is as strict or stricter. `SyncCheck` skips only members who wrote nothing, and the changed stories keep their limits. New draws make most seeds play out differently again.
+
+### Workloads and the fleet simulator
+
+No existing workload file changed, and the new keys are off by default and take no draws from the old ones. A link keeps its rates and round trip, and delivers up to 3 ms later, never earlier.
+But the simulator itself became cheaper, by [23 ms a device](tablet-cpu-at-full-size.md). A comparison of two commits, each with its own simulator, includes that in the devices' CPU and in what shares their cores.
+A desk's one whole sync comes after its worker's other devices have finished, so no fleet run checks a desk's "up to date" in mid-storm.
+
+### Planted faults
+
+Two patches no longer applied. `chaos`'s `attachments-left-out-in-silence` was mended, but not run. A literal repair of `moves/old-epoch-accepted` was caught by the first seed for a wrong reason:
+it blanked every signed placement, which now breaks all proofs. It now signs with the old epoch's placement, and only when asked in that epoch. Each seed below passes without its patch.
+
+| Faults | First seeds that caught them, in the same order |
+| --- | --- |
+| `read-from-one-replica`, `stream-stands-for-both`, `changed-log-moves-cursor`, `complete-before-fsync`, `brief-for-unlisted-items` | 1, 39, 31, 1, 9 |
+| `no-lease`, `brief-takes-no-lease`, `lease-only-at-the-source`, `lease-never-expires-for-reader` | 4, 16, 9, 30 |
+| `old-leases-not-waited-out`, `resumed-leases-not-waited-out`, `mark-believed-for-leases-alone` | 66, 104, 66 |
+| `ack-before-fsync`, `ack-from-one-replica`, `incarnations-ignored`, `query-is-an-ack` | 6, 1, 7, 3 |
+| `receipt-signature-unchecked`, `no-signature-check`, `vote-before-catch-up` | 13, 36, 23 |
+| Moves, from 100,000,000: `old-epoch-accepted`, `old-quorum-suffices`, `new-quorum-suffices`, `finish-before-lease-cap` | 78, 9, 35, 0 |
+| Moves: `finish-without-copying`, `copy-from-replicas-that-do-not-vote`, `unendorsed-node-accepted`, `newcomer-counts-from-one` | 70, 70, 22, 2 |
+| `answer-nonce-unsigned` | None of 600. The new story does. |
+| `brief-digest-unchecked`, `brief-from-one-replica` | None of 800, and none of 160. `ManySpacesStoriesTest` catches both. |
+
+`moves/leaver-ignored-when-a-stayer-is-lost` was stopped after 55 s with no verdict. The other patches apply, but were not run, so a whole run of `plant` is still owed.
+
+### Keys and signatures
+
+[The argument](subgroup-check.md) for `SubgroupCheck` was read against the code, but the pairing was not derived again. Its verdict was BouncyCastle's on 76,016 more keys: all eight cosets of 500 keys and of zero with both signs,
+the 2,000 least and greatest encodings with both signs, and 60,000 with long runs of equal bits in y, u or u's root, which stress the carries.
+A native library sees only keys of full order, and BouncyCastle decides whatever it refuses. So the valid set is the same as long as it accepts nothing more, which `NativeVerifierTest` checks.
+
+### Brief reads and syncs without leases
+
+Reading found no way to break P4. A replica leases each space that it calls unchanged, and the second `Read` is timed from the first. Leaving out a zone changes who is asked, and not what makes a quorum. Three remarks come from reading alone:
+
+- **The digest of unchanged spaces has 128 bits and no nonce.** A gateway picks both the subset that a replica hashes and the one that the device hashes. With 64 level spaces in one partition, it could find a collision in about 2^64 hashes, ahead of time.
+  That is outside P4's fault model, and a whole hash would close it for 16 bytes a listing.
+- **Two reads share one lease.** A device in many spaces, of which some change in every round, proves "up to date" only up to a round trip of about 1.8 s, not 3.5. Beyond that it ends "current as of".
+- **The background phase `UP_TO_DATE` outlasts renewals that prove nothing,** also if the link has since become too slow for a lease. Only `upToDateAsOf` and a sync's own result carry P4.

@@ -36,6 +36,7 @@ final class CellLedger {
     final Map<String, List<String>> wrote = new TreeMap<>();
     final Map<String, List<String>> was = new TreeMap<>();
     final Set<String> doubledRows = new TreeSet<>();
+    boolean isChoice;
     private final Set<Hash> past = new TreeSet<>();
 
     /** The sentences that its author then saw with no conflict. */
@@ -90,7 +91,7 @@ final class CellLedger {
   boolean wasReplaced(Device device, String cell) {
     List<Act> last =
         last(knownTo(device).stream().filter(act -> act.wrote.containsKey(cell)).toList());
-    return last.size() == 1 && last.get(0).kind != Kind.UNDO;
+    return last.size() == 1 && last.get(0).kind != Kind.UNDO && !last.get(0).isChoice;
   }
 
   /** Checks what an act left on its author's device, and remembers that if it passes. */

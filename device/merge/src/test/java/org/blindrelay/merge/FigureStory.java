@@ -215,6 +215,7 @@ final class FigureStory implements Stories.Story {
     CellView before = view(device);
     CellView choice = new CellView(device.document, settled, rowKey);
     Act act = ledger.add(device, device.commit(null, edit), kind);
+    act.isChoice = kind == Kind.PICK && !settled.isEmpty();
     CellView after = view(device);
     List<String> rewritten = writtenWhole(device, act.change);
     Set<String> cells = before.names();

@@ -26,6 +26,8 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.bouncycastle.util.BigIntegers;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** A node, which asks native code first, must accept just the signatures that a device does. */
 class NativeVerifierTest {
@@ -71,6 +73,27 @@ class NativeVerifierTest {
   static void loadAsANodeDoes() {
     libraries.add(BoringSsl.load());
     AwsLc.load().ifPresent(libraries::add);
+  }
+
+  @Test
+  @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+  void bothLibrariesAreCompared() {
+    assertThat(libraries).hasSize(2);
+  }
+
+  @Test
+  void everyLibraryTakesAnHonestSignatureOnlyWithItsReducedS() throws Exception {
+    Signer author = Signer.generate(random);
+    byte[] key = author.publicKey().toBytes();
+    byte[] honest = author.sign(Hash.ZERO);
+    BigInteger s = number(Arrays.copyOfRange(honest, 32, 64));
+    for (int multiple = 0; s.bitLength() <= 256; multiple++, s = s.add(L)) {
+      byte[] signature = concatenate(Arrays.copyOf(honest, 32), bytes(s));
+      assertThat(author.publicKey().signed(Hash.ZERO, signature)).isEqualTo(multiple == 0);
+      for (Provider library : libraries) {
+        assertThat(accepts(library, key, Hash.ZERO, signature)).isEqualTo(multiple == 0);
+      }
+    }
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** Devices that wait in a gateway's line. Times are simulated. */
 class LineStoriesTest {
-  private static final int SURE_PLACES = 6;
+  private static final int SURE_PLACES = 2;
 
   @Test
   void aGatewayWhoseSyncsStandStillHoldsUpOnlyThoseInItsSurePlaces() {
