@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, so a later one may overrule it.
-The [manual](../README.md#documentation) describes the present product. [bugs/](bugs/) has a note for each bug, under its name.
+The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) has a note for each bug, under its name.
 
 ## The sync protocol
 

@@ -71,3 +71,15 @@ On those machines we also run `live-whole.json`, whose 600 live devices overload
 ## The fourth question
 
 Live acks' p99 rose past its goal, with rounds of 20 ms, while the servers were a third to a half idle. Does a shorter round on a larger node bring it back, and at what cost? The machines and the kit are the same.
+
+| | 029859f4 | 69829fbc |
+| --- | --: | --: |
+| The longest round, ms | 20 | 7.5 |
+| Violations | 0 | 0 |
+| Up to date, p50 / p99 / maximum, ms | 968 / 2,098 / 3,141 | 822 / 1,842 / 3,041 |
+| Second sync, p99, ms | 1,104 | 854 |
+| Live acks, p50 / p99 / maximum, ms | 143 / **548** / 18,384 | 104 / 374 / 1,003 |
+| A node's CPU for each device, ms; its fsyncs | 69; 3.8 | 74; 8.1 |
+
+These are one run each, with seed 77503. So a round's limit is now 30 ms divided by the node's cores. That costs a four-core node 8% more CPU, where it saves a one-core node a fifth.
+Twenty minutes of other work lie between the commits. It includes the [fix for a frozen node's leases](faults-in-a-storm.md), to which we credit the maximum. The two slow edits of the first run were acked at once, and their syncs' reads then waited through the kill.

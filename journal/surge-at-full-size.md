@@ -46,3 +46,36 @@ One run of 8c966e23, with the same seed and on other machines, had no violation.
 The line is gone, at about the same use of the machines. The worst seconds were 24 to 26, before the kill. In them two nodes began to be profiled, and the hypervisor took 21 and 31% of two others, so we cannot say which it was.
 
 A warm node's profile is flat. Of its samples, TLS in BoringSSL has 13%, SHA-256 7%, reading and writing sockets 6%, files and fsyncs 6%, and copying 5%. Code from the quick compiler has 26%, and its calls through interfaces another 4%.
+
+## As written
+
+One run of `port-surge.json` at 029859f4 met the goal, with a p99 of 875 ms; [scale.md](../docs/scale.md#the-minute) has it.
+Its worst second was again the 24th, with a p99 of 1.4 s, and nothing was being profiled. So that stall is the nodes' own, or their kernels'. It comes about 30 s after they start.
+Our guesses are the first full collection, the index's first flush, and the kernel's first write-back. None has been checked, and it is the next thing to try.
+
+## The runs of version 0.2
+
+The first had a [fault in the launcher](heap-in-a-storm.md#hot-methods-that-stayed-in-the-interpreter) that left hot methods uncompiled on at least four servers. The second did not, and was slower all the same.
+The servers' machines were the limit, from about 450 arrivals a second. [results/](results/) has these reports and the others that the manual no longer quotes.
+
+| | `port-surge.json`, seed 70211 | Seed 90533 |
+| --- | --: | --: |
+| Commit | d9809d9 | d9809d9 |
+| Violations | 0 | 0 |
+| Allowance for the machines' clocks, in the checks | 14 ms | 15 ms |
+| Time in ms: p50 / p99 / maximum | | |
+| **20,000 returning devices, to up to date** | **470 / 3,084 / 7,290** | **1,742 / 7,229 / 10,406** |
+| Those that the kill caught | 1,272 / 3,578 / 7,290 | 2,481 / 5,395 / 8,831 |
+| To their last ack | 319 / 2,686 / 4,451 | 1,439 / 6,639 / 7,851 |
+| Their second sync | 205 / 2,403 / 4,850 | 3,141 / 6,572 / 8,293 |
+| New devices, to up to date | 1,621 / 7,976 / 8,359 | 3,237 / 10,234 / 10,714 |
+| Live edits, to the ack | 42 / 512 / 1,349 | 109 / 1,049 / 2,972 |
+| To a follower's store | 30 / 346 / 1,454 | 56 / 781 / 2,910 |
+| The killed server, from listening to voting, ms | 457 | 708 |
+| From its start to having caught up, s | 13 | 20 |
+| Server CPU for each arriving device, ms | 51 | 57 |
+| A server's peak memory, MB | 919 to 1,248 | 1,121 to 1,891 |
+| A server's peak disk, GB | 10.5 to 11.5 | 10.3 to 11.3 |
+| Mean KB sent; received | 391; 2,528 | 397; 2,507 |
+| The device machines' processes, CPU for each device in ms | 246 | 269 |
+| The busiest device machine's CPU | 39% | 46% |

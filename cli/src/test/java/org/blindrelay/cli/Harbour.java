@@ -7,8 +7,8 @@ import java.util.List;
 import org.blindrelay.server.LocalCluster;
 
 /**
- * What the README's example leaves behind, short of its last lines: a cluster in {@code c}, and
- * devices in {@code admin} and {@code t1}, which is a writer in the space {@code aurora}.
+ * What the quick start leaves behind, short of its last lines: a cluster in {@code c}, and devices
+ * in {@code admin} and {@code t1}, which is a writer in the space {@code aurora}.
  */
 final class Harbour {
   private Harbour() {}
@@ -16,7 +16,7 @@ final class Harbour {
   /** The example's commands, up to the one that prints the document, on ports that are free. */
   static String example() throws IOException {
     List<String> lines =
-        Files.readAllLines(Checkout.ROOT.resolve("README.md")).stream()
+        Files.readAllLines(Checkout.ROOT.resolve("docs/quick-start.md")).stream()
             .dropWhile(line -> !line.contains("org create"))
             .toList();
     int last = lines.indexOf("blindrelay --home t1 doc get aurora survey-2027");

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The README's example, and syncs on the cluster that it starts. */
+/** The quick start, and syncs on the cluster that it starts. */
 class PortSyncTest {
   @TempDir static Path dir;
   private static Shell shell;

@@ -56,7 +56,7 @@ public final class Demo {
       new Demo(sandbox, narrator).play();
     }
     narrator.chapter("The servers are stopped, and every file is deleted");
-    narrator.say("To do this yourself, follow the example in README.md, or see blindrelay --help.");
+    narrator.say("To do this yourself, follow docs/quick-start.md, or see blindrelay --help.");
   }
 
   private void play() throws IOException {
