@@ -38,28 +38,12 @@ final class ErasureSelection {
 
   /** Call it before the device is opened, which an earlier command in a pipe may have open. */
   void read() throws IOException {
-    boolean everySpace = space.equals(Roster.EVERY_SPACE);
-    if (everySpace && !names.isEmpty()) {
+    if (space.equals(Roster.EVERY_SPACE) && !names.isEmpty()) {
       throw new Exit.UsageException("with the space *, name the documents with --from.");
     }
     names.forEach(name -> add(space, name));
     if (from != null) {
-      try (Input input = Input.open(from)) {
-        for (String line = input.line(); line != null; line = input.line()) {
-          String[] cells = line.split("[\\t\\r]", 3);
-          if (everySpace && cells.length > 1 && !cells[0].isEmpty()) {
-            add(cells[0], cells[1]);
-          } else if (!everySpace && !cells[0].isEmpty()) {
-            add(space, cells[0]);
-          } else if (!line.isBlank()) {
-            throw new Exit.UsageException(
-                input.name()
-                    + " has a line that names no "
-                    + (everySpace ? "space and " : "")
-                    + "document.");
-          }
-        }
-      }
+      DocumentList.read(from, space, this::add);
     }
   }
 

@@ -1,0 +1,46 @@
+package org.blindrelay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A list in another form than an erasure expects must not be read as naming other documents. */
+class ErasureListTest {
+  private static final String CONFIRM = " --from - --recovery key.json --yes --offline";
+
+  @Test
+  void onlyAListOfTheExpectedFormErases(@TempDir Path dir) {
+    Shell shell = new Shell(dir);
+    shell.ok(
+        """
+        export BLINDRELAY_HOME=h
+        blindrelay org create Tidewater > org.json; mv h-recovery-key.json key.json
+        blindrelay space create aurora
+        printf '{"id": "%s", "t": "%s"}\\n' aurora new a rust b dent c old d old > all
+        blindrelay import aurora all --name-at /id
+        blindrelay index add aurora words --text; blindrelay index add '*' words --text
+        blindrelay search '*' rust > of-all; blindrelay search aurora dent > of-one
+        """);
+    String erase = " | blindrelay --home h erasure confirm ";
+    refuses(shell, "cat of-all" + erase + "aurora", "line 1", "a list of all spaces");
+    refuses(shell, "cut -f1,2 of-all" + erase + "aurora", "line 1", "is not a document's JSON");
+    refuses(shell, "cat of-all of-one" + erase + "'*'", "line 2", "a list of one space");
+    refuses(shell, "printf '1\\t2019'" + erase + "'*'", "line 1", "--count-by");
+    refuses(shell, "echo a" + erase + "'*'", "line 1", "names no space");
+    refuses(shell, "printf 'aurora\\rb\\n'" + erase + "aurora", "line 1", "carriage return");
+
+    assertThat(
+            shell.ok(
+                ("cat of-all" + erase + "'*'" + CONFIRM + " > log\n")
+                    + ("(cat of-one; printf '\\nc\\r\\n')" + erase + "aurora" + CONFIRM + " > log\n")
+                    + ("printf 'aurora\\td'" + erase + "'*'" + CONFIRM + " > log\n")
+                    + "blindrelay --home h doc list aurora"))
+        .isEqualTo("aurora\n");
+  }
+
+  private static void refuses(Shell shell, String command, String... words) {
+    shell.fails(Exit.USAGE, command + CONFIRM, words);
+  }
+}
