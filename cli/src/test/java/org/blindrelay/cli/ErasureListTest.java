@@ -34,7 +34,11 @@ class ErasureListTest {
     assertThat(
             shell.ok(
                 ("cat of-all" + erase + "'*'" + CONFIRM + " > log\n")
-                    + ("(cat of-one; printf '\\nc\\r\\n')" + erase + "aurora" + CONFIRM + " > log\n")
+                    + ("(cat of-one; printf '\\nc\\r\\n')"
+                        + erase
+                        + "aurora"
+                        + CONFIRM
+                        + " > log\n")
                     + ("printf 'aurora\\td'" + erase + "'*'" + CONFIRM + " > log\n")
                     + "blindrelay --home h doc list aurora"))
         .isEqualTo("aurora\n");
