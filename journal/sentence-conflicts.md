@@ -130,10 +130,10 @@ In none of these does an edit go that nobody replaced, and the judge was left as
 | Seeds | What the judge objects to |
 | --- | --- |
 | 95047657, and earlier 72082221, 73042091, 73066859, 73093402, 74003090, 74097881, 75063704, 76007199 | It takes a fragment that follows a sentence for a part of it. In the first, the user retypes a lone digit that was all the merge had left, which settles the conflict as erasing does. One outcome there had put a sentence inside a later one, beside the author's exact version. |
-| 99091251 | Two copies of a row without an id were kept, and one was then changed. Two people each remove one of what are now different rows, and both go. |
+| 99091251 ([rows-10](bugs/rows-10-two-remove-different-copies-of-a-row.md)) | Two copies of a row without an id were kept, and one was then changed. Two people each remove one of what are now different rows, and both go. |
 | 99017964 | The user erases what is left of a sentence, which is too short for the judge to take it for one. |
 | 73076986, 74036643, 98063140 | It cannot tell two copies of a row apart. |
 | 74096124, 97070336 | An undo ends a guessed row's conflict, one of whose outcomes had a sentence that someone had knowingly overwritten. |
 | 97040074 | One person overwrites a note and goes back, in a row that another has removed and restored. The other then removes that same note from the copy. |
 
-Of the earlier seeds, only 74096124 was run again. With eight times its usual seeds, `NoEditIsLostTest.amongAllOfThem` fails at 1167, as it did before these fixes: a redo does not bring back an edit that has since been held.
+Of the earlier seeds, only 74096124 was run again. With eight times its usual seeds, `NoEditIsLostTest.amongAllOfThem` fails at 1167, as it did before these fixes: a redo does not bring back an edit that has since been held ([holds-8](bugs/holds-8-a-redo-of-a-held-edit-does-nothing.md)).

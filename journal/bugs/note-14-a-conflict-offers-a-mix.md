@@ -19,4 +19,7 @@ those the mix stays on offer, because some work is nowhere else.
 
 **Not chosen.** Leaving out the splices that the remover had seen mends this seed, but two stranded typists still make a mix. Dropping the outcome loses the merged plain fields of a row.
 
+**What is left.** In seed 39049900 two people overwrite `w1 w2 `. One goes back while the other erases her own text, and the conflict offers `w1 w2` beside `w1 w2 `.
+Its source is not traced. `known-bugs/run note-14` shows it on real tablets.
+
 **Tests.** `OverwrittenTextTest.whatARemovalTookIsNotOfferedAsAMixThatNobodySaw` and the seeds in `AtSeaTest` failed before.
