@@ -64,6 +64,7 @@ final class Replica implements ColdKeeper.Owner {
   final int partition;
   private final long process;
   private final @Nullable ColdKeeper coldKeeper;
+  private final ErasureQuorum erasureQuorum = new ErasureQuorum(this);
   private final FeedServer feed;
   private final Announcer announcer = new Announcer(this);
   private final List<Follower> followers = new ArrayList<>();
@@ -263,6 +264,11 @@ final class Replica implements ColdKeeper.Owner {
   @Override
   public void whenDurable(Runnable task) {
     shard.disk.whenDurable(task);
+  }
+
+  @Override
+  public void checkErasuresSaved(Hash space, Consumer<Boolean> areSaved) {
+    erasureQuorum.check(space, areSaved);
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.ObjectStore;
 import org.blindrelay.simulation.machine.ObjectStore.Fault;
 import org.blindrelay.simulation.machine.Program;
+import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogTails;
 import org.blindrelay.store.PartUses;
@@ -233,6 +234,52 @@ class ColdStoriesTest {
     await(60, () -> buckets.first.packs().size() + buckets.second.packs().size() == 2);
     assertThat(doomed).noneMatch(buckets.first::holdsIntact).noneMatch(buckets.second::holdsIntact);
     assertThat(world.servers).anyMatch(server -> server.disk().holdsIntact(spared));
+  }
+
+  @Test
+  void anErasureThatOnlyOneReplicaHasDeletesNoPack() {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    quay.upToDate(quay.admin);
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+    List<Socket> uploads = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          boolean putsItems = frame.getPut().getItemsCount() > 0;
+          if (putsItems && Quay.sends(quay.admin, from)) {
+            uploads.add(from);
+            return !from.equals(uploads.get(0));
+          }
+          return putsItems
+              || frame.getObjects().getBodiesList().stream()
+                  .anyMatch(body -> !body.getEncoded().isEmpty());
+        };
+
+    assertThat(quay.sync(quay.admin).upToDate()).isFalse();
+    quay.scheduler.sleep(30 * SECOND);
+
+    assertThat(world.servers)
+        .filteredOn(server -> server.disk().bodies().containsAll(chunks()))
+        .as("those that count the chunks as erased")
+        .hasSize(1);
+    assertThat(chunks()).allMatch(buckets::hasTwoCopies);
+    world.checkAckedItemsSurvive();
+
+    quay.loses = (from, frame) -> false;
+    await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
+  }
+
+  @Test
+  void twoReplicasAreEnoughToDeleteAnErasedPack() {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    quay.upToDate(quay.admin);
+    world.servers.get(2).kill(quay.scheduler.now() + 300 * SECOND);
+
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+    quay.upToDate(quay.admin);
+
+    await(5, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
   }
 
   private void photograph(int... sizes) {

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * old, and scrubs. It does one pack at a time, so none of its writes can undo one of its deletions.
  *
  * <p>A part's bytes leave this disk only after this replica has itself read them back from both
- * buckets. It asks no peer, and a pack is deleted only after an erasure. So whatever an old disk or
- * a backup says is cold is still there.
+ * buckets. A pack is deleted only after an erasure that a quorum has. So whatever a peer, an old
+ * disk or a backup says is cold is still there, unless its erasure is saved.
  */
 public final class ColdKeeper {
   private static final int REST_MILLIS = 1000;
@@ -41,6 +41,9 @@ public final class ColdKeeper {
     int slot();
 
     void whenDurable(Runnable task);
+
+    /** Says, on its loop, whether a quorum has all the erasures that it has of a space. */
+    void checkErasuresSaved(Hash space, Consumer<Boolean> areSaved);
   }
 
   private final ColdTier tier;
@@ -182,18 +185,23 @@ public final class ColdKeeper {
     PackKey key = ColdParts.condemnedAfter(store, lastCondemned);
     lastCondemned = key;
     if (key != null) {
-      tier.loop.execute(
-          () ->
-              tier.moves.add(
-                  ended ->
-                      tier.buckets.readIfThere(
-                          key,
-                          copy -> {
-                            ended.accept(copy.pack() == null ? 0 : copy.pack().bytes());
-                            backHere(() -> delete(key, copy));
-                          })));
+      owner.checkErasuresSaved(
+          key.space(), saved -> ifRunning(saved ? () -> read(key) : () -> deleted(key, false)));
     }
     return key != null;
+  }
+
+  private void read(PackKey key) {
+    tier.loop.execute(
+        () ->
+            tier.moves.add(
+                ended ->
+                    tier.buckets.readIfThere(
+                        key,
+                        copy -> {
+                          ended.accept(copy.pack() == null ? 0 : copy.pack().bytes());
+                          backHere(() -> delete(key, copy));
+                        })));
   }
 
   /** A part that was not erased with the rest of its pack first comes back to the disk. */
