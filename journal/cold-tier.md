@@ -30,6 +30,7 @@ Each part keeps about 370 bytes on the disk.
 
 - **All three replicas wrote every pack.** Their days are rounded alike, so they came to it in the same instant, and each found it missing. Each now waits one step longer than the one before it. `ColdStoriesTest` counts the bytes written. The benchmark has steps of 200 ms, and so still shows the cost of three writers.
 - **A pack of one part outlived an erasure.** A replica that had one part hot again made a pack of just that, which no peer could name, and then left the partition. Only whole packs are written now.
+- **One replica deleted a pack for an erasure that only it had.** A deletion now waits for a quorum: [cold-2](bugs/cold-2-one-replica-deletes-a-shared-pack.md).
 - **I expected two lying buckets to be like two dead ones.** They are not: the parts count as damaged, and a tablet that has them uploads them again. That is right, since the node cannot tell it from a loss. The story now expects it.
 - **Moving was first written without an fsync,** which is safe. But the simulation judges only durable state, so on an idle node it never saw a part leave. It is now an ordinary write.
 - **Room came back only after an hour with no deletion,** which a long move may never give. There is now a limit of a day.
@@ -42,4 +43,5 @@ Each part keeps about 370 bytes on the disk.
 - Seeds 400,001,000 to 400,001,399 had two failures at 7869bc31.
   - In 400,001,322 an erased photo's pack stays in a bucket, after the whole cluster has gone back to a backup. That is [cold-1](bugs/cold-1-an-erased-photo-stays-in-a-bucket.md).
   - 400,001,284 was no fault of the cold tier, and is fixed: [photos-3](bugs/photos-3-a-photo-stays-unsaved-after-a-removal.md).
+- A pack that only a lost node knew of outlives an erasure: [cold-3](bugs/cold-3-a-lost-nodes-pack-outlives-an-erasure.md).
 - It has run against SeaweedFS 4.18 only, over HTTP and once over HTTPS, and never against a provider or over a real distance.
