@@ -20,3 +20,7 @@ would have been told of damage. Only a photo that the recovery key had condemned
 | **Wait until a quorum has it** | It is the rule for an ack, moves included. `ErasureQuorum` asks the peers for each erasure with an ordinary `Get`, once in each process, and only when a pack is due. |
 
 `ColdStoriesTest.anErasureThatOnlyOneReplicaHasDeletesNoPack` failed before, and the story after it shows that a dead node delays nothing.
+
+The new requests shift the seeds. Of the 250 from 407,310,000, none then broke P1, and three left an erased pack in a bucket. One is [cold-3](cold-3-a-lost-nodes-pack-outlives-an-erasure.md).
+Seeds 407,310,030 and 407,310,143 passed before the shift. In both the whole cluster goes back to a backup after the pack is written, and no deletion is ever sent,
+as in [cold-1](cold-1-an-erased-photo-stays-in-a-bucket.md). That is read from the order of events alone.
