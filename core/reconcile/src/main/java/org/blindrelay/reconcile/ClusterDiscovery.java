@@ -119,7 +119,8 @@ public final class ClusterDiscovery implements Link.Listener {
     ClusterMap map;
     try {
       map = MapCodec.decode(frame.getMapUpdate().toByteArray());
-      map = map.version() > known.version() || presentNode(known, tlsPin) < 0 ? map : known;
+      boolean presentInBoth = presentNode(known, tlsPin) >= 0 && presentNode(map, tlsPin) >= 0;
+      map = presentInBoth && map.version() <= known.version() ? known : map;
       known.checkVouchesFor(map.withLaterEndorsementsOf(known));
     } catch (FormatException e) {
       return; // Somebody else has the address now.

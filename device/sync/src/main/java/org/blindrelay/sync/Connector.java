@@ -277,7 +277,7 @@ final class Connector implements Link.Listener {
       host.revocations().turnedAway(frame.getRefusal());
       drop(Wire.detail(frame.getRefusal()), true, 0);
     } else if (frame.getRefusal().getReason() == Refusal.Reason.GO_ELSEWHERE) {
-      dialling.rotation.sentOnBy(gateway);
+      dialling.sentOnBy(gateway);
       drop(Wire.detail(frame.getRefusal()));
     } else if (frame.hasRefusal() && frame.getRequest() == 0) {
       long wait = Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random());
@@ -289,6 +289,7 @@ final class Connector implements Link.Listener {
         news.refused(frame.getMapVersion());
       }
     } else {
+      dialling.accepted();
       if (frame.getRequest() != 0) {
         dialling.served();
       }

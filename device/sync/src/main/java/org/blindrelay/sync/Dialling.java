@@ -3,10 +3,12 @@ package org.blindrelay.sync;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.reconcile.ClusterDiscovery;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a link to some gateway. If one is slow to connect, it tries the next as well, and the first
- * to open wins. If none does, a {@link ClusterDiscovery} looks for a newer map meanwhile.
+ * to open wins. If none does, or one sends the device on although it insists, a {@link ClusterDiscovery} looks for another map meanwhile.
  */
 final class Dialling {
   private static final int HEDGE_MILLIS = 300;
@@ -47,12 +49,18 @@ final class Dialling {
   private final Consumer<Link> retire;
   private final ClusterDiscovery clusterDiscovery;
   private final Map<Link, Attempt> attempts = new LinkedHashMap<>();
+
+  /** The nodes that it has insisted on in vain since one last took it. */
+  private final Set<Integer> refusers = new HashSet<>();
+
   private Loop.@Nullable Timer timer;
   private int unopened;
   private int hedges;
   private int failuresInARow;
   private long offlineSince;
   private long syncingSince;
+  private boolean hasLink;
+  private boolean isInsisting;
   private boolean isResting;
   private boolean hasRested;
   private boolean wasServed;
@@ -71,19 +79,30 @@ final class Dialling {
 
   /** Dials now, and goes on until a link opens or it is stopped. */
   void start() {
+    hasLink = false;
     offlineSince = loop.nowMillis();
     dial();
   }
 
   /** The same after a link was lost, once it has waited at least this long. */
   void restart(long leastMillis) {
+    hasLink = false;
     offlineSince = loop.nowMillis();
     dialIn(Math.max(leastMillis, countFailure()));
   }
 
   void stop() {
-    cancelTimer();
+    endSearch();
+    endAttempts();
+  }
+
+  private void endSearch() {
+    refusers.clear();
     clusterDiscovery.stop();
+  }
+
+  private void endAttempts() {
+    cancelTimer();
     new ArrayList<>(attempts.keySet()).forEach(this::abandon);
     unopened = 0;
     hedges = 0;
@@ -93,11 +112,18 @@ final class Dialling {
     return attempts.containsKey(link);
   }
 
-  /** Stops, and returns the attempt that has won, unless that link had been given up. */
+  /**
+   * Stops dialling, and returns the attempt that has won, unless that link had been given up. Once a node has refused, an open link proves nothing, so the search goes on until one takes the device.
+   */
   @Nullable Attempt opened(Link link) {
     Attempt attempt = attempts.remove(link);
     if (attempt != null) {
-      stop();
+      endAttempts();
+      if (refusers.isEmpty()) {
+        endSearch();
+      }
+      hasLink = true;
+      isInsisting = attempt.turn.insists();
       rotation.won(attempt.turn);
       greet(link, attempt);
     }
@@ -128,6 +154,22 @@ final class Dialling {
     return attempt;
   }
 
+  /** The gateway has told the device to take another. */
+  void sentOnBy(int node) {
+    rotation.sentOnBy(node);
+    if (isInsisting) {
+      refusers.add(node);
+    }
+  }
+
+  /** The gateway has taken the device, if only into its line, which no search would shorten. */
+  void accepted() {
+    isInsisting = false;
+    if (!refusers.isEmpty()) {
+      endSearch();
+    }
+  }
+
   /** The device has had its wait in line. If it stays online, it asks to skip the next. */
   void served() {
     wasServed = true;
@@ -150,14 +192,14 @@ final class Dialling {
   /** What the user might do about the trouble so far, if it points to anything. */
   List<String> advice() {
     attempts.forEach(this::examine);
-    return symptoms.advice(clusterDiscovery.isSearching());
+    return symptoms.advice(unopened > ATTEMPTS_BEFORE_SCOUTING);
   }
 
   private void dial() {
     if (attempts.size() == MAX_ATTEMPTS_AT_ONCE) {
       abandon(attempts.keySet().iterator().next());
     }
-    if (++unopened > ATTEMPTS_BEFORE_SCOUTING) {
+    if (++unopened > ATTEMPTS_BEFORE_SCOUTING || !refusers.isEmpty()) {
       clusterDiscovery.start();
     }
     Rotation.Turn turn = rotation.next();
@@ -218,8 +260,12 @@ final class Dialling {
 
     @Override
     public void found(ClusterMap map, int node) {
+      boolean needsAnyNode = unopened > ATTEMPTS_BEFORE_SCOUTING && !refusers.contains(node);
+      if (hasLink || (map.equals(host.map()) && !needsAnyNode)) {
+        return;
+      }
       host.adopt(map.withLaterEndorsementsOf(host.map()));
-      clusterDiscovery.stop();
+      endSearch();
       rotation.goOnFrom(node);
       unopened = 0;
       dial();

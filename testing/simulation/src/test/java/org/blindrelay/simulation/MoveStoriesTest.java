@@ -53,6 +53,7 @@ class MoveStoriesTest {
   private Quay quay;
   private World world;
   private Hash space = Hash.ZERO;
+  private Set<Server> uninformed = Set.of();
 
   @BeforeEach
   void sail() {
@@ -102,6 +103,42 @@ class MoveStoriesTest {
     replace(3);
     decide(edit -> edit.setState(3, ClusterMap.State.RETIRED));
     world.network.alias(Server.host(1), () -> Server.host(3));
+
+    quay.upToDate(quay.anna);
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
+  }
+
+  @Test
+  void aNodeThatHasLeftPointsTheWayThoughTheTabletsMapClaimsToBeNewer() {
+    ClusterMap old = world.map;
+    ClusterMap forged = new ClusterMap(old.cluster(), 1000, old.nodes(), old.partitions(), List.of());
+    Quay.core(quay.anna).adopt(forged);
+    List.of(0, 2).forEach(this::replaceAndSwitchOff);
+    replace(1);
+    decide(edit -> edit.setState(1, ClusterMap.State.RETIRED));
+    quay.scheduler.sleep(10 * SECOND);
+
+    quay.upToDate(quay.anna);
+    assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
+  }
+
+  @Test
+  void aNodeThatWasCutOffAndReplacedDoesNotKeepATabletFromSearching() {
+    String cutOff = Server.host(1);
+    quay.loses =
+        (from, frame) ->
+            !Quay.sends(quay.anna, from)
+                && !Quay.sends(quay.anna, from.other())
+                && (from.program().host().equals(cutOff)
+                    || from.other().program().host().equals(cutOff));
+    Server unaware = world.servers.get(1);
+    uninformed = Set.of(unaware);
+    decide(edit -> edit.setState(1, ClusterMap.State.LOST));
+    replace(1);
+    List.of(0, 2).forEach(this::replaceAndSwitchOff);
+    world.network.alias(Server.host(0), () -> Server.host(5));
+    quay.scheduler.sleep(10 * SECOND);
+    assertThat(unaware.map()).isEqualTo(Quay.core(quay.anna).map());
 
     quay.upToDate(quay.anna);
     assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
@@ -814,7 +851,9 @@ class MoveStoriesTest {
     MapEdit edit = world.map.edit();
     step.accept(edit);
     world.decided(edit.build());
-    world.servers.forEach(server -> server.adopt(world.map));
+    world.servers.stream()
+        .filter(server -> !uninformed.contains(server))
+        .forEach(server -> server.adopt(world.map));
   }
 
   private void await(BooleanSupplier condition) {
