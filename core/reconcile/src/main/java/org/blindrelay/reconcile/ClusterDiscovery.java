@@ -56,10 +56,6 @@ public final class ClusterDiscovery implements Link.Listener {
     this.dialEveryMillis = dialEveryMillis;
   }
 
-  public boolean isSearching() {
-    return timer != null;
-  }
-
   /** Whether every address has been asked, and has answered or hung up. */
   public boolean isResting() {
     return addresses.isEmpty() && links.isEmpty();

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a link to some gateway. If one is slow to connect, it tries the next as well, and the first
- * to open wins. If none does, or one sends the device on although it insists, a {@link ClusterDiscovery} looks for another map meanwhile.
+ * to open wins. If none does, or one sends the device on although it insists, a {@link
+ * ClusterDiscovery} looks for another map meanwhile.
  */
 final class Dialling {
   private static final int HEDGE_MILLIS = 300;
@@ -113,7 +114,9 @@ final class Dialling {
   }
 
   /**
-   * Stops dialling, and returns the attempt that has won, unless that link had been given up. Once a node has refused, an open link proves nothing, so the search goes on until one takes the device.
+   * Stops dialling, and returns the attempt that has won, unless that link had been given up. Once
+   * a node has refused, an open link proves nothing, so the search goes on until one takes the
+   * device.
    */
   @Nullable Attempt opened(Link link) {
     Attempt attempt = attempts.remove(link);

@@ -23,8 +23,8 @@ final class Findings {
   /** Until a pass has read every space's text, no round takes on a backlog of attachments. */
   boolean textFirst = true;
 
-  /** Whether a round has been added just to get receipts. */
-  boolean wentBackForReceipts;
+  /** By space, the replicas whose unsigned listings have cost the sync a round for receipts. */
+  final Map<Hash, Set<Integer>> wentBackForReceipts = new HashMap<>();
 
   /** The spaces that turned the device away in the last round. */
   final Set<Hash> closedSpaces = new LinkedHashSet<>();

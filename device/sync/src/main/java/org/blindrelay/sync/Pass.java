@@ -2,6 +2,7 @@ package org.blindrelay.sync;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -333,14 +334,22 @@ final class Pass implements Download.Events {
     return any;
   }
 
-  /** This may be the last sync before a voyage. It goes back once at most, so that it ends. */
+  /**
+   * This may be the last sync before a voyage. It goes back once at most for each replica of a
+   * space, so that it ends.
+   */
   private boolean goesBackForReceipts() {
-    if (findings.wentBackForReceipts) {
-      return false;
+    boolean any = false;
+    for (SpaceDownload each : download.spaces()) {
+      if (each.lacksReceipts()) {
+        any |=
+            findings
+                .wentBackForReceipts
+                .computeIfAbsent(each.space(), unused -> new HashSet<>())
+                .addAll(each.readPastSignatures());
+      }
     }
-    findings.wentBackForReceipts =
-        download.spaces().stream().anyMatch(SpaceDownload::lacksReceipts);
-    return findings.wentBackForReceipts;
+    return any;
   }
 
   /** Refused work and missing keys. */

@@ -266,9 +266,15 @@ final class SpaceDownload implements SignedRead.Question {
 
   /** Whether the signed answers named all that was pulled. */
   private boolean isAllSigned() {
+    return readPastSignatures().isEmpty();
+  }
+
+  /** The nodes of its quorum that were read by trees or by later pages, which nobody signs. */
+  List<Integer> readPastSignatures() {
     return chosen.stream()
-        .allMatch(
-            one -> one.listing.getStatus() == Listing.Status.FOLLOWS && !one.listing.getMore());
+        .filter(one -> one.listing.getStatus() != Listing.Status.FOLLOWS || one.listing.getMore())
+        .map(one -> replicas.get(one.slot))
+        .collect(toList());
   }
 
   /** Whether trees or later pages have brought items that another read would get receipts for. */

@@ -111,7 +111,8 @@ class MoveStoriesTest {
   @Test
   void aNodeThatHasLeftPointsTheWayThoughTheTabletsMapClaimsToBeNewer() {
     ClusterMap old = world.map;
-    ClusterMap forged = new ClusterMap(old.cluster(), 1000, old.nodes(), old.partitions(), List.of());
+    ClusterMap forged =
+        new ClusterMap(old.cluster(), 1000, old.nodes(), old.partitions(), List.of());
     Quay.core(quay.anna).adopt(forged);
     List.of(0, 2).forEach(this::replaceAndSwitchOff);
     replace(1);
