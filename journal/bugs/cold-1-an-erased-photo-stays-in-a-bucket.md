@@ -22,4 +22,4 @@ If a device uploads the photo again before the erasure, the replicas work out th
 
 The first changes the buckets' layout, a row and a frame, and its mistakes would delete last copies. So I did not make it in a hurry.
 
-The script runs that seed. Any change to the order of the simulation's events may shift it, and then another seed must be found.
+That seed has since shifted. The script runs 407,310,030, which also leaves a pack after the host has lost data. Any change to the order of the simulation's events may shift it, and then another seed must be found.

@@ -7,7 +7,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from rig import *
 
 built = {"SIMULATION_BUILT": "1"} if (ROOT / "testing/simulation/target/classpath").exists() else {}
-seen = run("seeds", 400_001_322 + CONTROL, 1, 1, cli=ROOT / "testing/simulation/run", env=built, allow=ANY, timeout=550)
+seen = run("seeds", 407_310_030 + CONTROL, 1, 1, cli=ROOT / "testing/simulation/run", env=built, allow=ANY, timeout=550)
 words = seen.stdout + seen.stderr
 is_kept = "keeps [packs/" in words
 need(is_kept or ": 0 failed" in words, words[-300:])
