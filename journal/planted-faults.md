@@ -54,3 +54,42 @@ lack it. That is why ignoring incarnations shows in the first few seeds.
 
 The check of rosters first failed on 10 of 300 seeds through a fault of its own: a restored administrator named a space that it no longer knew, and the roster founded a namesake.
 Seed 400,000,210 did the same at 2c4fe07c, with a space that a clone had just founded. The check now lists the spaces before it names them.
+
+## At 4dd9f4bf
+
+These 31 are the faults that [the second reading](second-reading-of-changed-checks.md#from-9ef06453-to-5aeb160c) had not run, but for `proof-from-one-receipt`. Each was caught, by a seed that passes without its patch.
+Two took more than the 600 seeds that CI runs.
+
+| Fault | First seed |
+| --- | --: |
+| `in-sync-with-an-unfenced-peer` | 200000014 |
+| `fenced-votes-count` | 200000002 |
+| `in-sync-without-copying` | 200000003 |
+| `vote-unregistered` | 200000003 |
+| `registrations-ignored` | 200000047 |
+| `caches-keep-the-document` | 300000000 |
+| `erased-item-is-taken-again` | 300000008 |
+| `parts-stay` | 300000001 |
+| `stored-items-stay-whole` | 300000000 |
+| `announcement-always-held` | 69 |
+| `background-never-retries` | 13 |
+| `bulk-gets-no-receipts` | 2 |
+| `catch-up-from-one-peer` | 198 |
+| `change-before-dependency` | 34 |
+| `covered-work-not-offered` | 53 |
+| `feed-misses-written-spaces` | 4 |
+| `former-members-work-refused` | 3 |
+| `fsync-covers-later-writes` | 1 |
+| `fsync-skips-gathered-writes` | 2 |
+| `mark-count-ignored` | 462 |
+| `mark-run-ignored` | 137 |
+| `receipt-context-stale` | 1 |
+| `roster-removes-nobody` | 1 |
+| `missing-mark-believed` | 53 |
+| `saved-without-its-photos` | 8 |
+| `unsaved-photos-evicted` | 4 |
+| `two-empty-replicas-vote` | 161 |
+| `leaver-ignored-when-a-stayer-is-lost` | 100000364 |
+| `mark-one-fsync-late` | 671 |
+| `removal-needs-its-heads` | 565 |
+| `demotion-holds-at-once` | 636 |
