@@ -1,0 +1,50 @@
+# The two storms, side by side
+
+A doubled p99 once went unseen, so each batch of work is timed against the one before. Each set is three alternating runs with seed 640217, on a 32-core VM that ran nothing else. No run had a violation.
+
+## 8a7d448b against a32073fe
+
+The host kept the last run of 8a7d448b waiting five times as long as any other. The longer waits of `port-dense.json` came from [rounds of 10 ms](rounds.md#how-long-a-round-is).
+
+| `port-dense.json` | 8a7d448b | a32073fe | Ratio |
+| --- | --- | --- | --: |
+| Returning device, to up to date: p50, ms | 152, 154, 160 | 119, 86, 92 | **1.67** |
+| p99 | 571, 816, 711 | 592, 437, 444 | **1.60** |
+| Its second sync, p99 | 280, 486, 347 | 263, 233, 200 | **1.49** |
+| Live edit, to its ack, p99 | 218, 214, 276 | 110, 75, 113 | **1.99** |
+| Server CPU a device, ms | 30.1, 31.0, 32.7 | 38.7, 31.9, 33.9 | 0.92 |
+| Device process CPU a device, ms | 153, 153, 166 | 148, 127, 134 | **1.15** |
+
+| `busy-small.json` | 8a7d448b | a32073fe | Ratio |
+| --- | --- | --- | --: |
+| Returning device, to up to date: p50, ms | 1,060; 1,255; 2,091 | 1,441; 1,775; 1,906 | 0.71 |
+| p99 | 3,779; 6,410; 8,500 | 8,846; 8,931; 9,395 | 0.72 |
+| Its second sync, p99 | 2,034; 3,196; 5,140 | 4,001; 5,508; 5,151 | 0.62 |
+| Live edit, to its ack, p99 | 1,572; 5,018; 8,081 | 2,174; 6,912; 7,994 | 0.73 |
+| Server CPU a device, ms | 127, 141, 144 | 213, 211, 203 | 0.67 |
+| Device process CPU a device, ms | 610, 657, 709 | 722, 724, 726 | 0.91 |
+
+## 7ad6ba7d against 9ef06453
+
+9ef06453 is 8a7d448b with a few fixes. The host kept the last run of 7ad6ba7d waiting almost four times as long as any other.
+
+| `port-dense.json` | 7ad6ba7d | 9ef06453 | Ratio |
+| --- | --- | --- | --: |
+| Up to date: p50, ms | 74, 89, 71 | 202, 163, 162 | 0.45 |
+| p99 | 359, 516, 310 | 1,202; 542; 542 | 0.66 |
+| Second sync, p99 | 193, 266, 159 | 703, 273, 316 | 0.61 |
+| Live acks, p99 | 116, 122, 101 | 360, 162, 236 | 0.49 |
+| Server CPU a device, ms | 30.1, 33.8, 29.7 | 38.0, 32.4, 31.7 | 0.93 |
+| Device process CPU a device, ms | 120, 134, 111 | 186, 159, 156 | 0.76 |
+
+| `busy-small.json` | 7ad6ba7d | 9ef06453 | Ratio |
+| --- | --- | --- | --: |
+| Up to date: p50, ms | 963; 996; 968 | 949; 1,018; 1,034 | 0.95 |
+| p99 | 2,066; 2,302; 2,120 | 2,413; 2,787; 3,482 | 0.76 |
+| Second sync, p99 | 928; 1,016; 1,039 | 1,257; 1,423; 1,629 | 0.71 |
+| Live acks, p99 | 530; 544; 533 | 1,069; 1,261; 1,376 | 0.42 |
+| Server CPU a device, ms | 101, 108, 107 | 129, 128, 129 | 0.83 |
+| Device process CPU a device, ms | 396, 426, 423 | 562, 570, 571 | 0.74 |
+
+Nearly the same code cost `busy-small.json` 141 and 657 ms in the first set, and 129 and 570 in this one. So this VM was about a tenth quicker for that workload.
+Multiplying the two sets' ratios gives 0.56 of a32073fe's server CPU and 0.67 of its devices', where dividing across the VMs gives 0.51 and 0.58. The products are the safer figures.
