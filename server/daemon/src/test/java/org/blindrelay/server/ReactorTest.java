@@ -130,9 +130,10 @@ class ReactorTest {
     Reactor reactor = start(cores);
     hearForEver(reactor, RoundLength.MANY_DEVICES, FAR);
     ThreadLoop disk = new ThreadLoop("disk");
+    long fifteenRounds = Duration.ofNanos(15 * RoundLength.MAX_NANOS / cores).toMillis();
     try {
-      assertThat(millisForChain(reactor::write, 20)).isGreaterThan(150);
-      assertThat(millisForChain(reactor.inRounds(disk), 20)).isGreaterThan(150);
+      assertThat(millisForChain(reactor::write, 20)).isGreaterThan(fifteenRounds);
+      assertThat(millisForChain(reactor.inRounds(disk), 20)).isGreaterThan(fifteenRounds);
     } finally {
       disk.stop();
     }
