@@ -279,7 +279,7 @@
         </plugins>
       </build>
     </profile>
-    <!-- Apart, since Robolectric is a download of 350 MB. See docs/android.md. -->
+    <!-- Apart, since Robolectric is a download of 350 MB. See docs/guides/android.md. -->
     <profile>
       <id>android</id>
       <modules>

@@ -1,4 +1,4 @@
-# Prometheus rules for a job called blindrelay. docs/monitoring.md explains the metrics.
+# Prometheus rules for a job called blindrelay. docs/operations/monitoring.md explains the metrics.
 groups:
   - name: blindrelay
     rules:

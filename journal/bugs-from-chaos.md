@@ -202,4 +202,4 @@ epoch between them. Both devices had 58, and only one had the removal that hid t
 compares the sets, as P3 does, and the same record was judged again.
 
 That device lacked the newest bundle that the removal keeps, so it could not yet tell that those six were kept. That is
-[a limit](../docs/access.md) that the manual had not stated.
+[a limit](../docs/guides/access.md) that the manual had not stated.

@@ -21,7 +21,7 @@ I built only the options in bold. The others were judged on paper.
 
 ## Results
 
-[The manual](../docs/sizing.md) has the figures. With 90% cold, a rebuild copies 0.10 of the bytes and a second backup 0.11, against a goal of 0.2.
+[The manual](../docs/operations/sizing.md) has the figures. With 90% cold, a rebuild copies 0.10 of the bytes and a second backup 0.11, against a goal of 0.2.
 
 A cold part costs a rebuild 99 bytes, but still half the CPU of a hot one, since it is asked for and indexed by itself, eight to a request. Sending a whole pack's ids at once is not tried.
 Each part keeps about 370 bytes on the disk.

@@ -1,7 +1,7 @@
 # Containers, and R8
 
 The host had only systemd units. No container engine was at hand, so
-[the guide](../docs/containers.md#what-has-been-run) says exactly what was run. The choices were reasoned, not measured.
+[the guide](../docs/operations/containers.md#what-has-been-run) says exactly what was run. The choices were reasoned, not measured.
 
 | Choice | Why the usual one is wrong here |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 991ed57, seven of the [one-knob workloads](../docs/fleet.md#one-knob-at-a-time) had a p99 of 1.8 to
+At 991ed57, seven of the [one-knob workloads](../docs/benchmarks/fleet.md#one-knob-at-a-time) had a p99 of 1.8 to
 22 s. All 240 devices shared 8 cores, and nothing showed whether the product or the simulator set those
 times. `scattered-edits` had never finished.
 

@@ -38,7 +38,7 @@ Ratis gets a transport of our own over `Link`, so there is no second port, certi
 
 ## What it costs
 
-docs/membership.md has the table. A voter's start costs 0.15 s more CPU than another node's, all after it
+docs/operations/membership.md has the table. A voter's start costs 0.15 s more CPU than another node's, all after it
 listens, and loads 119 more classes, none of them Ratis's. A first sitting costs 1.5 s, and keeping it
 open 3% of a core. From those figures, an always-on group of three would add 6 to 7 s to a 30 s storm
 whose whole budget is 10 s. That is a projection.

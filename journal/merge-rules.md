@@ -1,6 +1,6 @@
 # Strings that become text, counters that are reset, and held edits
 
-The rules are in [docs/merging.md](../docs/merging.md). These are the ones that had a real
+The rules are in [docs/guides/merging.md](../docs/guides/merging.md). These are the ones that had a real
 alternative. None of the alternatives was built; each was dropped on a counter-example.
 
 ## Splicing a string that `put` wrote

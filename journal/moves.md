@@ -5,7 +5,7 @@
 The map was fixed, and every epoch was 1. The design's rule for a move is short: two old replicas
 adopt a joint epoch, the new ones copy from them, and it ends no sooner than the lease cap. It does not
 say how that meets incarnations, whose rule was searched without moves, or how a map reaches a tablet
-when the operator's key is offline. [docs/moves.md](../docs/moves.md) has the result. The choices
+when the operator's key is offline. [docs/internals/moves.md](../docs/internals/moves.md) has the result. The choices
 below were argued and then tested in the simulation. Only those with figures were built both ways.
 
 ## Choices

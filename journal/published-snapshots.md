@@ -54,7 +54,7 @@ the link cannot edit that report until the next sync.
 Our first `bench history` missed the aim in only one column, with applying at 0.44 and 0.39 of Yjs's
 time. But the peers had run minutes earlier on a busier machine, where Yjs took 578 and 329 ms. Side by
 side on an idle one it took about 360 and 210, and three columns miss. Those are the runs in
-[docs/snapshots.md](../docs/snapshots.md). We have profiled the misses, and not yet tried to close them.
+[docs/internals/snapshots.md](../docs/internals/snapshots.md). We have profiled the misses, and not yet tried to close them.
 
 ## Where the time goes
 

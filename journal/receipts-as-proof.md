@@ -24,7 +24,7 @@ Only the first and the last were built. The others were argued, and have no numb
 
 ## Servers and sync (163cd5aa)
 
-A receipt's [context](../docs/protocol.md#receipts-as-proof) names the signer's newest admin records, the revoked writers that those have not removed, and the map's generation.
+A receipt's [context](../docs/internals/protocol.md#receipts-as-proof) names the signer's newest admin records, the revoked writers that those have not removed, and the map's generation.
 A quorum whose contexts lack a decision had the named items, and all that they need, before it. The order is thus signed when the work is saved, before anybody knows that it will matter.
 
 - A reader's receipts are leaves of a Merkle tree under the signature that its answer has anyway. So it can show one without showing its other spaces.

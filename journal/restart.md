@@ -5,7 +5,7 @@
 A store of 300 million changes should give its first right answer within 3 s and 512 MB of a kill,
 with no work merely put off, and take at most 130 bytes a change. MEASUREMENTS.md shows the failure
 to avoid: MindooDB 0.0.53 opened 300,000 entries in 74 s
-([0.5.8 has mended that](mindoodb-limits.md#measured-again-at-058)). [docs/storage.md](../docs/storage.md) has the
+([0.5.8 has mended that](mindoodb-limits.md#measured-again-at-058)). [docs/internals/storage.md](../docs/internals/storage.md) has the
 results. This page has how the benchmark came to be what it is, and what it found.
 
 ## Choices

@@ -114,11 +114,11 @@ divides the medians. None of the six had a violation.
 
 ### Goals
 
-A file named here is one run, whose figures are in [fleet.md](../docs/fleet.md#one-knob-at-a-time).
+A file named here is one run, whose figures are in [fleet.md](../docs/benchmarks/fleet.md#one-knob-at-a-time).
 
 | Test | Goal | Result |
 | --- | --- | --- |
-| [`bench relay`](../docs/relay-benchmark.md) | Half the best peer's time and server CPU, up and down | Met by uploads. **Missed** by a download's server CPU, and by its time from freshly started servers. |
+| [`bench relay`](../docs/benchmarks/relay-benchmark.md) | Half the best peer's time and server CPU, up and down | Met by uploads. **Missed** by a download's server CPU, and by its time from freshly started servers. |
 | | A fifth of its CPU | **Missed** |
 | | At most 60 bytes a change | Met |
 | No fault | p99 within 300 ms | Met on an idle VM, and above even with the kill. **Missed** in one of two runs with the devices on 8 cores of a busy one. |
@@ -126,8 +126,8 @@ A file named here is one run, whose figures are in [fleet.md](../docs/fleet.md#o
 | A server killed | p99 within 1 s and maximum within 2 s, also for the devices that it catches | Met in all three runs above |
 | A server frozen or isolated | The same | Met in `pause` and `isolate` |
 | Ten times the history | p99 and server CPU rise by at most 20% | Met in `tenfold-history`: 13% and 16%. The p99's margin is less than its spread, and the commit is an older one. |
-| A sync with nothing to do | One round trip once connected, and under 2 KB for three spaces | Met, [as counted by a test](../docs/protocol.md#a-sync), before TLS adds its bytes |
-| A full sync | At most 6 round trips from the TCP handshake | Met, [as counted by a test](../docs/protocol.md#a-sync). **Missed** with more than 24 spaces with news, an attachment above 1 MB, a comparison of trees, or shipmates who keep uploading. |
+| A sync with nothing to do | One round trip once connected, and under 2 KB for three spaces | Met, [as counted by a test](../docs/internals/protocol.md#a-sync), before TLS adds its bytes |
+| A full sync | At most 6 round trips from the TCP handshake | Met, [as counted by a test](../docs/internals/protocol.md#a-sync). **Missed** with more than 24 spaces with news, an attachment above 1 MB, a comparison of trees, or shipmates who keep uploading. |
 | Live editing | p99 within 100 ms, from commit to a follower's store | Met in all three runs above, in `isolate` and `wipe`, and in `pause` but for [one run](standby-link.md) on a starved VM. **Missed** without a fault when the devices had 8 cores of a busy VM, and under most heavier knobs. |
 | [Overload](overload.md#version-01-on-one-core) | Every device finishes, and memory is bounded | Met |
 | | Throughput within 20% of its peak | Met: 89 to 94%. Not shown again since the lines were balanced. |
@@ -221,4 +221,4 @@ Frames, answers, memory and the wait of those that the pause caught are lower. A
 | | p99 of both syncs within 1 s | Met in two runs of three. **Missed** in the other, at 3.5 and 3.0 s. |
 | `busy-small.json` | Server CPU at most 0.35 of 96df573's, and ideally 0.2 | **Missed** by a wide margin, at 0.93. The best pair gave 0.78. |
 | | Live acks' p99 within 500 ms | **Missed** in two runs of three, at 826 and 1,039 ms |
-| `bench relay` | At most half the best peer's time and server CPU | See [relay-benchmark.md](../docs/relay-benchmark.md#figures) |
+| `bench relay` | At most half the best peer's time and server CPU | See [relay-benchmark.md](../docs/benchmarks/relay-benchmark.md#figures) |

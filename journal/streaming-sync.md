@@ -18,7 +18,7 @@ Devices that only looked for news waited in a second line. That flattered the fi
 | The gateway picks and hedges | It knows each node's delay. The device still counts signatures, so a bad pick costs only time. | | **Chosen** |
 | Two lines | A good first figure | Moves the wait to the second sync | Removed, with the [balancing of lines](even-lines.md) |
 
-Those not built were weighed on paper, so they have no numbers. [protocol.md](../docs/protocol.md#a-sync) has the result.
+Those not built were weighed on paper, so they have no numbers. [protocol.md](../docs/internals/protocol.md#a-sync) has the result.
 
 ## Steps, on one shared machine
 
@@ -54,7 +54,7 @@ much the same code as the first row took 63 ms.
 - **The larger heap lost, and was removed in 3e74e91.** Full collections were 18% of the peak, so it looked safe. But the first touch of each page
   is dear in these VMs, and a node's peak memory went from 0.6 to 1.5 GB.
 - **One plain line made live edits wait.** When a gateway died, its subscribers queued behind thousands of returning devices at the next. 6c3cf3b lets a device whose
-  link just broke go first, as 96df573 did. [scale.md](../docs/scale.md) has the run with it.
+  link just broke go first, as 96df573 did. [scale.md](../docs/benchmarks/scale.md) has the run with it.
 
 ## At full size
 

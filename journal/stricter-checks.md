@@ -30,7 +30,7 @@ The last change to `Rotation` had no test, and now has one: `DiallingStoriesTest
 ## A wait that the simulated operator did not end
 
 Of the 102 runs with a whole rollback among the first 1,500 with moves, two ended "a replica never votes" (100000865 and 100001372). In both, restored replicas waited for a dead node that was no member,
-which is the [documented wait](../docs/backup.md), in a calm with the authority down. A cluster that was rolled back and has a dead node now always gets its operator, and both pass. The rule by which he may give a node up is unchanged.
+which is the [documented wait](../docs/operations/backup.md), in a calm with the authority down. A cluster that was rolled back and has a dead node now always gets its operator, and both pass. The rule by which he may give a node up is unchanged.
 
 ## The planted faults, run again
 

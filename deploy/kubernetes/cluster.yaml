@@ -1,4 +1,4 @@
-# Twelve nodes. docs/containers.md says how to install them.
+# Twelve nodes. docs/operations/containers.md says how to install them.
 apiVersion: v1
 kind: Service
 metadata:

@@ -24,7 +24,7 @@ wrong totals.
 Deleting a report that was already deleted no longer raises an alarm. My test of it passed before I changed anything, so an earlier
 fix had cured it.
 
-Two clashes in one text still share one card. That is the rule in `docs/merging.md`: a text has one conflict, which offers each
+Two clashes in one text still share one card. That is the rule in `docs/guides/merging.md`: a text has one conflict, which offers each
 author's whole version. Nothing is lost or misstated by it, and a mix can be typed.
 
 ## The wrong author

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ApiExampleTest {
   @Test
   void theManualsExampleRunsAndPrintsWhatItSays(@TempDir Path dir) throws IOException {
-    String manual = Files.readString(Checkout.ROOT.resolve("docs/api.md"));
+    String manual = Files.readString(Checkout.ROOT.resolve("docs/guides/api.md"));
     String source = manual.split("```java\n", 2)[1].split("```", 2)[0];
     Files.writeString(dir.resolve("Example.java"), source);
     Path jar = Checkout.ROOT.resolve("cli/target/blindrelay.jar");

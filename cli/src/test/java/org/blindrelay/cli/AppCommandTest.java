@@ -21,7 +21,7 @@ class AppCommandTest {
       throws IOException, InterruptedException {
     Shell shell = new Shell(dir);
     shell.ok("blindrelay --home t1 org create Tidewater; blindrelay --home t1 space create aurora");
-    String page = Files.readString(Checkout.ROOT.resolve("docs/local-api.md"));
+    String page = Files.readString(Checkout.ROOT.resolve("docs/guides/local-api.md"));
     String example = page.replaceAll("(?s).*?```sh\n(.*?)```.*", "$1");
 
     Shell.Job app = shell.start("exec blindrelay --home t1 app");
@@ -48,7 +48,7 @@ class AppCommandTest {
       throws IOException, InterruptedException {
     Shell shell = new Shell(dir);
     shell.ok("blindrelay --home t1 org create Tidewater");
-    String page = Files.readString(Checkout.ROOT.resolve("docs/local-api.md"));
+    String page = Files.readString(Checkout.ROOT.resolve("docs/guides/local-api.md"));
     String api = page.lines().filter(line -> line.startsWith("api() {")).findFirst().orElseThrow();
     Shell.Job app = shell.start("exec blindrelay --home t1 app");
     try {

@@ -23,7 +23,7 @@ import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Prints the figures in docs/sizing.md. It runs only by name, and needs SeaweedFS. */
+/** Prints the figures in docs/operations/sizing.md. It runs only by name, and needs SeaweedFS. */
 class ColdBenchmark {
   private static final int PHOTOS = Integer.getInteger("photos", 700);
   private static final int PHOTO_BYTES = Integer.getInteger("photoBytes", 3_000_000);
@@ -37,7 +37,7 @@ class ColdBenchmark {
 
   @Test
   void nineTenthsCold() throws IOException {
-    List<String> guide = GuidesTest.blocksOf("cold-tier.md");
+    List<String> guide = GuidesTest.blocksOf("operations/cold-tier.md");
     try (Port port = new Port(dir.resolve("port"), made -> cluster = made)) {
       Shell shell = new Shell(dir);
       shell.ok(ColdTierTest.onPorts(guide.get(0), storesPort));

@@ -46,7 +46,9 @@ class ColdTierTest {
     Shell shell = new Shell(dir);
     assumeTrue(shell.run("type weed jq").status() == 0, "it needs SeaweedFS and jq");
     shell.ok(Harbour.example());
-    shell.ok(onPorts(GuidesTest.commandsOf("cold-tier.md"), port) + ("rm store-" + port + ".pid"));
+    shell.ok(
+        onPorts(GuidesTest.commandsOf("operations/cold-tier.md"), port)
+            + ("rm store-" + port + ".pid"));
 
     LocalCluster cluster = LocalCluster.open(dir.resolve("c"));
     cluster.wipe(0);

@@ -95,7 +95,7 @@ class GuidesTest {
         blindrelay --home admin sync
         pod 3; wait $! || cat log-3
         """;
-    assertThat(shell.ok(settings + before + blocksOf("containers.md").get(1) + after))
+    assertThat(shell.ok(settings + before + blocksOf("operations/containers.md").get(1) + after))
         .contains("the volume has no node");
   }
 
@@ -103,7 +103,7 @@ class GuidesTest {
   void allSpaces() throws IOException, SQLException {
     shell.ok(Harbour.example());
     String repo = "repo='" + Checkout.ROOT + "'\n";
-    String commands = commandsOf("all-spaces.md");
+    String commands = commandsOf("guides/all-spaces.md");
     assertThat(shell.ok(repo + commands))
         .contains("aurora\tsurvey-2027\t{", "deneb\tsurvey-2027\t{", "1\t\"deneb\"")
         .contains("aurora\tsurvey-2027\texists\tsaved\ttablet-1\t{", "2 changed; up to date");
@@ -121,7 +121,7 @@ class GuidesTest {
   @Test
   void erasure() throws IOException {
     shell.ok(Harbour.example());
-    List<String> blocks = blocksOf("erasure.md");
+    List<String> blocks = blocksOf("guides/erasure.md");
     shell.ok(blocks.get(0) + "[ \"$(cat t1/* | wc -c)\" -gt 2000000 ]");
 
     assertThat(shell.ok(blocks.get(1) + blocks.get(2)))
@@ -153,7 +153,7 @@ class GuidesTest {
   @Test
   void people() throws IOException {
     shell.ok(Harbour.example());
-    assertThat(shell.ok(commandsOf("people.md")))
+    assertThat(shell.ok(commandsOf("guides/people.md")))
         .contains("create space borealis", "remove laptop-1 of inspector-1 from aurora")
         .containsPattern("warehouse +reader +admin +head office")
         .containsPattern("inspector-1 +laptop-1, tablet-1 +south");

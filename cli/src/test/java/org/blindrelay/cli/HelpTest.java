@@ -11,7 +11,7 @@ import picocli.CommandLine;
 class HelpTest {
   @Test
   void everyCommandHasHelpAndIsInTheManual() throws IOException {
-    String manual = Files.readString(Checkout.ROOT.resolve("docs/commands.md"));
+    String manual = Files.readString(Checkout.ROOT.resolve("docs/guides/commands.md"));
     assertThat(leaves(Main.parser()))
         .hasSizeGreaterThan(20)
         .allSatisfy(

@@ -14,7 +14,10 @@ import java.util.function.Supplier;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.snapshot.Snapshot;
 
-/** Times this module alone, with no cryptography but the sections' digests. See docs/merging.md. */
+/**
+ * Times this module alone, with no cryptography but the sections' digests. See
+ * docs/guides/merging.md.
+ */
 final class MergeBenchmark {
   private static final int LATE_CHANGES = 2000;
   private static final long WARM_UP_NANOS = 1_500_000_000L;

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  */
 record RestoreMark(NodeDirectory node) {
   private static final String TEXT =
-      "This node was restored from a backup, or lost its store. See docs/backup.md.\n";
+      "This node was restored from a backup, or lost its store. See docs/operations/backup.md.\n";
   private static final Pattern TIME = Pattern.compile("at (\\d{1,15}) ms");
 
   private Path file() {

@@ -22,7 +22,8 @@ public final class SupersededException extends BlindrelayException {
 
   /** Keeps the node down from now on. */
   static SupersededException record(NodeDirectory node) {
-    Disk.write(file(node), "Another process took over this node. See docs/operations.md.\n");
+    Disk.write(
+        file(node), "Another process took over this node. See docs/operations/operations.md.\n");
     return new SupersededException(node);
   }
 

@@ -1,4 +1,6 @@
-/** Runs the production servers and devices under seeded faults. See docs/simulation.md. */
+/**
+ * Runs the production servers and devices under seeded faults. See docs/internals/simulation.md.
+ */
 @NullMarked
 package org.blindrelay.simulation;
 

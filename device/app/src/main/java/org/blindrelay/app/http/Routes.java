@@ -99,7 +99,7 @@ public final class Routes {
       names.ifPresent(unused -> allowed.add(route.method));
     }
     if (allowed.isEmpty()) {
-      throw new HttpError(Code.NOT_FOUND, "the API has no such path; see docs/local-api.md");
+      throw new HttpError(Code.NOT_FOUND, "the API has no such path; see docs/guides/local-api.md");
     }
     exchange.getResponseHeaders().set("Allow", String.join(", ", allowed));
     throw new HttpError(Code.WRONG_METHOD, "this path takes " + String.join(", ", allowed));
