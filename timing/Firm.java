@@ -9,7 +9,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.*;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.store.MemoryEngine;
 
 /**

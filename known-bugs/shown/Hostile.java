@@ -6,7 +6,7 @@ import org.blindrelay.access.*;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.*;
 import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.secrets.*;

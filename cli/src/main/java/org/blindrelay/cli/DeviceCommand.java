@@ -10,7 +10,7 @@ import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.OrganizationView;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.Unlock;
-import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.names.Names;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

@@ -8,7 +8,7 @@ import java.util.List;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.OrganizationView;
-import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;

@@ -15,7 +15,7 @@ import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.People;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.RosterPlan;
-import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -19,7 +19,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.cli.RosterFile.Row;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Space;
-import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;

@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.csv.Sheet;
-import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.FormatException;
 import org.jspecify.annotations.Nullable;
 

@@ -16,9 +16,9 @@ import org.blindrelay.cli.RosterFile.Row;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.Space;
-import org.blindrelay.client.internal.Core;
-import org.blindrelay.client.internal.EnrolmentRequest;
-import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.auth.identity.EnrolmentRequest;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.Space;
-import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -20,7 +20,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.Space;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.fleet.host.Folders;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.ChangeContext;

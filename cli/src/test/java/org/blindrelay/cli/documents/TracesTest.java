@@ -14,7 +14,7 @@ import org.blindrelay.cli.port.Port;
 import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.fleet.bench.Trace;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;

@@ -17,7 +17,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.access.Wraps;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.PeerServer;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Statement;

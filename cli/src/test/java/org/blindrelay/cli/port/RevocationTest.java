@@ -32,7 +32,7 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.files.FrameReader;
 import org.blindrelay.client.files.FrameWriter;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.AfterAll;

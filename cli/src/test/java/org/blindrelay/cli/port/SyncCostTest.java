@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.wire.Frame;

@@ -1,8 +1,8 @@
 package org.blindrelay.client;
 
 import java.util.Collection;
-import org.blindrelay.client.internal.Core;
-import org.blindrelay.client.internal.RecoveryKit;
+import org.blindrelay.client.auth.identity.RecoveryKit;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 

@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.toList;
 import java.util.List;
 import java.util.function.Function;
 import org.blindrelay.access.RevocationEntry.Erase;
-import org.blindrelay.client.internal.Administration;
-import org.blindrelay.client.internal.Core;
-import org.blindrelay.client.internal.EnrolmentRequest;
-import org.blindrelay.client.internal.Fingerprint;
-import org.blindrelay.client.internal.Invite;
-import org.blindrelay.client.internal.RecoveryFile;
+import org.blindrelay.client.auth.Administration;
+import org.blindrelay.client.auth.RecoveryFile;
+import org.blindrelay.client.auth.identity.EnrolmentRequest;
+import org.blindrelay.client.auth.identity.Invite;
+import org.blindrelay.client.names.Fingerprint;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 
 /**
  * The organization's people and teams, for its administrators. They are kept in the encrypted

@@ -2,7 +2,7 @@ package org.blindrelay.client;
 
 import java.util.List;
 import org.blindrelay.access.Role;
-import org.blindrelay.client.internal.Names;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
 

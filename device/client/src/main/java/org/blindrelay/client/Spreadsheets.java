@@ -5,7 +5,7 @@ import java.io.OutputStream;
 import java.util.List;
 import org.blindrelay.client.csv.CsvExport;
 import org.blindrelay.client.csv.CsvImport;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.blindrelay.client.files.FrameReader;
 import org.blindrelay.client.files.FrameWriter;
 import org.blindrelay.client.files.SplitWriter;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.NewerFormatException;

@@ -4,7 +4,7 @@ import com.google.gson.JsonObject;
 import java.io.InputStream;
 import java.util.List;
 import org.blindrelay.access.Organization;
-import org.blindrelay.client.documents.ExportReader;
+import org.blindrelay.client.documents.history.ExportReader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 

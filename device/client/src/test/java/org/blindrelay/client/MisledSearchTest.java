@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Engine;

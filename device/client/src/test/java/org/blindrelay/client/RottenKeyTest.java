@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;

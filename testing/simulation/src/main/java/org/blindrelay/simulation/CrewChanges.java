@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
-import org.blindrelay.client.internal.Membership;
+import org.blindrelay.client.auth.Membership;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;

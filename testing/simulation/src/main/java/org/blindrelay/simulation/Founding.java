@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
 import org.blindrelay.access.Organization;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.simulation.machine.Disk;

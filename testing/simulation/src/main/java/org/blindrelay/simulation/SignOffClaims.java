@@ -4,7 +4,7 @@ import com.google.gson.JsonObject;
 import java.util.List;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SignOff;
-import org.blindrelay.client.internal.Approvals;
+import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;

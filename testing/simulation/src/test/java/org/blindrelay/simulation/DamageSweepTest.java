@@ -17,7 +17,7 @@ import java.util.Set;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;

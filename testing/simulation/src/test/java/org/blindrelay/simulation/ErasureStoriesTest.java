@@ -23,7 +23,7 @@ import org.blindrelay.client.ErasurePlan;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.VerifiedHistory;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FixedBytes;

@@ -6,7 +6,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.util.List;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;

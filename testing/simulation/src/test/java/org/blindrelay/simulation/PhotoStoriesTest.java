@@ -19,7 +19,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.internal.SpaceEviction;
+import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;

@@ -14,7 +14,7 @@ import java.util.function.BiPredicate;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;

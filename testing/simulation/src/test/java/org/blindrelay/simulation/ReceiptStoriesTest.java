@@ -16,7 +16,7 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
-import org.blindrelay.client.internal.SpaceEviction;
+import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;

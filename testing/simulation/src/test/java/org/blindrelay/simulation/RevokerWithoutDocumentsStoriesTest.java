@@ -10,7 +10,7 @@ import java.util.Map;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
-import org.blindrelay.client.internal.SpaceEviction;
+import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

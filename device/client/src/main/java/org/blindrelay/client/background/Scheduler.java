@@ -22,7 +22,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.client.SyncState.Phase;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Loop;

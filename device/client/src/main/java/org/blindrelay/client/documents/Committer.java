@@ -9,6 +9,15 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.AuthorClock;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.Edit;
+import org.blindrelay.client.documents.changes.Replay;
+import org.blindrelay.client.documents.history.SeenVersion;
+import org.blindrelay.client.documents.history.VersionNames;
+import org.blindrelay.client.documents.snapshots.DocumentCache;
+import org.blindrelay.client.documents.snapshots.LoadedDocument;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
@@ -26,7 +35,7 @@ import org.blindrelay.secrets.DocumentKey;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an edit into a stored change. Every reason to refuse comes before the write. */
-final class Committer {
+public final class Committer {
   /**
    * One edit.
    *
@@ -56,7 +65,7 @@ final class Committer {
   }
 
   /** Throws unless this device may write to the space, and has room to. */
-  ChangeContext checkWritable(Hash space) {
+  public ChangeContext checkWritable(Hash space) {
     if (!roomChecked && !shared.verifiedStore().store().engine().hasRoom()) {
       throw new BlindrelayException(
           "the disk is full, and the edit was not saved; free some space and make it again");

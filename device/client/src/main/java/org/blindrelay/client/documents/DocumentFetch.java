@@ -12,7 +12,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.client.FetchResult;
 import org.blindrelay.client.SnapshotInfo;
-import org.blindrelay.client.internal.Keyring;
+import org.blindrelay.client.auth.Keyring;
+import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.History;
+import org.blindrelay.client.documents.changes.Slice;
+import org.blindrelay.client.documents.changes.SnapshotHeader;
+import org.blindrelay.client.documents.snapshots.Preview;
+import org.blindrelay.client.documents.snapshots.PublishedSnapshots;
+import org.blindrelay.client.documents.snapshots.SnapshotBody;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
@@ -39,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * Gets documents of one space from the cluster without the rest of it, as {@link Preview}s. Every
  * bundle and header is verified as in a sync. Call it without the lock, with the keys at hand.
  */
-final class DocumentFetch {
+public final class DocumentFetch {
   /** Beyond this much tail, a sync is the better way. */
   private static final long MAX_TAIL_BYTES = Math.min(64 << 20, Footprint.LIMIT / 8);
 
@@ -50,7 +58,7 @@ final class DocumentFetch {
   private final List<String> warnings = new ArrayList<>();
 
   /** Only a sync can show this document rightly. */
-  static final class NeedsSync extends BlindrelayException {
+  public static final class NeedsSync extends BlindrelayException {
     private static final long serialVersionUID = 1;
 
     NeedsSync(String why) {
@@ -58,7 +66,7 @@ final class DocumentFetch {
     }
   }
 
-  DocumentFetch(SyncHost host, Documents documents, Lookups cluster, Hash space) {
+  public DocumentFetch(SyncHost host, Documents documents, Lookups cluster, Hash space) {
     this.host = host;
     this.documents = documents;
     this.cluster = cluster;
@@ -66,7 +74,7 @@ final class DocumentFetch {
   }
 
   /** Fetches a document from its newest sound snapshot, or else from its history. */
-  FetchResult fetch(Topic topic) {
+  public FetchResult fetch(Topic topic) {
     try {
       return fetchIfItFits(topic);
     } catch (TooLargeException e) {
@@ -91,7 +99,7 @@ final class DocumentFetch {
   }
 
   /** Fetches each of the space's documents that has a sound snapshot and no history here. */
-  void fetchLongDocuments() {
+  public void fetchLongDocuments() {
     for (Statement snapshot : snapshots(null)) {
       Address address = SnapshotHeader.documentOf(snapshot);
       if (address != null) {

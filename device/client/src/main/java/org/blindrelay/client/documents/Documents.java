@@ -17,7 +17,22 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.Document;
-import org.blindrelay.client.internal.Keyring;
+import org.blindrelay.client.auth.Keyring;
+import org.blindrelay.client.documents.attachments.AttachmentStore;
+import org.blindrelay.client.documents.attachments.Uploads;
+import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.AuthorClock;
+import org.blindrelay.client.documents.changes.BundleReader;
+import org.blindrelay.client.documents.changes.DocumentKeys;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.OpenBundle;
+import org.blindrelay.client.documents.changes.Rows;
+import org.blindrelay.client.documents.changes.UnsignedChanges;
+import org.blindrelay.client.documents.snapshots.DocumentCache;
+import org.blindrelay.client.documents.snapshots.Preview;
+import org.blindrelay.client.documents.snapshots.PreviewFork;
+import org.blindrelay.client.documents.snapshots.Previews;
+import org.blindrelay.client.documents.snapshots.Upkeep;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
@@ -42,15 +57,15 @@ import org.jspecify.annotations.Nullable;
 public final class Documents {
   final DocumentSource.Shared shared;
   final DocumentCache cache;
-  final Committer committer;
+  public final Committer committer;
   final AuthorClock clock;
-  final Upkeep upkeep;
-  final Previews previews;
-  final Uploads uploads;
+  public final Upkeep upkeep;
+  public final Previews previews;
+  public final Uploads uploads;
   private final ErasedDocuments erased;
 
   /** Told of a space when its first record arrives, ahead of its bundles. Thread-safe. */
-  final List<Consumer<Hash>> newSpaceListeners = new CopyOnWriteArrayList<>();
+  public final List<Consumer<Hash>> newSpaceListeners = new CopyOnWriteArrayList<>();
 
   /** Set while an application's edit function runs. */
   boolean editing;
@@ -284,7 +299,7 @@ public final class Documents {
     }
   }
 
-  boolean hasOnlyAccessRecords(Hash space) {
+  public boolean hasOnlyAccessRecords(Hash space) {
     return shared.verifiedStore().store().space(space).end().position()
         == shared.verifiedStore().access(space).records().size();
   }
@@ -301,7 +316,7 @@ public final class Documents {
   }
 
   /** Runs a call of the public API, which an edit's callback may not make. */
-  <T> T locked(SyncHost host, Supplier<T> action) {
+  public <T> T locked(SyncHost host, Supplier<T> action) {
     return host.transact(
         () -> {
           checkNotEditing();

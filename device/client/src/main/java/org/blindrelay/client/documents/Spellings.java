@@ -5,6 +5,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.DocumentNames;
+import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.format.Hash;
 
 /**

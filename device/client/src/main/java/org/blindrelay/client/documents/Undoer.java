@@ -2,8 +2,13 @@ package org.blindrelay.client.documents;
 
 import java.util.List;
 import java.util.function.Function;
-import org.blindrelay.client.documents.SnapshotShelf.Use;
-import org.blindrelay.client.lines.Pieces;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.Edit;
+import org.blindrelay.client.documents.changes.History;
+import org.blindrelay.client.documents.changes.StoredPast;
+import org.blindrelay.client.documents.history.RecentPast;
+import org.blindrelay.client.documents.history.SeenVersion;
+import org.blindrelay.client.documents.snapshots.SnapshotShelf.Use;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.TooLargeException;

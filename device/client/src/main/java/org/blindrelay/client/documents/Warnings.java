@@ -3,6 +3,11 @@ package org.blindrelay.client.documents;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.SnapshotInfo;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.HeldWork;
+import org.blindrelay.client.documents.snapshots.LoadedDocument;
+import org.blindrelay.client.documents.snapshots.Preview;
+import org.blindrelay.client.documents.snapshots.PublishedSnapshots;
 import org.blindrelay.format.Statement;
 
 /** What a reader should know about where a document's value comes from. */

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.function.Consumer;
-import org.blindrelay.client.internal.PrivateFiles;
+import org.blindrelay.client.storage.PrivateFiles;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.UploadTokens;
 import org.blindrelay.wire.Frame;

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.client.ExportResult;
 import org.blindrelay.client.documents.WholeDocument;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
-import org.blindrelay.client.documents.ScratchFile;
+import org.blindrelay.client.storage.ScratchFile;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.merge.Footprint;
 import org.jspecify.annotations.Nullable;

@@ -14,7 +14,7 @@ import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Watch;
 import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;

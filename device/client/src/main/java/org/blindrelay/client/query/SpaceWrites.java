@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;

@@ -1,5 +1,6 @@
 package org.blindrelay.client.sync;
 
+import org.blindrelay.client.storage.DeviceLock;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 import org.blindrelay.sync.SyncObserver;

@@ -1,6 +1,7 @@
 package org.blindrelay.client.sync;
 
 import org.blindrelay.client.Platform;
+import org.blindrelay.client.storage.DeviceLock;
 import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
 

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.storage.DeviceLock;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.sync.LiveSync;

@@ -7,6 +7,7 @@ import org.blindrelay.client.Loss;
 import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.storage.DeviceLock;
 import org.blindrelay.sync.ClusterSync;
 import org.blindrelay.sync.Moved;
 import org.blindrelay.sync.SyncOutcome;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Transaction;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.VerifiedHistory;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Json;
 import org.junit.jupiter.api.BeforeEach;

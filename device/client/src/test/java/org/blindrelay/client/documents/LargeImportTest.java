@@ -14,7 +14,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.lines.Importer;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;

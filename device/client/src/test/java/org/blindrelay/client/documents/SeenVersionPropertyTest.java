@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.blindrelay.access.Role;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Transaction;
 import org.junit.jupiter.params.ParameterizedTest;

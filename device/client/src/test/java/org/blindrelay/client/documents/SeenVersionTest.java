@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Random;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Conflict;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Transaction;

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.blindrelay.client.Document;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.documents.changes.Address;
 import org.junit.jupiter.api.Test;
 
 /** Documents that an older version stored under their names as typed. */

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
-import org.blindrelay.client.internal.Core;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.store.MemoryEngine;
 

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.VerifiedHistory;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
 import org.junit.jupiter.api.Test;
 
 class TimesTest {

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;

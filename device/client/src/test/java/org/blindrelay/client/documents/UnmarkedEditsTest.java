@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
+import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.Replay;
+import org.blindrelay.client.documents.changes.Rows;
+import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;

@@ -28,7 +28,7 @@ import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;

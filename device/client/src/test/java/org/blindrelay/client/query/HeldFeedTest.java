@@ -6,8 +6,8 @@ import java.util.List;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Changes;
 import org.blindrelay.client.DocumentChange;
-import org.blindrelay.client.internal.Core;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.runtime.Core;
 import org.junit.jupiter.api.Test;
 
 class HeldFeedTest {

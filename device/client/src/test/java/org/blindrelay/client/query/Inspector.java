@@ -17,8 +17,8 @@ import org.blindrelay.client.Group;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.QueryResult.Row;
-import org.blindrelay.client.internal.Core;
-import org.blindrelay.client.internal.Office;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.merge.Json;
 import org.blindrelay.store.MemoryEngine;
 

@@ -16,9 +16,9 @@ import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.QueryResult.Row;
 import org.blindrelay.client.Revision;
-import org.blindrelay.client.internal.Core;
-import org.blindrelay.client.internal.Office;
-import org.blindrelay.client.internal.SpaceState;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.auth.SpaceState;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 
 /** Gives an inspector further spaces, and checks its view of all of them against brute force. */

@@ -17,7 +17,7 @@ import org.blindrelay.chaos.record.Event.Viewed;
 import org.blindrelay.client.Courier;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.files.FrameReader;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Wire;

@@ -10,7 +10,7 @@ import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;
 import org.blindrelay.client.SyncOptions;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.fleet.host.Proc;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.server.LocalCluster;

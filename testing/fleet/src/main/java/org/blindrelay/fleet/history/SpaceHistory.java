@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.blindrelay.client.documents.Edit;
+import org.blindrelay.client.documents.changes.Edit;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Names;
 import org.blindrelay.format.Bundle;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.fleet.workload.Names;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;

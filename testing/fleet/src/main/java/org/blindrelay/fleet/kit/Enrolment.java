@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Names;

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
-import org.blindrelay.client.internal.Core;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Proc;
 import org.blindrelay.format.BlindrelayException;

@@ -1,0 +1,234 @@
+package org.blindrelay.client.auth;
+
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.EnrolledDevice;
+import org.blindrelay.client.auth.identity.EnrolmentRequest;
+import org.blindrelay.client.auth.identity.Identity;
+import org.blindrelay.client.auth.identity.Invite;
+import org.blindrelay.client.auth.identity.RecoveryKit;
+import org.blindrelay.client.auth.keys.Founding;
+import org.blindrelay.client.auth.keys.Grantee;
+import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.store.Batch;
+
+/** What administrators of the organization do: enrol and appoint devices. */
+public final class Administration {
+  private final Workspace workspace;
+  private final Directory directory;
+
+  public Administration(Workspace workspace) {
+    this.workspace = workspace;
+    this.directory = workspace.directory;
+  }
+
+  public boolean isAdministrator() {
+    return directory.isAdministrator();
+  }
+
+  /** Enrols all of the devices or none, and returns their invites. Enrolling again is harmless. */
+  public List<String> enroll(List<EnrolmentRequest> requests) {
+    Credential own = directory.requireAdministrator();
+    Map<String, PublicKey> byName = new HashMap<>();
+    Map<PublicKey, String> byId = new HashMap<>();
+    Set<PublicKey> enteredHere = new HashSet<>();
+    Batch batch = new Batch();
+    for (EnrolmentRequest request : requests) {
+      PublicKey id = request.keys().id();
+      if (!byName.computeIfAbsent(request.name(), name -> id).equals(id)
+          || !byId.computeIfAbsent(id, key -> request.name()).equals(request.name())) {
+        throw new BlindrelayException(
+            "Two of the requests share the name or the key of " + request.name() + ".");
+      }
+      if (isNew(request) || !isEnteredHere(id, enteredHere)) {
+        directory.put(new DirectoryEntry(request.name(), request.keys(), null, false), batch);
+      }
+    }
+    workspace.engine.write(batch);
+    String cluster = workspace.identity.clusterJson();
+    List<String> invites = new ArrayList<>();
+    for (EnrolmentRequest request : requests) {
+      Credential credential = issue(own, request.keys().id(), false);
+      invites.add(
+          new Invite(workspace.organization, credential, cluster)
+              .toJson(workspace.identity.signer()));
+    }
+    return invites;
+  }
+
+  /** A revocation keeps the devices that its target entered, so each enroller enters its own. */
+  private boolean isEnteredHere(PublicKey device, Set<PublicKey> entered) {
+    if (entered.add(workspace.identity.id())) {
+      directory.enteredBy(workspace.identity.id()).forEach(entry -> entered.add(entry.keys().id()));
+    }
+    return entered.contains(device);
+  }
+
+  boolean isNew(EnrolmentRequest request) {
+    String name = request.name();
+    DirectoryEntry known = directory.get(request.keys().id());
+    if (known != null && known.revoked()) {
+      throw revoked(known);
+    } else if (known != null
+        && !(known.name().equals(name) && known.keys().equals(request.keys()))) {
+      throw new BlindrelayException("That device is already enrolled, as " + known.name() + ".");
+    } else if (known == null
+        && (name.equals(Founding.RECOVERY_NAME)
+            || directory.named(name).stream().anyMatch(entry -> !entry.revoked()))) {
+      throw new BlindrelayException(
+          "Another device is already called "
+              + name
+              + ". Revoke that one first, or make a request with another name.");
+    }
+    return known == null;
+  }
+
+  /** Makes a device an administrator of the organization, and of the spaces administered here. */
+  public int promote(String name) {
+    Credential own = directory.requireAdministrator();
+    DirectoryEntry entry = active(name);
+    if (entry.appointment() == null) {
+      Credential appointment = issue(own, entry.keys().id(), true);
+      DirectoryEntry appointed = new DirectoryEntry(entry.name(), entry.keys(), appointment, false);
+      workspace.engine.write(directory.put(appointed, new Batch()));
+    }
+    List<Hash> spaces = administeredSpaces();
+    spaces.forEach(space -> workspace.membership(space).grant(List.of(entry.as(Role.ADMIN))));
+    workspace.membership(workspace.organization.directory()).grant(List.of(entry.as(Role.ADMIN)));
+    return spaces.size();
+  }
+
+  /**
+   * Only a revocation unmakes an administrator, so any that a removal alone keeps out of the
+   * directory is granted it again. One that was reinstated waits to be promoted.
+   */
+  void readmitAdministrators() {
+    Hash space = workspace.organization.directory();
+    SpaceAccess access = workspace.verifiedStore.access(space);
+    List<Grantee> out = directory.administrators();
+    out.removeIf(
+        each ->
+            access.isMember(each.keys().id())
+                || workspace.trust.withholdsKeysFrom(each.keys().id())
+                || workspace.trust.list().wasReinstated(each.keys().id()));
+    workspace.membership(space).grant(out);
+  }
+
+  /** Every enrolled device, in order of name. */
+  public List<EnrolledDevice> devices() {
+    directory.requireAdministrator();
+    Function<PublicKey, String> owners = workspace.staffing.owners();
+    return directory.all().stream()
+        .map(entry -> entry.view(owners.apply(entry.keys().id())))
+        .sorted(Comparator.comparing(EnrolledDevice::name))
+        .collect(toList());
+  }
+
+  public EnrolledDevice device(String name) {
+    directory.requireAdministrator();
+    DirectoryEntry entry = active(name);
+    return entry.view(workspace.staffing.owners().apply(entry.keys().id()));
+  }
+
+  /** That of the request by which a device was enrolled. */
+  public String fingerprint(String name) {
+    directory.requireAdministrator();
+    DirectoryEntry entry = active(name);
+    return new EnrolmentRequest(entry.name(), entry.keys()).fingerprint();
+  }
+
+  public boolean holdsRecoveryKey() {
+    return workspace.identity.recoveryKey() != null;
+  }
+
+  /** The recovery file's text. */
+  public String exportRecoveryKey() {
+    ContentKey key = workspace.identity.recoveryKey();
+    if (key == null) {
+      throw new BlindrelayException(
+          "The recovery key is not on this device. It is in the file that 'org create' or an earlier"
+              + " 'recovery export' wrote.");
+    }
+    return new RecoveryKit(key, workspace.organization, workspace.identity.clusterJson()).toJson();
+  }
+
+  public void forgetRecoveryKey() {
+    workspace.engine.write(Identity.putRecoveryKey(new Batch(), null));
+    workspace.engine.shrink(); // Until then the old page lies in the file beside its log.
+  }
+
+  /** The enrolled device with that name. Throws if there is none, or if it is revoked. */
+  DirectoryEntry active(String name) {
+    DirectoryEntry entry = directory.find(name);
+    if (entry == null) {
+      throw notEnrolled(name);
+    } else if (entry.revoked()) {
+      throw revoked(entry);
+    }
+    return entry;
+  }
+
+  static BlindrelayException notEnrolled(String name) {
+    return new BlindrelayException(
+        "No device called "
+            + name
+            + " is enrolled. Enrol it with 'device enroll', or sync if another administrator did.");
+  }
+
+  private static BlindrelayException revoked(DirectoryEntry entry) {
+    return new BlindrelayException(
+        entry.name() + " was revoked. Make a new request from an empty directory, and enrol that.");
+  }
+
+  private Credential issue(Credential own, PublicKey device, boolean administrator) {
+    PublicKey root = workspace.organization.recovery().id();
+    return own.issue(workspace.identity.signer(), root, device, administrator);
+  }
+
+  /** One sentence for each space here that this device cannot administer. */
+  public List<String> spacesOutOfReach() {
+    return workspace.spaces.all().stream()
+        .filter(state -> !isAdministered(state))
+        .map(Administration::whyOutOfReach)
+        .collect(toList());
+  }
+
+  private static String whyOutOfReach(SpaceState state) {
+    if (!Spaces.isListed(state)) {
+      return "this device has neither a grant nor a key of the space "
+          + state.label()
+          + ". If its download broke off, sync and run this again.";
+    } else if (state.role() == Role.ADMIN) {
+      return "this device has no key of the space "
+          + state.label()
+          + " yet. Sync, and run this again.";
+    }
+    return "this device does not administer " + state.label() + ".";
+  }
+
+  static boolean isAdministered(SpaceState state) {
+    return state.role() == Role.ADMIN && !state.name().isEmpty();
+  }
+
+  List<Hash> administeredSpaces() {
+    return workspace.spaces.list().stream()
+        .filter(Administration::isAdministered)
+        .map(SpaceState::id)
+        .collect(toList());
+  }
+}

@@ -1,0 +1,68 @@
+package org.blindrelay.client.auth;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.Arrays;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.RevocationList;
+import org.blindrelay.client.auth.identity.Identity;
+import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.client.storage.Rows;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.store.Batch;
+
+/**
+ * Chooses among the credentials of a device that was enrolled more than once. It may be the last to
+ * hear which is cut, so it keeps a spare.
+ */
+public final class Credentials {
+  private static final byte[] SPARE = Rows.config("spare credential");
+
+  private final Workspace workspace;
+  private final RevocationList list;
+
+  public Credentials(Workspace workspace) {
+    this.workspace = workspace;
+    this.list = workspace.revocations.list();
+  }
+
+  /** Takes an invite's, though an appointment stays in use. Throws if it is known to be no good. */
+  public void offer(Credential offered, Batch batch) {
+    if (list.shutOutBy(offered) != null
+        || list.isRevoked(offered.issuer(workspace.organization.recovery().id()))) {
+      throw new BlindrelayException(
+          "That invite is of no use: this device, or the administrator who made it, was revoked.");
+    }
+    Credential present = best();
+    if (present.isAdministrator() && !list.isCut(present)) {
+      batch.put(PRIVATE, SPARE, offered.encode());
+    } else if (!Arrays.equals(present.encode(), offered.encode())) {
+      use(offered, present, batch);
+    }
+  }
+
+  /** Takes an appointment. Should that prove cut, the enrolment is still good. */
+  void appoint(Credential appointment, Batch batch) {
+    Credential present = workspace.identity.credential();
+    if (present.isAdministrator()) {
+      Identity.putMembership(batch, workspace.organization, appointment);
+    } else {
+      use(appointment, present, batch);
+    }
+  }
+
+  /** The one in use, which the spare replaces once it is known to be cut. */
+  public Credential best() {
+    Credential present = workspace.identity.credential();
+    byte[] spare = list.isCut(present) ? workspace.engine.get(PRIVATE, SPARE) : null;
+    if (spare != null && !list.isCut(Credential.decode(spare))) {
+      workspace.engine.write(use(Credential.decode(spare), present, new Batch()));
+    }
+    return workspace.identity.credential();
+  }
+
+  private Batch use(Credential credential, Credential spare, Batch batch) {
+    return Identity.putMembership(batch, workspace.organization, credential)
+        .put(PRIVATE, SPARE, spare.encode());
+  }
+}

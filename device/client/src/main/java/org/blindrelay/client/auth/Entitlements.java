@@ -1,0 +1,64 @@
+package org.blindrelay.client.auth;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Roster;
+import org.blindrelay.format.PublicKey;
+
+/** Expands the roles of people and teams into those of devices. The highest one counts. */
+final class Entitlements {
+  private final Map<String, List<PublicKey>> devicesByPerson = new HashMap<>();
+  private final Map<String, List<String>> peopleByTeam = new HashMap<>();
+  private final Map<String, Map<Fact, Role>> rolesBySpace = new HashMap<>();
+
+  Entitlements(Map<Fact, String> facts) {
+    facts.forEach(
+        (fact, value) -> {
+          switch (fact.kind()) {
+            case OWNER -> {
+              if (!facts.containsKey(fact.unlisted())) {
+                devicesByPerson
+                    .computeIfAbsent(value, person -> new ArrayList<>(2))
+                    .add(fact.device());
+              }
+            }
+            case MEMBER ->
+                peopleByTeam
+                    .computeIfAbsent(fact.object(), team -> new ArrayList<>())
+                    .add(fact.subject());
+            case PERSON_ROLE, TEAM_ROLE ->
+                rolesBySpace
+                    .computeIfAbsent(fact.object(), space -> new HashMap<>())
+                    .put(fact, requireNonNull(Fact.role(value)));
+            case UNLISTED -> {}
+          }
+        });
+  }
+
+  /** Takes the space as facts name it. */
+  Map<PublicKey, Role> in(String space) {
+    Map<PublicKey, Role> roles = new TreeMap<>();
+    for (String named : List.of(space, Roster.EVERY_SPACE)) {
+      rolesBySpace.getOrDefault(named, Map.of()).forEach((fact, role) -> give(fact, role, roles));
+    }
+    return roles;
+  }
+
+  private void give(Fact fact, Role role, Map<PublicKey, Role> roles) {
+    List<String> people =
+        fact.kind() == Fact.Kind.TEAM_ROLE
+            ? peopleByTeam.getOrDefault(fact.subject(), List.of())
+            : List.of(fact.subject());
+    for (String person : people) {
+      for (PublicKey device : devicesByPerson.getOrDefault(person, List.of())) {
+        roles.merge(device, role, (one, other) -> one.includes(other) ? one : other);
+      }
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package org.blindrelay.client.auth;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Roster;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thing that an admin can state about people. Its value is text, which is empty once it no
+ * longer holds. Ids are in hex.
+ */
+record Fact(Kind kind, String subject, String object) implements Comparable<Fact> {
+  static final String YES = "1";
+
+  private static final Pattern ID = Pattern.compile("[0-9a-f]{64}");
+  private static final Comparator<Fact> ORDER =
+      Comparator.comparing(Fact::kind).thenComparing(Fact::subject).thenComparing(Fact::object);
+
+  /** A lower role has lesser text. */
+  private static final Map<Role, String> ROLE_VALUES =
+      Map.of(Role.READER, "1", Role.WRITER, "2", Role.ADMIN, "4");
+
+  enum Kind {
+    /** A device, to the person whose it is. */
+    OWNER('o'),
+    /** A person's device that the last roster did not list. */
+    UNLISTED('u'),
+    /** A person and a team. */
+    MEMBER('m'),
+    /** A person and a space, or every space, to a role. */
+    PERSON_ROLE('p'),
+    /** The same for a team. */
+    TEAM_ROLE('t');
+
+    private final char tag;
+
+    Kind(char tag) {
+      this.tag = tag;
+    }
+  }
+
+  static Fact owner(PublicKey device) {
+    return new Fact(Kind.OWNER, device.toString(), "");
+  }
+
+  static String valueOf(Role role) {
+    return requireNonNull(ROLE_VALUES.get(role));
+  }
+
+  static @Nullable Role role(String value) {
+    return Arrays.stream(Role.values())
+        .filter(role -> valueOf(role).equals(value))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** The fact that the same device is unlisted. */
+  Fact unlisted() {
+    return new Fact(Kind.UNLISTED, subject, "");
+  }
+
+  PublicKey device() {
+    return PublicKey.fromHex(subject);
+  }
+
+  boolean isAbout(String person) {
+    return (kind == Kind.MEMBER || kind == Kind.PERSON_ROLE) && subject.equals(person);
+  }
+
+  /** Whether an honest device could have stated it with this value. */
+  boolean allows(String value) {
+    boolean isFlag = value.isEmpty() || value.equals(YES);
+    return switch (kind) {
+      case OWNER -> isOfDevice() && (value.isEmpty() || Names.isFit(value));
+      case UNLISTED -> isOfDevice() && isFlag;
+      case MEMBER -> Names.isFit(subject) && Names.isFit(object) && isFlag;
+      case PERSON_ROLE, TEAM_ROLE ->
+          Names.isFit(subject)
+              && (object.equals(Roster.EVERY_SPACE) || ID.matcher(object).matches())
+              && (value.isEmpty() || role(value) != null);
+    };
+  }
+
+  private boolean isOfDevice() {
+    return ID.matcher(subject).matches() && object.isEmpty();
+  }
+
+  Encoder encode(Encoder out) {
+    return out.u8(kind.tag).string(subject).string(object);
+  }
+
+  static Fact decode(Decoder in) {
+    int tag = in.u8();
+    for (Kind kind : Kind.values()) {
+      if (kind.tag == tag) {
+        return new Fact(kind, in.string(), in.string());
+      }
+    }
+    throw new FormatException("a fact is of no known kind");
+  }
+
+  @Override
+  public int compareTo(Fact other) {
+    return ORDER.compare(this, other);
+  }
+}

@@ -1,0 +1,147 @@
+package org.blindrelay.client.auth;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.auth.keys.EpochKeys;
+import org.blindrelay.client.auth.keys.Sealed;
+import org.blindrelay.client.auth.keys.Wrapping;
+import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.format.Hash;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.store.Batch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one space's admins have stated in its encrypted notes.
+ *
+ * <p>Each fact is a multi-value register. A note replaces the values of the notes that it follows,
+ * and of concurrent values the least holds. So the result is a function of the set of records, and
+ * two admins who disagree leave the lesser right.
+ */
+final class Facts {
+  /** With the longest names, a note stays under the size limit of an item. */
+  private static final int MAX_PER_NOTE = 1000;
+
+  /** A value, and those that are concurrent with it. */
+  private record Stated(Hash note, String value, @Nullable Stated rival) {
+    String least() {
+      String least = value;
+      for (Stated each = rival; each != null; each = each.rival) {
+        least = each.value.compareTo(least) < 0 ? each.value : least;
+      }
+      return least;
+    }
+  }
+
+  private final EpochKeys keys;
+  private final Map<Fact, Stated> stated = new HashMap<>();
+  private final Set<Hash> lackedKeys = new HashSet<>();
+  private byte[] grounds = {};
+  private int recordsRead;
+  private Hash lastRead = Hash.ZERO;
+  private Object version = new Object();
+
+  Facts(EpochKeys keys) {
+    this.keys = keys;
+  }
+
+  static void record(Workspace workspace, Hash space, Hash epoch, Map<Fact, String> values) {
+    ContentKey key = requireNonNull(workspace.keys.key(space, epoch));
+    for (List<Map.Entry<Fact, String>> some :
+        Chunks.of(new ArrayList<>(new TreeMap<>(values).entrySet()), MAX_PER_NOTE)) {
+      byte[] sealed =
+          Sealed.FACTS.sealList(
+              key,
+              some,
+              (out, each) -> each.getKey().encode(out).string(each.getValue()),
+              workspace.random);
+      workspace.recorder.record(
+          space, new Action.Note(List.of(epoch), sealed), Wrapping.NONE, new Batch());
+    }
+  }
+
+  /**
+   * Takes in the new notes that count.
+   *
+   * @param newGrounds differs whenever an earlier note may have come to count, or ceased to
+   */
+  Facts catchUp(SpaceAccess access, byte[] newGrounds, Predicate<AccessRecord> counts) {
+    List<AccessRecord> records = access.records();
+    if (!Arrays.equals(grounds, newGrounds)
+        || recordsRead > records.size()
+        || (recordsRead > 0 && !records.get(recordsRead - 1).id().equals(lastRead))
+        || lackedKeys.stream().anyMatch(epoch -> keys.key(access.space(), epoch) != null)) {
+      stated.clear();
+      lackedKeys.clear();
+      recordsRead = 0;
+      grounds = newGrounds;
+      version = new Object();
+    }
+    for (; recordsRead < records.size(); recordsRead++) {
+      AccessRecord record = records.get(recordsRead);
+      if (record.action() instanceof Action.Note note && counts.test(record)) {
+        read(access, record.id(), note);
+      }
+      lastRead = record.id();
+    }
+    return this;
+  }
+
+  private void read(SpaceAccess access, Hash id, Action.Note note) {
+    ContentKey key = keys.key(access.space(), note.epochs().get(0));
+    if (key == null) {
+      lackedKeys.add(note.epochs().get(0));
+      return;
+    }
+    for (Map.Entry<Fact, String> each :
+        Sealed.FACTS.openList(
+            key, note.sealedEntries(), in -> Map.entry(Fact.decode(in), in.string()))) {
+      if (each.getKey().allows(each.getValue())) {
+        Stated all = new Stated(id, each.getValue(), null);
+        for (Stated old = stated.get(each.getKey()); old != null; old = old.rival) {
+          if (!old.note.equals(id) && !access.follows(id, old.note)) {
+            all = new Stated(old.note, old.value, all);
+          }
+        }
+        stated.put(each.getKey(), all);
+      }
+    }
+    version = new Object();
+  }
+
+  /** Equal to an earlier one only if no fact has changed since. */
+  Object version() {
+    return version;
+  }
+
+  /** Whether every note that counts could be opened. */
+  boolean isWhole() {
+    return lackedKeys.isEmpty();
+  }
+
+  String get(Fact fact) {
+    Stated values = stated.get(fact);
+    return values == null ? "" : values.least();
+  }
+
+  /** A copy of all that holds. */
+  Map<Fact, String> all() {
+    Map<Fact, String> all = new HashMap<>();
+    stated.forEach((fact, values) -> all.put(fact, values.least()));
+    all.values().removeIf(String::isEmpty);
+    return all;
+  }
+}

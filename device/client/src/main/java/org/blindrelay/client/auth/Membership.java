@@ -1,0 +1,494 @@
+package org.blindrelay.client.auth;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Chunks;
+import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.Rights;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.access.Wraps;
+import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.Member;
+import org.blindrelay.client.auth.keys.Grantee;
+import org.blindrelay.client.auth.keys.Recorder;
+import org.blindrelay.client.auth.keys.Wrapping;
+import org.blindrelay.client.auth.quarantine.KeptDigest;
+import org.blindrelay.client.auth.quarantine.OpenCase;
+import org.blindrelay.client.auth.quarantine.Quarantine;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.store.Batch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Grants, removals and admissions in one space. Each is checked in full before anything is written.
+ */
+public final class Membership {
+  private static final int MAX_LISTED_IDS = 4096;
+
+  private final Workspace workspace;
+  private final Hash space;
+
+  public Membership(Workspace workspace, Hash space) {
+    this.workspace = workspace;
+    this.space = space;
+  }
+
+  /** The current members in order of name, without the recovery key. */
+  public List<Member> members() {
+    SpaceAccess access = access();
+    List<Member> members = new ArrayList<>();
+    for (PublicKey device : access.rights().everGranted()) {
+      Role role = access.rights().role(device);
+      if (role != null && !isRecoveryKey(device) && !workspace.trust.list().isRevoked(device)) {
+        Hash grant = requireNonNull(Recorder.grantOf(access, device, role));
+        members.add(
+            new Member(
+                nameOf(device),
+                device,
+                role,
+                nameOf(access.record(grant).author()),
+                workspace.keyring.personOf(space, device)));
+      }
+    }
+    members.sort(Comparator.comparing(Member::name).thenComparing(Member::id));
+    return members;
+  }
+
+  /** Gives each named device exactly that role. */
+  public void add(Map<String, Role> roles) {
+    workspace.recorder.authority(access(), Role.ADMIN);
+    List<Grantee> grantees = new ArrayList<>();
+    new TreeMap<>(roles).forEach((name, role) -> grantees.add(resolve(name, role)));
+    grant(grantees);
+  }
+
+  /** A lower role is closed later, by {@link #closeDemotions}. A stranger is one no more. */
+  void grant(List<Grantee> wanted) {
+    SpaceAccess access = access();
+    List<Grantee> grantees = Grantee.sorted(wanted);
+    Set<PublicKey> inQuestion = new HashSet<>(workspace.trust.strangers(access));
+    inQuestion.addAll(access.rights().ignoredRemovals().keySet());
+    grantees.removeIf(
+        each ->
+            access.rights().role(each.keys().id()) == each.role()
+                && !inQuestion.contains(each.keys().id()));
+    List<PublicKey> demoted = new ArrayList<>();
+    for (Grantee grantee : grantees) {
+      Role now = access.rights().role(grantee.keys().id());
+      if (now != null && !grantee.role().includes(now)) {
+        demoted.add(grantee.keys().id());
+      }
+    }
+    requireRemovable(demoted);
+    grantees.forEach(each -> Demotions.carryOver(workspace, access, each.keys().id()));
+    recordGrants(grantees);
+    workspace.staffing.name(
+        space, grantees.stream().map(each -> each.keys().id()).collect(toList()));
+    Demotions.noteSeen(workspace, access(), demoted);
+  }
+
+  /**
+   * Ends the higher grants of demoted devices, which could else go on citing them. Call it only
+   * when the whole space has been read from the cluster since this device's records were saved.
+   * Returns whether there were any.
+   */
+  public boolean closeDemotions() {
+    SpaceState state = workspace.spaces.current(space);
+    if (state == null
+        || !state.closesDemotions()
+        || workspace.coverage.isBehind(space)
+        || workspace.verifiedStore.isAccessDamaged(space)
+        || !workspace.trust.unremoved(access()).isEmpty()
+        || !new KeyGaps(workspace, access()).needed().isEmpty()) {
+      return false;
+    }
+    List<PublicKey> due = Demotions.dueHere(workspace, access());
+    if (due.isEmpty()) {
+      return grantAgain(due);
+    }
+    List<Grantee> demoted = Grantee.sorted(Demotions.lowered(workspace, access(), due));
+    Map<PublicKey, Function<List<Hash>, Action.Remove>> closings = new TreeMap<>();
+    Quarantine.Doubts doubts = workspace.holds.doubts(access(), null);
+    for (Grantee each : demoted) {
+      PublicKey device = each.keys().id();
+      closings.put(device, closer(device, access().rights().openDemotions(device).get(0), doubts));
+    }
+    closeCarriedOver(due, KeptBundles::of);
+    recordRemovals(
+        closings.keySet(), (device, kept) -> requireNonNull(closings.get(device)).apply(kept));
+    recordGrants(demoted);
+    grantAgain(due);
+    workspace.recorder.rotate(space);
+    return true;
+  }
+
+  private boolean grantAgain(List<PublicKey> closed) {
+    List<Grantee> grantees = Grantee.sorted(Demotions.toGrantAgain(workspace, access(), closed));
+    recordGrants(grantees);
+    return !grantees.isEmpty();
+  }
+
+  /**
+   * Goes before any other removal of these devices, which would keep their held bundles along with
+   * those that follow them under a later grant. Each turn closes one demotion of every device.
+   */
+  private void closeCarriedOver(
+      Collection<PublicKey> devices,
+      BiFunction<KeptBundles, Set<PublicKey>, Map<PublicKey, List<Hash>>> kept) {
+    List<Map<PublicKey, AccessRecord>> turns = new ArrayList<>();
+    for (PublicKey device : devices) {
+      List<AccessRecord> grants = Demotions.carriedOver(access(), access().rights(), device);
+      for (int turn = 0; turn < grants.size(); turn++) {
+        if (turn == turns.size()) {
+          turns.add(new TreeMap<>());
+        }
+        turns.get(turn).put(device, grants.get(turn));
+      }
+    }
+    for (Map<PublicKey, AccessRecord> turn : turns) {
+      KeptBundles earlier =
+          new KeptBundles(
+              workspace,
+              space,
+              bundle ->
+                  OpenCase.demoted(bundle.author(), requireNonNull(turn.get(bundle.author())))
+                      .reaches(access(), bundle.grant()));
+      Quarantine.Doubts doubts = workspace.holds.doubts(access(), null);
+      Map<PublicKey, Action.Remove> closings = new TreeMap<>();
+      kept.apply(earlier, turn.keySet())
+          .forEach(
+              (device, own) ->
+                  closings.put(
+                      device, closer(device, requireNonNull(turn.get(device)), doubts).apply(own)));
+      closings.forEach(
+          (device, closing) -> {
+            // An earlier one may have closed it too, or have revived a removal of this very device.
+            if (access().rights().supersededDemotions(device).contains(turn.get(device))
+                && access().rights().role(workspace.identity.id()) == Role.ADMIN) {
+              recordRemoval(closing);
+            }
+          });
+    }
+  }
+
+  /** Makes a demotion's closing from the bundles that it is to keep. */
+  private Function<List<Hash>, Action.Remove> closer(
+      PublicKey device, AccessRecord grant, Quarantine.Doubts doubts) {
+    List<Hash> late = new ArrayList<>(doubts.lateRecordsOf(device));
+    OpenCase open = OpenCase.demoted(device, grant);
+    late.addAll(new LostWork(workspace, space).markFor(open));
+    Action.Demotion demotion = new Action.Demotion(grant.id(), grant.roleOf(device));
+    return kept ->
+        Action.Remove.closing(
+            device, withSeen(kept, open), Chunks.last(late, MAX_LISTED_IDS / 2), demotion);
+  }
+
+  /** Adds the bundles that a decision's author had seen, which may not be here yet. */
+  private List<Hash> withSeen(List<Hash> own, OpenCase open) {
+    Set<Hash> kept = new LinkedHashSet<>(own);
+    kept.addAll(Chunks.last(open.kept(access()), MAX_LISTED_IDS / 2));
+    if (own.isEmpty() && !kept.isEmpty()) {
+      kept.add(space); // Or nothing would be held until one of those had come.
+    }
+    return new ArrayList<>(kept);
+  }
+
+  private void recordGrants(List<Grantee> grantees) {
+    if (grantees.isEmpty()) {
+      return;
+    }
+    List<Hash> epochs = workspace.recorder.epochsToHandOn(access());
+    List<ContentKey> keys = workspace.keys.keys(space, epochs);
+    for (List<Grantee> some : Chunks.of(grantees, Action.MAX_GRANTS)) {
+      byte[] names = Grantee.sealNames(some, keys.get(0), workspace.random);
+      Wraps wraps = workspace.recorder.wrap(space, keys, Grantee.devices(some));
+      Action add = new Action.Add(epochs, Grantee.grants(some), names);
+      workspace.recorder.record(space, add, wraps, new Batch());
+    }
+  }
+
+  /** Removes the named devices and starts one new epoch. */
+  public void remove(Collection<String> names, boolean erase) {
+    workspace.recorder.authority(access(), Role.ADMIN);
+    Set<PublicKey> devices = new TreeSet<>();
+    for (String name : names) {
+      PublicKey device = toRemove(name, erase);
+      if (device == null) {
+        throw new BlindrelayException(
+            name + " is not a member of that space. 'space members' lists those that are.");
+      }
+      devices.add(device);
+    }
+    Set<PublicKey> again = new HashSet<>(devices);
+    again.removeIf(device -> isMemberOrSuspended(device) || !hasMadeTrouble(device));
+    removeDevices(devices, again, erase);
+  }
+
+  /**
+   * Removing a device again overrules what it did in a dispute, closes its history, and gives up
+   * those of its edits that wait for a key.
+   */
+  private boolean isWorthRemoving(PublicKey device) {
+    return isMemberOrSuspended(device)
+        || Recorder.everHad(access(), device, Role.ADMIN)
+        || new KeyGaps(workspace, access()).waitingAuthors().contains(device);
+  }
+
+  /** Without that, a second removal may be no more than two administrators doing the same. */
+  private boolean hasMadeTrouble(PublicKey device) {
+    Rights rights = access().rights();
+    return rights.removals().stream()
+        .anyMatch(
+            each ->
+                each.author().equals(device)
+                    && (!rights.takesEffect(each.id()) || rights.isInCycle(each.id())));
+  }
+
+  private boolean isMemberOrSuspended(PublicKey device) {
+    return access().isMember(device) || access().rights().suspension(device) != null;
+  }
+
+  /**
+   * A reference that goes on meaning the device that this one means now, whatever a sync brings.
+   */
+  public String pinned(String reference, boolean erase) {
+    PublicKey device = toRemove(reference, erase);
+    return device == null ? reference : Names.qualified(Names.base(reference), device);
+  }
+
+  private @Nullable PublicKey toRemove(String reference, boolean erase) {
+    return workspace.keyring.findDevice(space, reference, each -> erase || isWorthRemoving(each));
+  }
+
+  /** The held bundles of one device. Throws if another ever had its name in the space. */
+  public List<HeldEdits> heldBy(String reference) {
+    PublicKey device = workspace.keyring.findDevice(space, reference, each -> true);
+    List<HeldEdits> held = held();
+    held.removeIf(each -> !each.authorId().equals(device));
+    return held;
+  }
+
+  void removeDevices(Collection<PublicKey> devices, boolean erase) {
+    removeDevices(devices, Set.of(), erase);
+  }
+
+  /** No removal that comes later from a device in {@code closed} will suspend anyone. */
+  private void removeDevices(Collection<PublicKey> devices, Set<PublicKey> closed, boolean erase) {
+    if (!devices.isEmpty()) {
+      workspace.recorder.epochsToHandOn(access());
+      requireRemovable(devices);
+      closeCarriedOver(devices, KeptBundles::of);
+      recordRemovals(
+          devices,
+          (device, kept) -> {
+            List<Hash> overruled = new ArrayList<>(disputedRecords(device));
+            overruled.addAll(closed.contains(device) ? List.of(space) : List.of());
+            return new Action.Remove(device, kept, overruled, erase);
+          });
+      rotateIfAble();
+    }
+  }
+
+  /**
+   * Settles a revoked device's demotion or suspension. It keeps the bundles that the replicas had
+   * before that decision, and those that its author had seen.
+   */
+  void settle(
+      Hash authority, OpenCase open, Collection<Hash> late, Collection<Hash> replicasHeads) {
+    List<Hash> kept = new KeptBundles(workspace, space).before(open.device(), late, replicasHeads);
+    Action.Remove removal;
+    if (open.kind() == OpenCase.Kind.DEMOTED) {
+      AccessRecord grant = access().record(requireNonNull(open.record()));
+      removal = closer(open.device(), grant, workspace.holds.doubts(access(), null)).apply(kept);
+    } else {
+      List<Hash> marks = new LostWork(workspace, space).markFor(OpenCase.revoked(open.device()));
+      removal = new Action.Remove(open.device(), withSeen(kept, open), marks, false);
+    }
+    workspace.recorder.record(space, authority, removal, Wrapping.NONE, new Batch());
+  }
+
+  /**
+   * Removes a revoked device, so that of all its items just the late ones lose effect. The caller
+   * starts a new key, once for all that it removes.
+   */
+  void removeRevoked(
+      Hash authority, PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
+    closeCarriedOver(
+        List.of(device),
+        (bundles, one) -> Map.of(device, bundles.before(device, late, replicasHeads)));
+    List<Hash> kept = new KeptBundles(workspace, space).before(device, late, replicasHeads);
+    Set<Hash> overruled = new LinkedHashSet<>(late);
+    overruled.removeIf(id -> !access().has(id));
+    if (space.equals(workspace.organization.directory())) {
+      overruled.removeIf(id -> workspace.trust.list().keeps(device, id));
+      overruled.addAll(workspace.directory.cutPromotionsBy(device));
+    }
+    overruled.addAll(disputedRecords(device));
+    overruled.addAll(new LostWork(workspace, space).markFor(OpenCase.revoked(device)));
+    List<Hash> listed = Chunks.last(new ArrayList<>(overruled), MAX_LISTED_IDS);
+    List<Action> removals = new ArrayList<>();
+    // Earlier releases can store this one, and so stop writing under a key that the device has.
+    Action.Remove plain = new Action.Remove(device, kept, listed, false);
+    removals.add(plain);
+    if (access().rights().role(workspace.identity.id()) == Role.ADMIN) {
+      KeptDigest.record(workspace, space, plain);
+    }
+    if (Recorder.everHad(access(), device, Role.ADMIN)) {
+      workspace.trust.list().revocationsOf(device).stream()
+          .filter(entry -> entry.encoded().length <= Action.Remove.MAX_REVOCATION_BYTES)
+          .min(
+              Comparator.comparing(
+                      (RevocationEntry entry) -> !entry.issuer().equals(workspace.identity.id()))
+                  .thenComparing(entry -> entry.encoded().length))
+          .ifPresent(
+              entry ->
+                  removals.add(Action.Remove.ofRevoked(device, kept, listed, entry.encoded())));
+    }
+    removals.forEach(
+        each -> workspace.recorder.record(space, authority, each, Wrapping.NONE, new Batch()));
+  }
+
+  /** Overruling can revive a removal of this very device. The next writer then starts the epoch. */
+  void rotateIfAble() {
+    if (Recorder.grantOf(access(), workspace.identity.id(), Role.WRITER) != null) {
+      workspace.recorder.rotate(space);
+    }
+  }
+
+  /** The bundles that are stored but without effect, in order of arrival. */
+  public List<HeldEdits> held() {
+    List<HeldEdits> held = new ArrayList<>();
+    for (Hash id : workspace.keyring.heldBundles(space)) {
+      byte[] body = workspace.verifiedStore.store().space(space).body(id);
+      if (body != null) {
+        BundleHeader header = BundleHeader.ofStored(space, body);
+        PublicKey author = header.context().author();
+        held.add(new HeldEdits(id, nameOf(author), author, header.changeCount()));
+      }
+    }
+    return held;
+  }
+
+  public void admit(Collection<Hash> bundles) {
+    workspace.recorder.authority(access(), Role.ADMIN);
+    Set<Hash> held = new HashSet<>(workspace.keyring.heldBundles(space));
+    for (Hash bundle : bundles) {
+      if (!held.contains(bundle)) {
+        throw new BlindrelayException(
+            "Bundle " + bundle.brief() + " is not held. 'space held' lists those that are.");
+      }
+    }
+    recordAdmissions(bundles);
+  }
+
+  /** Gives effect to held bundles, or to records that a removal undercuts. */
+  void recordAdmissions(Collection<Hash> items) {
+    Hash authority = workspace.recorder.authority(access(), Role.ADMIN);
+    for (List<Hash> some : Chunks.of(new ArrayList<>(new TreeSet<>(items)), MAX_LISTED_IDS)) {
+      Hash admission =
+          workspace.recorder.record(
+              space, authority, new Action.Admit(some), Wrapping.NONE, new Batch());
+      Recalls.publish(admission, some, access(), workspace);
+    }
+  }
+
+  private void recordRemovals(
+      Collection<PublicKey> devices, BiFunction<PublicKey, List<Hash>, Action.Remove> removal) {
+    requireRemovable(devices);
+    new KeptBundles(workspace, space)
+        .of(devices)
+        .forEach((device, kept) -> recordRemoval(removal.apply(device, kept)));
+  }
+
+  private void recordRemoval(Action.Remove remove) {
+    KeptDigest.record(workspace, space, remove);
+    workspace.recorder.record(space, remove, Wrapping.NONE, new Batch());
+  }
+
+  private void requireRemovable(Collection<PublicKey> devices) {
+    for (PublicKey device : devices) {
+      if (isRecoveryKey(device) || device.equals(workspace.identity.id())) {
+        throw new BlindrelayException(
+            isRecoveryKey(device)
+                ? "The recovery key administers every space, and cannot be removed."
+                : "A device cannot remove or demote itself. Ask another administrator.");
+      }
+    }
+    if (!devices.isEmpty() && workspace.coverage.isBehind(space)) {
+      throw new BlindrelayException(
+          "This device has not read all of that space, and a removal would hold every edit that it"
+              + " lacks. Follow it and sync first.");
+    }
+  }
+
+  /** The device's records that an earlier removal undercuts. Seeing them is not accepting them. */
+  private List<Hash> disputedRecords(PublicKey device) {
+    List<Hash> disputed = new ArrayList<>();
+    for (AccessRecord record : access().records()) {
+      if (record.author().equals(device) && !access().rights().stands(record.id())) {
+        disputed.add(record.id());
+      }
+    }
+    return Chunks.last(disputed, MAX_LISTED_IDS);
+  }
+
+  private Grantee resolve(String name, Role role) {
+    if (workspace.directory.isAdministrator()) {
+      return workspace.administration.active(name).as(role);
+    }
+    PublicKey device = workspace.keyring.findDevice(space, name, this::isMemberOrSuspended);
+    List<DeviceKeys> keys = device == null ? List.of() : claimedKeys(device);
+    if (keys.size() != 1) {
+      throw new BlindrelayException(
+          name
+              + " is not a member, and only an administrator of the organization knows other"
+              + " devices. Add it from such a device, or have one run 'org promote' for this one.");
+    }
+    return new Grantee(Names.base(name), keys.get(0), role);
+  }
+
+  /** The keys that the device's grants give it, be they live or only suspended. */
+  private List<DeviceKeys> claimedKeys(PublicKey device) {
+    Rights rights = access().rights();
+    return rights.allGrants(device).stream()
+        .filter(grant -> rights.stands(grant.id()) && rights.endings(device, grant.id()).isEmpty())
+        .map(grant -> grant.grants().get(grant.indexOf(device)).device())
+        .distinct()
+        .collect(toList());
+  }
+
+  private boolean isRecoveryKey(PublicKey device) {
+    return device.equals(workspace.organization.recovery().id());
+  }
+
+  private String nameOf(PublicKey device) {
+    return workspace.keyring.deviceName(space, device);
+  }
+
+  private SpaceAccess access() {
+    return workspace.verifiedStore.access(space);
+  }
+}

@@ -1,0 +1,275 @@
+package org.blindrelay.client.auth;
+
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.RevocationEntry.Revoke;
+import org.blindrelay.access.RevocationList;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.auth.keys.Grantee;
+import org.blindrelay.client.auth.keys.Recorder;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/** Makes an administrator's entries in the revocation list. */
+public final class Revoker {
+  /** With the longest credential, a removal can still cite a revocation that keeps this many. */
+  private static final int MAX_KEPT_IN_CITED = 64;
+
+  private final Workspace workspace;
+  private final Directory directory;
+  private final PublicKey root;
+
+  public Revoker(Workspace workspace) {
+    this.workspace = workspace;
+    this.directory = workspace.directory;
+    this.root = workspace.organization.recovery().id();
+  }
+
+  /** Returns the names of the spaces that this device will remove it from, once it has synced. */
+  public List<String> revoke(String name, Erase erase) {
+    directory.requireAdministrator();
+    PublicKey device = meant(name);
+    if (device.equals(workspace.identity.id())) {
+      throw new BlindrelayException("A device cannot revoke itself. Ask another administrator.");
+    }
+    if (list().revocationsOf(device).stream().noneMatch(each -> isOwn(each, erase))) {
+      Set<Hash> made = madeBy(device, true);
+      List<Revoke> parts = Revoke.keeping(device, erase, made);
+      if (made.size() > MAX_KEPT_IN_CITED) {
+        parts.add(Revoke.brief(device));
+      }
+      publish(parts);
+    }
+    return workspace.revokedMembers.removals().stream()
+        .filter(due -> due.device().equals(device))
+        .map(due -> workspace.spaces.stored(due.space()))
+        .map(state -> state == null ? "" : state.name())
+        .filter(label -> !label.isEmpty())
+        .sorted()
+        .collect(toList());
+  }
+
+  /** The only device that has this name, revoked or not: a replacement may have the same. */
+  private PublicKey meant(String reference) {
+    List<PublicKey> namesakes = new Suspects(workspace).named(Names.base(reference));
+    directory.named(Names.base(reference)).forEach(entry -> namesakes.add(entry.keys().id()));
+    PublicKey device = Names.pick(reference, namesakes);
+    if (device == null) {
+      throw Administration.notEnrolled(reference);
+    }
+    return device;
+  }
+
+  public boolean isShutOut() {
+    return list().shutOutBy(new Credentials(workspace).best()) != null;
+  }
+
+  private boolean isOwn(RevocationEntry revocation, Erase erase) {
+    return revocation.issuer().equals(workspace.identity.id())
+        && ((Revoke) revocation.content()).erase().compareTo(erase) >= 0;
+  }
+
+  /** Whether a device could have removed or revoked others. */
+  public boolean administered(String name) {
+    DirectoryEntry entry = directory.find(name);
+    return entry != null
+        && (entry.appointment() != null
+            || workspace.spaces.all().stream()
+                .map(state -> workspace.verifiedStore.access(state.id()))
+                .anyMatch(access -> Recorder.everHad(access, entry.keys().id(), Role.ADMIN)));
+  }
+
+  /** The other administrators whom a device appointed. Its revocation leaves them in place. */
+  public List<String> appointedBy(String name) {
+    DirectoryEntry appointer = directory.find(name);
+    PublicKey device = appointer == null ? null : appointer.keys().id();
+    List<String> names = new ArrayList<>();
+    for (Grantee each : directory.administrators()) {
+      DirectoryEntry entry = directory.get(each.keys().id());
+      Credential appointment = entry == null ? null : entry.appointment();
+      if (appointment != null
+          && appointment.issuer(root).equals(device)
+          && !each.keys().id().equals(workspace.identity.id())) {
+        names.add(each.name());
+      }
+    }
+    return names;
+  }
+
+  /** The devices that were revoked by a version that kept no list. */
+  Set<PublicKey> unlisted() {
+    Set<PublicKey> unlisted = new TreeSet<>(directory.revoked());
+    unlisted.removeIf(
+        device ->
+            list().names(device) || device.equals(workspace.identity.id()) || device.equals(root));
+    return unlisted;
+  }
+
+  /** Lists those, judges the {@link Suspects}, and lets rightful administrators back in. */
+  void matchDirectory() {
+    SpaceState state = workspace.spaces.current(workspace.organization.directory());
+    if (directory.isAdministrator()
+        && state != null
+        && !state.lacksKeys()
+        && !workspace.verifiedStore.isAccessDamaged(state.id())) {
+      List<Revoke> unlisted = new ArrayList<>();
+      for (PublicKey device : unlisted()) {
+        Set<Hash> made = madeBy(device, !wasRemovedAnywhere(device));
+        unlisted.addAll(Revoke.keeping(device, erasureAsked(device), made));
+      }
+      publish(unlisted);
+      if (directory.isAdministrator()) {
+        publish(new Suspects(workspace).verdicts());
+        workspace.administration.readmitAdministrators();
+      }
+    }
+  }
+
+  /**
+   * Version 0.1.0 removed a device from its spaces as it revoked it. If that was not done, the note
+   * is of version 0.2.0, and has overtaken an entry that keeps the device's spaces.
+   */
+  private boolean wasRemovedAnywhere(PublicKey device) {
+    return workspace.spaces.all().stream()
+        .filter(SpaceState::hasRemovals)
+        .map(state -> workspace.verifiedStore.access(state.id()))
+        .anyMatch(
+            access -> !access.rights().allGrants(device).isEmpty() && !access.isMember(device));
+  }
+
+  /** Such a device can no longer read the removal that asks it to erase. */
+  private Erase erasureAsked(PublicKey device) {
+    return workspace.spaces.all().stream()
+            .anyMatch(
+                state -> state.hasRemovals() && workspace.erasure().isOrdered(state.id(), device))
+        ? Erase.UNLESS_UNSENT
+        : Erase.NO;
+  }
+
+  /**
+   * The certificates, spaces and directory records that a device is known to have made, and the
+   * listed devices that it let into a space.
+   *
+   * @param now whether it is being revoked only now. Otherwise it may have founded spaces since,
+   *     which are those that it was never removed from.
+   */
+  private Set<Hash> madeBy(PublicKey device, boolean now) {
+    Set<Hash> made = new HashSet<>(workspace.identity.credential().signedBy(device, root));
+    SpaceAccess notes = workspace.verifiedStore.access(workspace.organization.directory());
+    if (notes.rights().allGrants(device).isEmpty()) {
+      return made;
+    }
+    standingRecords(notes, device).forEach(record -> made.add(record.id()));
+    directory.notesBy(device).forEach(note -> made.add(note.id()));
+    for (DirectoryEntry entry : directory.enteredBy(device)) {
+      made.add(list().enrolmentOf(entry.keys().id()));
+      if (entry.appointment() != null) {
+        made.addAll(entry.appointment().signedBy(device, root));
+      }
+    }
+    for (SpaceState state : workspace.spaces.all()) {
+      SpaceAccess access = workspace.verifiedStore.access(state.id());
+      if (workspace.trust.sponsors(state.id()).contains(device)
+          && (now || !access.isMember(device))) {
+        made.add(state.id());
+      }
+      standingRecords(access, device)
+          .flatMap(record -> record.grants().stream())
+          .map(grant -> grant.device().id())
+          .filter(grantee -> directory.get(grantee) != null)
+          .forEach(grantee -> made.add(list().enrolmentOf(grantee)));
+    }
+    return made;
+  }
+
+  private static Stream<AccessRecord> standingRecords(SpaceAccess access, PublicKey author) {
+    return access.records().stream()
+        .filter(record -> record.author().equals(author) && access.rights().stands(record.id()));
+  }
+
+  /** Annuls a device's revocations. It must then be granted its roles again. */
+  public void reinstate(String name) {
+    directory.requireAdministrator();
+    if (!workspace.identity.id().equals(root)) {
+      throw new BlindrelayException(
+          "Only the recovery key can reinstate a device. Run this where 'recovery use' was run.");
+    }
+    List<PublicKey> out = new ArrayList<>();
+    directory.named(Names.base(name)).forEach(entry -> out.add(entry.keys().id()));
+    out.removeIf(each -> !list().withholdsKeysFrom(each));
+    PublicKey device = Names.pick(name, out);
+    if (device == null) {
+      throw new BlindrelayException(name + " is not revoked, as far as this device knows. Sync.");
+    }
+    List<Hash> annulled = new ArrayList<>();
+    for (RevocationEntry entry : list().entries()) {
+      if (entry.content() instanceof Revoke revoke && revoke.device().equals(device)) {
+        annulled.add(entry.id());
+      }
+    }
+    publish(List.of(new RevocationEntry.Reinstate(device, annulled)));
+  }
+
+  /** Lets members write in a space that a revoked administrator founded. */
+  public void vouchForSpace(Hash space) {
+    directory.requireAdministrator();
+    publish(List.of(new RevocationEntry.Vouch(space)));
+  }
+
+  /** Dismisses the late revocations of a device, so that it is given keys again. */
+  public void vouchForDevice(String name) {
+    directory.requireAdministrator();
+    List<RevocationEntry> late =
+        list().doubts().get(workspace.administration.active(name).keys().id());
+    if (late == null) {
+      throw new BlindrelayException(name + " is in good standing, and needs no vouching for.");
+    }
+    publish(late.stream().map(each -> new RevocationEntry.Vouch(each.id())).collect(toList()));
+  }
+
+  /** Dismisses every late revocation, now or to come, by the authors of those that are here. */
+  public void vouchForAllDevices() {
+    directory.requireAdministrator();
+    Set<Hash> authors = new TreeSet<>();
+    list()
+        .doubts()
+        .values()
+        .forEach(late -> late.forEach(each -> authors.add(list().term(each.issuer()))));
+    publish(authors.stream().map(RevocationEntry.Vouch::new).collect(toList()));
+  }
+
+  private void publish(List<? extends RevocationEntry.Content> contents) {
+    List<RevocationEntry> entries = new ArrayList<>();
+    for (RevocationEntry.Content content : contents) {
+      entries.add(
+          RevocationEntry.sign(
+              workspace.organization,
+              workspace.identity.signer(),
+              workspace.identity.credential(),
+              list().entries().size(),
+              content));
+    }
+    if (!entries.isEmpty()) {
+      workspace.revocations.queue(entries);
+      workspace.spaces.catchUp();
+    }
+  }
+
+  private RevocationList list() {
+    return workspace.revocations.list();
+  }
+}

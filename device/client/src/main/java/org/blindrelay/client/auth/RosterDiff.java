@@ -1,0 +1,186 @@
+package org.blindrelay.client.auth;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.blindrelay.access.Rights;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Roster;
+import org.blindrelay.client.RosterPlan;
+import org.blindrelay.client.RosterPlan.Kind;
+import org.blindrelay.client.RosterPlan.Step;
+import org.blindrelay.client.auth.identity.EnrolmentRequest;
+import org.blindrelay.client.auth.keys.Grantee;
+import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a roster with the directory's facts and with each space's members. It writes nothing.
+ */
+final class RosterDiff {
+  /** What one space needs. {@code unnamed} are the devices whose person it lacks. */
+  record SpaceWork(
+      SpaceState space, List<PublicKey> removals, List<Grantee> grants, List<PublicKey> unnamed) {}
+
+  final WantedPosition wanted;
+  final Map<Fact, String> changedFacts = new TreeMap<>();
+  final List<SpaceWork> work = new ArrayList<>();
+
+  private final Workspace workspace;
+  private final Entitlements entitlements;
+  private final Map<String, String> spaceNames = new HashMap<>();
+  private final List<Step> steps = new ArrayList<>();
+  private Hash digest = Hash.ZERO;
+
+  RosterDiff(Workspace workspace, Roster roster, Map<Fact, String> present) {
+    this.workspace = workspace;
+    List<SpaceState> spaces = workspace.spaces.all();
+    wanted = new WantedPosition(roster, present, workspace.directory.all(), spaces);
+    wanted.warnings.addAll(workspace.administration.spacesOutOfReach());
+    entitlements = new Entitlements(wanted.facts);
+    spaces.forEach(space -> spaceNames.put(space.id().toString(), space.label()));
+    for (EnrolmentRequest request : wanted.requests.values()) {
+      if (workspace.administration.isNew(request)) {
+        add(Kind.ENROL, request.keys().id(), "", null, null);
+      }
+    }
+    for (String name : wanted.newSpaces) {
+      spaceNames.put(WantedPosition.unfounded(name), name);
+      add(new Step(Kind.CREATE_SPACE, "", "", "", name, null, null), "");
+    }
+    compareFacts(present);
+    spaces.stream().filter(Administration::isAdministered).forEach(this::compareMembers);
+    wanted.newSpaces.forEach(this::fill);
+  }
+
+  RosterPlan plan() {
+    return new RosterPlan(steps, List.copyOf(wanted.warnings), digest.toString().substring(0, 16));
+  }
+
+  private void compareFacts(Map<Fact, String> present) {
+    present.keySet().stream()
+        .filter(fact -> !wanted.facts.containsKey(fact))
+        .forEach(fact -> changedFacts.put(fact, ""));
+    wanted.facts.forEach(
+        (fact, value) -> {
+          if (!value.equals(present.get(fact))) {
+            changedFacts.put(fact, value);
+          }
+        });
+    changedFacts.forEach((fact, value) -> describe(fact, present.getOrDefault(fact, ""), value));
+  }
+
+  private void describe(Fact fact, String before, String after) {
+    String who = fact.subject();
+    String space = spaceNames.getOrDefault(fact.object(), fact.object());
+    switch (fact.kind()) {
+      case OWNER -> add(Kind.ASSIGN, fact.device(), "", null, null);
+      case UNLISTED ->
+          add(after.isEmpty() ? Kind.ASSIGN : Kind.UNLIST, fact.device(), "", null, null);
+      case MEMBER ->
+          add(
+              new Step(
+                  after.isEmpty() ? Kind.LEAVE : Kind.JOIN, who, "", fact.object(), "", null, null),
+              "");
+      case PERSON_ROLE ->
+          add(
+              new Step(Kind.SET_ROLE, who, "", "", space, Fact.role(before), Fact.role(after)),
+              fact.object());
+      case TEAM_ROLE ->
+          add(
+              new Step(Kind.SET_ROLE, "", "", who, space, Fact.role(before), Fact.role(after)),
+              fact.object());
+    }
+  }
+
+  private void compareMembers(SpaceState space) {
+    if (workspace.trust.doubts(space.id())) {
+      wanted.warnings.add(
+          space.label() + " was founded by a revoked administrator, and is left as it is.");
+      return;
+    } else if (workspace.verifiedStore.isAccessDamaged(space.id())) {
+      throw new BlindrelayException(
+          "An access record of "
+              + space.label()
+              + " is damaged on this device. Sync to fetch it again.");
+    }
+    Rights rights = workspace.verifiedStore.access(space.id()).rights();
+    Facts named = workspace.keyring.people(space.id());
+    Map<PublicKey, Role> roles = entitlements.in(space.id().toString());
+    Set<PublicKey> concerned = new TreeSet<>(roles.keySet());
+    concerned.addAll(rights.everGranted());
+    SpaceWork due = new SpaceWork(space, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (PublicKey device : concerned) {
+      Fact owner = Fact.owner(device);
+      String person = wanted.facts.get(owner);
+      if (person != null) {
+        compareRole(device, roles.get(device), rights, due);
+        if (!person.equals(named.get(owner)) && !rights.allGrants(device).isEmpty()) {
+          due.unnamed.add(device);
+        }
+      }
+    }
+    if (!due.removals.isEmpty() || !due.grants.isEmpty() || !due.unnamed.isEmpty()) {
+      work.add(due);
+    }
+  }
+
+  private void compareRole(PublicKey device, @Nullable Role after, Rights rights, SpaceWork due) {
+    DirectoryEntry entry = wanted.devices.get(device);
+    if (entry == null || !entry.followsRoster()) {
+      return;
+    }
+    Role before = rights.role(device);
+    boolean suspended = before == null && rights.suspension(device) != null;
+    String space = due.space.label();
+    if (after == null && (before != null || suspended)) {
+      due.removals.add(device);
+      add(Kind.REMOVE, device, space, before, null);
+    } else if (suspended) {
+      wanted.warnings.add(
+          entry.name() + " is suspended in " + space + ", and stays so. See 'status'.");
+    } else if (after != null && after != before) {
+      due.grants.add(entry.as(after));
+      add(Kind.GRANT, device, space, before, after);
+    }
+  }
+
+  private void fill(String newSpace) {
+    entitlements
+        .in(WantedPosition.unfounded(newSpace))
+        .forEach(
+            (device, role) -> {
+              if (requireNonNull(wanted.devices.get(device)).followsRoster()) {
+                add(Kind.GRANT, device, newSpace, null, role);
+              }
+            });
+  }
+
+  private void add(
+      Kind kind, PublicKey device, String space, @Nullable Role before, @Nullable Role after) {
+    DirectoryEntry entry = wanted.devices.get(device);
+    Fact owner = Fact.owner(device);
+    String name = entry == null ? device.brief() : entry.name();
+    add(
+        new Step(kind, wanted.facts.getOrDefault(owner, ""), name, "", space, before, after),
+        owner.subject());
+  }
+
+  /** The code covers the id too, since a name may come to mean another device or space. */
+  private void add(Step step, String id) {
+    steps.add(step);
+    Encoder out = new Encoder().id(digest).string(id).string(step.kind().name());
+    out.string(step.person()).string(step.team()).string(step.space());
+    digest = out.string(String.valueOf(step.before())).string(String.valueOf(step.after())).hash();
+  }
+}

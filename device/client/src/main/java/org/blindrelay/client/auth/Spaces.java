@@ -1,0 +1,291 @@
+package org.blindrelay.client.auth;
+
+import static java.util.Objects.requireNonNull;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.Roster;
+import org.blindrelay.client.auth.keys.Founding;
+import org.blindrelay.client.auth.keys.Sealed;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.client.storage.Rows;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The spaces on this device, by name. A name stays with the first space that had it here, so a
+ * later space cannot take another's edits; the later one is called {@code name~id}. Only a space
+ * that a revocation has put in doubt gives up its name.
+ */
+public final class Spaces {
+  private static final byte[] FEED_POSITION = Rows.config("feed");
+  static final byte[] REVOCATIONS_SEEN = Rows.config("revocations");
+
+  /** Goes up when the same records may give other rights, or call for an upgrade. */
+  private static final int RULES_VERSION = 3;
+
+  private static final int FEED_PAGE_ENTRIES = 256;
+
+  private final Workspace workspace;
+  private final Engine engine;
+
+  public Spaces(Workspace workspace) {
+    this.workspace = workspace;
+    this.engine = workspace.engine;
+  }
+
+  /** Founds a space, with its default members. */
+  public SpaceState create(String proposed) {
+    Hash space = found(proposed).id();
+    workspace.staffing.addDefaultMembers(space);
+    return requireNonNull(current(space));
+  }
+
+  /** Founds a space that all of the organization's administrators administer. */
+  SpaceState found(String proposed) {
+    String name = Names.checked("space", proposed);
+    if (name.equals(Roster.EVERY_SPACE)) {
+      throw new BlindrelayException("The name * stands for every space. Choose another.");
+    }
+    Credential credential = workspace.directory.requireAdministrator();
+    catchUp();
+    Hash namesake = named(name);
+    if (namesake != null && !workspace.trust.doubts(namesake)) {
+      throw new BlindrelayException("There already is a space called " + name + ".");
+    }
+    Founding founding =
+        Founding.of(
+            name,
+            workspace.identity,
+            credential,
+            workspace.organization.recovery(),
+            workspace.directory.administrators(),
+            workspace.trust::withholdsKeysFrom,
+            workspace.random);
+    Hash space = workspace.recorder.publish(founding.record(), founding.wraps(), new Batch());
+    return requireNonNull(current(space));
+  }
+
+  public @Nullable SpaceState lookUp(String name) {
+    Hash space = named(name);
+    if (space == null) {
+      catchUp();
+      space = named(name);
+    }
+    return space == null ? null : stored(space);
+  }
+
+  /** The space with that name. Throws if there is none. */
+  public SpaceState find(String name) {
+    SpaceState state = lookUp(name);
+    if (state == null) {
+      throw new BlindrelayException(
+          "This device has no space called "
+              + name
+              + ". Check the name; or have an administrator add this device and sync, then sync.");
+    }
+    return state;
+  }
+
+  /**
+   * The spaces that a user is shown and told the number of, in order of name: those of which this
+   * device holds a grant or the first key.
+   */
+  public List<SpaceState> list() {
+    List<SpaceState> states = all();
+    states.removeIf(state -> !isListed(state));
+    return states;
+  }
+
+  /** Whether {@link #list} has it. */
+  public boolean isListed(Hash space) {
+    SpaceState state = space.equals(workspace.organization.directory()) ? null : current(space);
+    return state != null && isListed(state);
+  }
+
+  /** Whether its download has come far enough to say what the space is to this device. */
+  static boolean isListed(SpaceState state) {
+    return state.role() != null || !state.name().isEmpty();
+  }
+
+  /**
+   * Every space with a record here but the directory, for duties that hold in unlisted ones too.
+   */
+  public List<SpaceState> all() {
+    catchUp();
+    List<SpaceState> states = new ArrayList<>();
+    Rows.SPACE.values(engine).forEach(row -> states.add(SpaceState.decode(row)));
+    states.removeIf(state -> state.id().equals(workspace.organization.directory()));
+    states.sort(Comparator.comparing(SpaceState::label));
+    return states;
+  }
+
+  /** Examines every space again, after some of their rows were lost. Known names stay. */
+  public void startOver() {
+    Batch batch = new Batch().delete(PRIVATE, FEED_POSITION);
+    Rows.SPACE_NAME.deleteAll(engine, batch);
+    for (byte[] row : Rows.SPACE.values(engine)) {
+      SpaceState state = SpaceState.decode(row).unexamined();
+      batch.put(PRIVATE, Rows.SPACE.key(state.id()), state.encode());
+      if (!state.name().isEmpty()) {
+        batch.put(PRIVATE, nameKey(state.name()), state.id().toBytes());
+      }
+    }
+    engine.write(batch);
+    catchUp();
+  }
+
+  /**
+   * Examines the spaces whose access records have changed since the last call, or all if the
+   * revocation list has, or an earlier release examined them last.
+   */
+  public void catchUp() {
+    byte[] seen = engine.get(PRIVATE, REVOCATIONS_SEEN);
+    byte[] now = new Encoder().id(workspace.revocations.list().hash()).u8(RULES_VERSION).toBytes();
+    if (!Arrays.equals(seen, now)) {
+      Batch batch = new Batch().put(PRIVATE, REVOCATIONS_SEEN, now);
+      for (byte[] row : Rows.SPACE.values(engine)) {
+        SpaceState state = SpaceState.decode(row).unexamined();
+        batch.put(PRIVATE, Rows.SPACE.key(state.id()), state.encode());
+      }
+      engine.write(batch.delete(PRIVATE, FEED_POSITION));
+    }
+    byte[] row = engine.get(PRIVATE, FEED_POSITION);
+    long position = row == null ? 0 : new Decoder(row).varint();
+    Store store = workspace.verifiedStore.store();
+    while (position < store.feedEnd()) {
+      long end = store.feedEnd();
+      List<Store.FeedEntry> grown = store.feed(position, FEED_PAGE_ENTRIES);
+      grown.forEach(entry -> current(entry.space()));
+      position = grown.size() < FEED_PAGE_ENTRIES ? end : grown.get(grown.size() - 1).position();
+      byte[] value = new Encoder().varint(position).toBytes();
+      engine.write(Batch.recomputable().put(PRIVATE, FEED_POSITION, value));
+    }
+  }
+
+  /** A space's state as of its latest record here, or null if it is an inbox or unknown. */
+  public @Nullable SpaceState current(Hash space) {
+    SpaceState state = stored(space);
+    boolean stale =
+        state == null
+            ? workspace.verifiedStore.store().space(space).holds(space)
+                && !workspace.erasure().hides(space)
+            : hasNewRecords(state);
+    return stale && !workspace.verifiedStore.isAccessDamaged(space)
+        ? examine(space, state == null ? "" : state.name())
+        : state;
+  }
+
+  /** Whether this device was found to be a member, and no access record has come since. */
+  public boolean isKnownMember(Hash space) {
+    SpaceState state = stored(space);
+    return state != null && state.role() != null && !hasNewRecords(state);
+  }
+
+  private boolean hasNewRecords(SpaceState state) {
+    SpaceStore store = workspace.verifiedStore.store().space(state.id());
+    return !store.positions(Topic.ACCESS, state.examined(), 1).isEmpty();
+  }
+
+  public @Nullable SpaceState stored(Hash space) {
+    byte[] row = engine.get(PRIVATE, Rows.SPACE.key(space));
+    return row == null ? null : SpaceState.decode(row);
+  }
+
+  /** Adds to the batch the deletion of the space's state and name. */
+  public void forget(SpaceState state, Batch batch) {
+    batch.delete(PRIVATE, Rows.SPACE.key(state.id())).delete(PRIVATE, nameKey(state.name()));
+  }
+
+  private SpaceState examine(Hash space, String knownName) {
+    SpaceAccess access = workspace.verifiedStore.access(space);
+    Role role = access.rights().role(workspace.identity.id());
+    if (role != null) {
+      new KeyRepairs(workspace, access).run();
+    } else {
+      // A former member catches up with nothing, and may alone have the receipts for its grant.
+      LostWork.mend(workspace, space);
+    }
+    if (role == Role.ADMIN) {
+      Recalls.publish(access, workspace.outbox);
+    }
+    Batch batch = new Batch();
+    String name = knownName;
+    if (space.equals(workspace.organization.directory())) {
+      workspace.directory.absorb(access);
+    } else if (name.isEmpty()) {
+      name = claimName(access, batch);
+    }
+    name = takeNameFromImpostor(space, name, batch);
+    workspace.revokedMembers.review(access, batch);
+    SpaceState state =
+        new SpaceState(
+            space,
+            workspace.verifiedStore.store().space(space).end().position(),
+            name,
+            role,
+            role != null && !new KeyGaps(workspace, access).epochs().isEmpty(),
+            !access.rights().removals().isEmpty(),
+            role == Role.ADMIN && Demotions.mayBeDue(workspace, access),
+            role != null && Upgrades.isDue(access));
+    engine.write(batch.put(PRIVATE, Rows.SPACE.key(space), state.encode()));
+    return state;
+  }
+
+  private String claimName(SpaceAccess access, Batch batch) {
+    Hash space = access.space();
+    ContentKey key = workspace.keys.key(space, space);
+    if (key == null) {
+      return "";
+    }
+    byte[] sealed = ((Action.Found) access.record(space).action()).sealedName();
+    List<String> opened = Sealed.SPACE_NAME.openList(key, sealed, Decoder::string);
+    String name = Names.orBrief(opened.isEmpty() ? null : opened.get(0), space);
+    if (named(name) != null) {
+      name = Names.qualified(name, space);
+    }
+    batch.put(PRIVATE, nameKey(name), space.toBytes());
+    return name;
+  }
+
+  /** Returns the space's name, which is now the plain one if a doubted space had that. */
+  private String takeNameFromImpostor(Hash space, String name, Batch batch) {
+    String plain = Names.base(name);
+    Hash holder = plain.equals(name) ? null : named(plain);
+    SpaceState impostor = holder != null && workspace.trust.doubts(holder) ? stored(holder) : null;
+    if (impostor == null || workspace.trust.doubts(space)) {
+      return name;
+    }
+    SpaceState renamed = impostor.named(Names.qualified(plain, impostor.id()));
+    batch.put(PRIVATE, Rows.SPACE.key(renamed.id()), renamed.encode());
+    batch.put(PRIVATE, nameKey(renamed.name()), renamed.id().toBytes());
+    batch.put(PRIVATE, nameKey(plain), space.toBytes()).delete(PRIVATE, nameKey(name));
+    return plain;
+  }
+
+  private @Nullable Hash named(String name) {
+    byte[] row = engine.get(PRIVATE, nameKey(Names.normalized(name)));
+    return row == null ? null : Hash.fromBytes(row);
+  }
+
+  private byte[] nameKey(String name) {
+    return Rows.SPACE_NAME.key(workspace.identity.secrets().seed().blind("space " + name));
+  }
+}

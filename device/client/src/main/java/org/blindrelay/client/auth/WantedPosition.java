@@ -1,0 +1,197 @@
+package org.blindrelay.client.auth;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Roster;
+import org.blindrelay.client.auth.identity.EnrolmentRequest;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.PublicKey;
+
+/** A roster with its names looked up: the facts that are to hold, and what must be made first. */
+final class WantedPosition {
+  /** Starts what stands in a fact for the id of a space that is yet to be founded. */
+  private static final String UNFOUNDED = "+";
+
+  private static final Pattern SIGNS = Pattern.compile("[\\p{P}\\p{Z}]");
+
+  final Map<Fact, String> facts = new HashMap<>();
+
+  /** The directory, with those that are yet to be enrolled. */
+  final Map<PublicKey, DirectoryEntry> devices = new HashMap<>();
+
+  /** By name, whether they are enrolled or not. */
+  final Map<String, EnrolmentRequest> requests = new TreeMap<>();
+
+  final Set<String> newSpaces = new TreeSet<>();
+  final Set<String> warnings = new LinkedHashSet<>();
+
+  private final Map<String, List<DirectoryEntry>> devicesByName = new HashMap<>();
+  private final Map<String, SpaceState> spacesByName = new HashMap<>();
+  private final Map<Fact, String> present;
+
+  WantedPosition(
+      Roster roster,
+      Map<Fact, String> present,
+      List<DirectoryEntry> directory,
+      List<SpaceState> spaces) {
+    this.present = present;
+    directory.forEach(this::enter);
+    spaces.forEach(space -> spacesByName.put(space.name(), space));
+    roster.rows().stream().filter(row -> !row.request().isEmpty()).forEach(this::takeRequest);
+    roster.rows().forEach(this::take);
+    requests.values().removeIf(request -> entry(request.keys().id()).revoked());
+    present.forEach(this::keepOwner);
+    warnOfSlips(roster);
+  }
+
+  /** A name that is spelt in two ways makes two teams, people or spaces, and so loses roles. */
+  private void warnOfSlips(Roster roster) {
+    Map<String, String> spellings = new HashMap<>();
+    spacesByName.keySet().forEach(name -> spellings.put("space " + bare(name), name));
+    for (Roster.Row row : roster.rows()) {
+      compareSpelling("person", row.person(), spellings);
+      compareSpelling("team", row.team(), spellings);
+    }
+    newSpaces.forEach(name -> compareSpelling("space", name, spellings));
+  }
+
+  private void compareSpelling(String kind, String name, Map<String, String> spellings) {
+    String other = name.isEmpty() ? null : spellings.putIfAbsent(kind + " " + bare(name), name);
+    if (other != null && !other.equals(name)) {
+      warnings.add(
+          ("The " + kind + " '" + name + "' is not the " + kind + " '" + other + "'.")
+              + " If they are one, spell them alike.");
+    }
+  }
+
+  private static String bare(String name) {
+    String folded = Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+    return SIGNS.matcher(folded).replaceAll("");
+  }
+
+  static String unfounded(String name) {
+    return UNFOUNDED + name;
+  }
+
+  private DirectoryEntry entry(PublicKey device) {
+    return requireNonNull(devices.get(device));
+  }
+
+  private void enter(DirectoryEntry entry) {
+    devices.put(entry.keys().id(), entry);
+    devicesByName.computeIfAbsent(entry.name(), name -> new ArrayList<>(1)).add(entry);
+  }
+
+  private void takeRequest(Roster.Row row) {
+    EnrolmentRequest request = EnrolmentRequest.fromJson(row.request());
+    String name = request.name();
+    if (!name.equals(Names.normalized(row.device()))) {
+      throw new BlindrelayException(
+          "The request of " + Names.shown(row.device()) + " is from " + name + ".");
+    } else if (!requests.computeIfAbsent(name, unused -> request).equals(request)) {
+      throw new BlindrelayException("The roster has two requests for " + name + ". Keep one.");
+    } else if (!devices.containsKey(request.keys().id())) {
+      enter(new DirectoryEntry(name, request.keys(), null, false));
+    }
+  }
+
+  private void take(Roster.Row row) {
+    if (!row.device().isEmpty()) {
+      assign(meant(row.device()), row.person());
+    }
+    Role role = row.role();
+    if (role != null) {
+      Fact.Kind kind = row.team().isEmpty() ? Fact.Kind.PERSON_ROLE : Fact.Kind.TEAM_ROLE;
+      Fact fact = new Fact(kind, row.person() + row.team(), space(Names.normalized(row.space())));
+      String earlier = facts.put(fact, Fact.valueOf(role));
+      if (earlier != null && Fact.role(earlier) != role) {
+        throw new BlindrelayException(
+            "The roster gives " + fact.subject() + " two roles in " + row.space() + ". Keep one.");
+      }
+    } else if (!row.team().isEmpty()) {
+      facts.put(new Fact(Fact.Kind.MEMBER, row.person(), row.team()), Fact.YES);
+    }
+  }
+
+  /** A replacement may have a revoked device's name, and is then the one that is meant. */
+  private DirectoryEntry meant(String reference) {
+    EnrolmentRequest request = requests.get(Names.normalized(reference));
+    if (request != null) {
+      return entry(request.keys().id());
+    }
+    List<DirectoryEntry> namesakes = devicesByName.getOrDefault(Names.base(reference), List.of());
+    PublicKey active =
+        Names.pick(
+            reference,
+            namesakes.stream()
+                .filter(each -> !each.revoked())
+                .map(each -> each.keys().id())
+                .collect(toList()));
+    return active != null
+        ? entry(active)
+        : namesakes.stream()
+            .filter(each -> Names.fits(reference, each.keys().id()))
+            .findFirst()
+            .orElseThrow(() -> Administration.notEnrolled(Names.shown(reference)));
+  }
+
+  /** History names a device's person, so a device never passes to another. */
+  private void assign(DirectoryEntry device, String person) {
+    if (device.revoked()) {
+      warnings.add(device.name() + " was revoked, and gets no role. Take it off the roster.");
+      return;
+    }
+    Fact fact = Fact.owner(device.keys().id());
+    String owner = facts.getOrDefault(fact, present.getOrDefault(fact, person));
+    if (!owner.equals(person)) {
+      throw new BlindrelayException(
+          (device.name() + " belongs to " + owner + ", and cannot also be given to " + person)
+              + ". If they are one person, use 'people rename'. Otherwise revoke the device, and enrol it afresh.");
+    }
+    facts.put(fact, person);
+  }
+
+  private String space(String name) {
+    SpaceState state = spacesByName.get(name);
+    if (name.equals(Roster.EVERY_SPACE)) {
+      if (state != null) {
+        throw new BlindrelayException(
+            "A space is called *, so a roster cannot use that for every space.");
+      }
+      return name;
+    } else if (state == null) {
+      newSpaces.add(Names.checked("space", name));
+      return unfounded(name);
+    } else if (state.role() != Role.ADMIN) {
+      throw new BlindrelayException("This device does not administer " + name + ".");
+    }
+    return state.id().toString();
+  }
+
+  /** A device that the roster leaves out stays its person's, so that it can still be revoked. */
+  private void keepOwner(Fact fact, String person) {
+    if (fact.kind() == Fact.Kind.OWNER && facts.putIfAbsent(fact, person) == null) {
+      facts.put(fact.unlisted(), Fact.YES);
+      DirectoryEntry device = devices.get(fact.device());
+      if (device != null && device.administers()) {
+        warnings.add(
+            (device.name() + " of " + person + " is not on the roster, but administers the")
+                + " organization, and so keeps every space until it is revoked.");
+      }
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package org.blindrelay.client.auth.identity;
+
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.List;
+import java.util.Random;
+import org.blindrelay.access.JsonForm;
+import org.blindrelay.access.Organization;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DeviceSecrets;
+import org.blindrelay.secrets.KeyLock;
+import org.blindrelay.store.Batch;
+import org.jspecify.annotations.Nullable;
+
+/** The secret file with which an organization regains control when its administrators are lost. */
+public record RecoveryKit(ContentKey key, Organization organization, String clusterJson) {
+  private static final String KIND = "recovery key";
+  private static final String SECRET = "secret";
+  private static final String LOCKED = "locked_secret";
+
+  /** Takes a new organization's recovery key, before the organization is stored. */
+  public interface Keeper {
+    /** Leaves it in the founder's store, to be exported later. */
+    Keeper ON_DEVICE = (kit, founding) -> Identity.putRecoveryKey(founding, kit.key);
+
+    void keep(RecoveryKit kit, Batch founding);
+  }
+
+  public static RecoveryKit fromJson(String json) {
+    JsonForm form = JsonForm.parse(KIND, json);
+    return of(ContentKey.fromSecret(form.bytes(SECRET)), form);
+  }
+
+  /** Returns the file's text without its lock, if it has one. */
+  public static String unlocked(String json, @Nullable KeyLock lock) {
+    JsonForm form = JsonForm.parse(KIND, json);
+    if (!form.has(LOCKED)) {
+      return fromJson(json).toJson();
+    } else if (lock == null) {
+      throw new BlindrelayException("The recovery file is locked. Give its passphrase.");
+    }
+    byte[] locked = form.bytes(LOCKED);
+    ContentKey key;
+    try {
+      key = lock.unlock(locked).get(0);
+    } catch (BlindrelayException e) {
+      throw new BlindrelayException(
+          "The recovery file is locked with the passphrase that the organization was created with."
+              + " Give that one, or try another copy of the file.",
+          e);
+    }
+    return of(key, form).toJson();
+  }
+
+  private static RecoveryKit of(ContentKey key, JsonForm form) {
+    Organization organization = Organization.fromJson(form.text("organization"));
+    check(
+        Identity.keysOf(new DeviceSecrets(key)).equals(organization.recovery()),
+        "the recovery key does not match its organization. Try another copy of the file.");
+    return new RecoveryKit(key, organization, form.text("cluster"));
+  }
+
+  public String toJson() {
+    return print(SECRET, key.exportSecret());
+  }
+
+  public String toLockedJson(KeyLock lock, Random random) {
+    return print(LOCKED, lock.lock(List.of(key), random));
+  }
+
+  private String print(String field, byte[] secret) {
+    return JsonForm.of(KIND)
+        .with(field, secret)
+        .with("organization", organization.toJson())
+        .with("cluster", clusterJson)
+        .print();
+  }
+}

@@ -1,0 +1,77 @@
+package org.blindrelay.client.auth.quarantine;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.auth.Notes;
+import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first 8 bytes of the id of every bundle that a removal keeps, in a note that goes before it.
+ * With those a device can tell a fork from kept work before it has any bundle that is named.
+ */
+public final class KeptDigest {
+  private static final int MAX_BUNDLES = 8192;
+
+  private final Set<Long> starts = new HashSet<>();
+
+  private KeptDigest() {}
+
+  /** Records none if every device can trace the removal, or this one cannot. */
+  public static void record(Workspace workspace, Hash space, Action.Remove removal) {
+    if (removal.kept().isEmpty() || removal.kept().contains(space)) {
+      return;
+    }
+    SpaceStore store = workspace.verifiedStore.store().space(space);
+    Set<Hash> kept = new TreeSet<>();
+    for (Hash head : removal.kept()) {
+      for (Hash id = head; id != null && kept.add(id); ) {
+        byte[] body = store.body(id);
+        if (body == null || !Bundle.isBundle(body) || kept.size() > MAX_BUNDLES) {
+          return;
+        }
+        id = BundleHeader.ofStored(space, body).previous();
+      }
+    }
+    Encoder text = about(removal).varint(kept.size());
+    kept.forEach(id -> text.fixed(id.longAt(0), Long.BYTES));
+    Notes.record(workspace, space, text);
+  }
+
+  /** Null if the removal has none. */
+  static @Nullable KeptDigest of(SpaceAccess access, AccessRecord removal) {
+    Encoder about = about((Action.Remove) removal.action());
+    KeptDigest digest = new KeptDigest();
+    Predicate<AccessRecord> counts =
+        note -> note.author().equals(removal.author()) && access.follows(removal.id(), note.id());
+    Notes.read(access, counts, about, KeptDigest::starts).forEach(digest.starts::addAll);
+    return digest.starts.isEmpty() ? null : digest;
+  }
+
+  private static Set<Long> starts(Decoder in) {
+    Set<Long> starts = new HashSet<>();
+    for (int left = in.varint(MAX_BUNDLES); left > 0; left--) {
+      starts.add(in.fixed(Long.BYTES));
+    }
+    return starts;
+  }
+
+  private static Encoder about(Action.Remove removal) {
+    return Notes.about(new Encoder().ids(removal.kept()).hash(), removal.device());
+  }
+
+  boolean mayKeep(Hash bundle) {
+    return starts.contains(bundle.longAt(0));
+  }
+}

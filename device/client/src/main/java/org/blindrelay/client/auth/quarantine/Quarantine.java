@@ -1,0 +1,442 @@
+package org.blindrelay.client.auth.quarantine;
+
+import static java.util.Objects.requireNonNull;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.RevocationList;
+import org.blindrelay.access.Rights;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.access.Suspension;
+import org.blindrelay.client.auth.keys.Trust;
+import org.blindrelay.client.storage.Rows;
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Domain;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.LruMap;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which bundles are held: a function of the items in the store, and of the revocation list.
+ *
+ * <p>A bundle has effect if an administrator admitted it, or if its grant stands and every removal
+ * that ends the grant keeps it. A removal keeps its named heads and their earlier bundles, which
+ * are traced once and then remembered. Until a removal settles an {@link OpenCase}, its {@link
+ * Attestation} says what is held.
+ *
+ * <p>While none of the bundles that a removal names is here, the store is merely behind: those that
+ * it has come before them, and the removal holds only those that its {@link KeptDigest} shows to be
+ * a fork. Nor does it hold any before a named bundle whose past is damaged here.
+ */
+public final class Quarantine {
+  private static final int MAX_CACHED_SPACES = 256;
+  private static final byte[] EMPTY = {};
+
+  /**
+   * What follows from one state of a space's records.
+   *
+   * @param awaits whether a kept bundle is missing or damaged, so that any arrival may matter
+   * @param untraced for each removal that cannot be traced, the position up to which it holds none
+   * @param digests for those that have one, what it holds all the same
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record View<V extends Verdict>(
+      Object stamp,
+      RevocationList list,
+      boolean awaits,
+      byte[] version,
+      byte[] settled,
+      Set<Hash> admitted,
+      Map<Hash, Long> untraced,
+      Map<Hash, KeptDigest> digests,
+      OpenCases<V> cases) {}
+
+  public final LateBundles late;
+  public final Attestations attestations;
+  public final KeptMarks kept;
+  private final Trust trust;
+  private final VerifiedStore verifiedStore;
+  private final Engine engine;
+  private final Map<Hash, View<Attestation>> views = new LruMap<>(MAX_CACHED_SPACES);
+
+  public Quarantine(
+      VerifiedStore verifiedStore,
+      Outbox outbox,
+      Trust trust,
+      Supplier<@Nullable ClusterMap> cluster) {
+    this.trust = trust;
+    this.late = new LateBundles(verifiedStore, outbox, trust);
+    this.verifiedStore = verifiedStore;
+    this.engine = verifiedStore.store().engine();
+    this.kept = new KeptMarks(engine);
+    this.attestations = new Attestations(verifiedStore, trust, kept, cluster);
+    verifiedStore.observe(this::arrived);
+  }
+
+  public void arrived(Item item) {
+    PublicKey author = LateBundles.authorOf(item);
+    if (author != null && !isPlain(verifiedStore.access(item.space()))) {
+      SpaceAccess access = verifiedStore.access(item.space());
+      if (trust.isRevokedOther(author)) {
+        late.arrived(OpenCase.revoked(author), item);
+      }
+      OpenCase.possible(access.rights(), author).forEach(open -> late.arrived(open, item));
+    }
+    views.computeIfPresent(item.space(), (id, view) -> view.awaits ? null : view);
+  }
+
+  /** Whether nothing has ever been taken from anyone in the space, as is usual. */
+  private boolean isPlain(SpaceAccess access) {
+    return access.rights().removals().isEmpty()
+        && access.rights().regranted().isEmpty()
+        && trust.list().entries().isEmpty();
+  }
+
+  public boolean hasOpenCase(SpaceAccess access, PublicKey device) {
+    return !isPlain(access) && !cases(access).of(device).isEmpty();
+  }
+
+  public OpenCases<Attestation> cases(SpaceAccess access) {
+    return view(access).cases;
+  }
+
+  public boolean isHeld(Hash bundle, BundleHeader header) {
+    SpaceAccess access = verifiedStore.access(header.context().space());
+    return !isPlain(access) && isHeld(access, view(access), bundle, header.context());
+  }
+
+  private boolean isHeld(SpaceAccess access, View<?> view, Hash bundle, ChangeContext context) {
+    // A grant that is not here is damaged; the version changes once it is mended.
+    if (!access.has(context.grant()) || view.admitted.contains(bundle)) {
+      return false;
+    }
+    Rights rights = view.cases.rights();
+    List<AccessRecord> endings = rights.endings(context.author(), context.grant());
+    Predicate<Verdict> holds =
+        verdict -> endings.isEmpty() ? verdict.mayBeLate(bundle) : verdict.isLate(bundle);
+    return (!rights.stands(context.grant()) && !outlivesItsGrant(access, bundle, context.grant()))
+        || endings.stream().anyMatch(removal -> holds(access, view, removal.id(), bundle))
+        || view.cases.of(context.author()).stream()
+            .anyMatch(
+                open ->
+                    concerns(access, open, bundle, context)
+                        && holds.test(view.cases.verdict(open)));
+  }
+
+  /** Whether its grant only looks late after a restore, and a writer of 0.3.0 spoke for it. */
+  private boolean outlivesItsGrant(SpaceAccess access, Hash bundle, Hash grant) {
+    OpenCases<Attestation> cases = cases(access);
+    List<OpenCase> against = cases.against(grant);
+    return access.rights().stands(grant)
+        && !against.isEmpty()
+        && against.stream()
+            .map(cases::verdict)
+            .allMatch(
+                each ->
+                    each.isDated()
+                        && !each.isLate(bundle)
+                        && each.writersFor(bundle).anyMatch(by -> !cases.isWriterInDoubt(by)));
+  }
+
+  /** Whether a case against its author would hold a bundle that came late. */
+  public boolean concerns(SpaceAccess access, OpenCase open, Hash bundle, ChangeContext context) {
+    Hash record = open.record();
+    return open.concernsBundles(access)
+        && open.reaches(access, context.grant())
+        && !(record != null && kept.keeps(access.space(), record, bundle));
+  }
+
+  /** What a removal that this device records is to leave out. Use it only until the next record. */
+  public final class Doubts {
+    private final SpaceAccess access;
+    private final View<Verdict> view;
+
+    private Doubts(SpaceAccess access, View<Verdict> view) {
+      this.access = access;
+      this.view = view;
+    }
+
+    public boolean covers(Hash bundle, BundleHeader header) {
+      return isHeld(access, view, bundle, header.context());
+    }
+
+    public Set<Hash> lateRecordsOf(PublicKey device) {
+      Set<Hash> records = new TreeSet<>();
+      view.cases.of(device).forEach(open -> records.addAll(view.cases.lateRecords(open)));
+      return records;
+    }
+  }
+
+  /**
+   * All that the replicas call late, and all that this device has reason to think late. Another
+   * member's word is none, or a reader could have saved work left out of a removal.
+   *
+   * @param dated a case on which it has just heard the replicas, so that no member's word counts
+   */
+  public Doubts doubts(SpaceAccess access, @Nullable OpenCase dated) {
+    return new Doubts(
+        access,
+        compute(
+            access,
+            new OpenCases<>(
+                access,
+                trust,
+                open ->
+                    either(
+                        late.belief(access.space(), open),
+                        attestations.of(access, open),
+                        open.equals(dated)),
+                // Work under a grant that proves late is held whatever the removal keeps.
+                (verdict, grant) -> false),
+            verdict -> Set.of(),
+            verdict -> Set.of()));
+  }
+
+  private Verdict either(Verdict belief, Attestation attestation, boolean isFresh) {
+    Predicate<Hash> recorded = item -> !isFresh && attestation.isLate(item);
+    boolean restored = attestations.isRestored();
+    return new Verdict() {
+      @Override
+      public boolean isLate(Hash item) {
+        return (belief.isLate(item) || recorded.test(item)) && !attestation.proves(item, restored);
+      }
+
+      @Override
+      public boolean mayBeLate(Hash item) {
+        return (belief.mayBeLate(item) || recorded.test(item))
+            && !attestation.proves(item, restored);
+      }
+    };
+  }
+
+  /** Whether any bundle of the space can be {@linkplain #isUnsettled unsettled}. */
+  public boolean hasUnsettled(Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    if (isPlain(access)) {
+      return false;
+    }
+    View<Attestation> view = view(access);
+    return !view.untraced.isEmpty()
+        || view.cases.all().stream()
+            .anyMatch(open -> open.record() != null || late.belief(space, open).hasDoubts());
+  }
+
+  /**
+   * Whether a bundle has effect although a removal may have meant to hold it: one that cannot be
+   * traced here yet, or one that failed and suspends the author. So is one that the replicas may
+   * call late, while no record has their word.
+   */
+  public boolean isUnsettled(Hash bundle, BundleHeader header) {
+    ChangeContext context = header.context();
+    SpaceAccess access = verifiedStore.access(context.space());
+    if (!access.has(context.grant())
+        || isHeld(bundle, header)
+        || view(access).admitted.contains(bundle)) {
+      return false;
+    }
+    Rights rights = cases(access).rights();
+    List<AccessRecord> removals = rights.endings(context.author(), context.grant());
+    Suspension suspension = rights.suspension(context.author());
+    if (suspension != null
+        && suspension.removal().action() instanceof Action.Remove failed
+        && failed.device().equals(context.author())) {
+
+      removals.add(suspension.removal());
+    }
+    return removals.stream().anyMatch(removal -> !kept.keeps(access.space(), removal.id(), bundle))
+        || cases(access).of(context.author()).stream()
+            .anyMatch(open -> awaitsDating(access, open, bundle, context))
+        || access.lineOf(context.grant()).stream().anyMatch(grant -> awaitsDating(access, grant));
+  }
+
+  private boolean awaitsDating(SpaceAccess access, AccessRecord grant) {
+    OpenCase open = OpenCase.revoked(grant.author());
+    return !grant.founds()
+        && cases(access).all().contains(open)
+        && !cases(access).verdict(open).isDated()
+        && !cases(access).verdict(open).proves(grant.id(), false)
+        && late.belief(access.space(), open).mayBeLate(grant.id());
+  }
+
+  private boolean awaitsDating(
+      SpaceAccess access, OpenCase open, Hash bundle, ChangeContext context) {
+    LateBundles.Belief belief = late.belief(access.space(), open);
+    return concerns(access, open, bundle, context)
+        && !cases(access).verdict(open).isDated()
+        && !cases(access).verdict(open).proves(bundle, false)
+        && (belief.mayBeLate(bundle)
+            || (open.kind() == OpenCase.Kind.DEMOTED && !belief.isDated(bundle)));
+  }
+
+  private boolean holds(SpaceAccess access, View<?> view, Hash removal, Hash bundle) {
+    Long limit = view.untraced.get(removal);
+    long position =
+        limit == null ? 0 : verifiedStore.store().space(access.space()).position(bundle);
+    KeptDigest digest = view.digests.get(removal);
+    boolean mayBeKept =
+        limit != null
+            && position != 0
+            && position <= limit
+            && (digest == null || digest.mayKeep(bundle));
+    return !mayBeKept && !kept.keeps(access.space(), removal, bundle);
+  }
+
+  public byte[] version(Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    return holdsNone(access) ? EMPTY : view(access).version.clone();
+  }
+
+  public byte[] settledVersion(Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    return holdsNone(access) ? EMPTY : view(access).settled.clone();
+  }
+
+  private boolean holdsNone(SpaceAccess access) {
+    return isPlain(access)
+        || (access.rights().removals().isEmpty()
+            && cases(access).all().stream()
+                .allMatch(open -> cases(access).verdict(open).ids().isEmpty()));
+  }
+
+  /**
+   * The held bundles, in order of arrival. Searches what has not been searched under this version.
+   */
+  public List<Hash> held(Hash space) {
+    byte[] version = version(space);
+    if (version.length == 0) {
+      return List.of();
+    }
+    List<Hash> held = new ArrayList<>();
+    long searched = 0;
+    byte[] row = engine.get(PRIVATE, Rows.HELD.key(space));
+    if (row != null) {
+      Decoder in = new Decoder(row);
+      if (Arrays.equals(in.bytes(), version)) {
+        searched = in.varint();
+        held.addAll(in.hashes());
+      }
+    }
+    SpaceStore store = verifiedStore.store().space(space);
+    if (searched < store.end().position()) {
+      StoredBundles.forEach(
+          store,
+          searched,
+          (id, header) -> {
+            if (isHeld(id, header)) {
+              held.add(id);
+            }
+          });
+      if (verifiedStore.store().damage(1).isEmpty()) {
+        row = new Encoder().bytes(version).varint(store.end().position()).ids(held).toBytes();
+        engine.write(Batch.recomputable().put(PRIVATE, Rows.HELD.key(space), row));
+      }
+    }
+    return held;
+  }
+
+  public void reload() {
+    attestations.forget();
+    views.clear();
+  }
+
+  private View<Attestation> view(SpaceAccess access) {
+    if (attestations.forgetIfStale()) {
+      views.clear();
+    }
+    View<Attestation> view = views.get(access.space());
+    if (view == null || !view.stamp.equals(access.stamp()) || !view.list.equals(trust.list())) {
+      OpenCases<Attestation> cases =
+          new OpenCases<>(
+              access, trust, open -> attestations.of(access, open), Attestation::doubtsGrant);
+      view = compute(access, cases, Attestation::ids, Attestation::missing);
+      views.put(access.space(), view);
+    }
+    return view;
+  }
+
+  /** The functions say which records a verdict rests on, and which items it awaits. */
+  private <V extends Verdict> View<V> compute(
+      SpaceAccess access,
+      OpenCases<V> cases,
+      Function<V, Set<Hash>> sources,
+      Function<V, Set<Hash>> missing) {
+    SpaceStore store = verifiedStore.store().space(access.space());
+    Rights rights = cases.rights();
+    Map<Hash, KeptDigest> digests = new HashMap<>();
+    Set<Hash> inEffect = new TreeSet<>(cases.discounted());
+    Set<Hash> awaited = new TreeSet<>();
+    Set<Hash> admitted = new HashSet<>();
+    Map<Hash, Long> untraced = new HashMap<>();
+    for (AccessRecord record : access.records()) {
+      if (record.action() instanceof Action.Remove remove && rights.takesEffect(record.id())) {
+        inEffect.add(record.id());
+        for (Hash head : remove.kept()) {
+          if (!kept.trace(store, record.id(), head)) {
+            awaited.add(head);
+            untraced.merge(record.id(), store.position(head), Math::max);
+          }
+        }
+        if (!remove.kept().isEmpty() && remove.kept().stream().noneMatch(store::knows)) {
+          untraced.put(record.id(), Long.MAX_VALUE);
+          awaited.add(record.id());
+          digests.compute(record.id(), (id, none) -> KeptDigest.of(access, record));
+        }
+      } else if (record.action() instanceof Action.Admit admit
+          && rights.stands(record.id())
+          && !cases.mayBeLate(record)) {
+        inEffect.add(record.id());
+        admitted.addAll(admit.bundles());
+      }
+    }
+    if (verifiedStore.isAccessDamaged(access.space())) {
+      access.records().forEach(record -> inEffect.add(record.id()));
+    }
+    for (OpenCase open : cases.all()) {
+      for (Hash head : open.kept(access)) {
+        inEffect.add(head);
+        if (!kept.trace(store, requireNonNull(open.record()), head)) {
+          awaited.add(head);
+        }
+      }
+      inEffect.addAll(sources.apply(cases.verdict(open)));
+      awaited.addAll(missing.apply(cases.verdict(open)));
+    }
+    return new View<>(
+        access.stamp(),
+        trust.list(),
+        !awaited.isEmpty(),
+        digest(inEffect, awaited),
+        digest(inEffect, Set.of()),
+        admitted,
+        untraced,
+        digests,
+        cases);
+  }
+
+  private static byte[] digest(Set<Hash> inEffect, Set<Hash> awaited) {
+    return Domain.ACCESS_VERSION.begin().ids(inEffect).ids(awaited).hash().toBytes();
+  }
+}

@@ -1,7 +1,0 @@
-package org.blindrelay.client.documents;
-
-import org.blindrelay.format.Hash;
-import org.blindrelay.format.Topic;
-
-/** Which document. */
-public record Address(Hash space, Topic topic) {}

@@ -1,0 +1,67 @@
+package org.blindrelay.client.documents.attachments;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.documents.changes.LogView;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.sync.AttachmentIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of one document's attachments are saved. It is made under the lock, and then needs none.
+ */
+public final class AttachmentStatuses {
+  private final Set<Hash> saved = new HashSet<>();
+  private final DocumentStatus ofText;
+  private boolean holdsUnsaved;
+
+  public AttachmentStatuses(
+      AttachmentIndex index, List<AttachmentIndex.Row> rows, LogView view, DocumentStatus ofText) {
+    this.ofText = ofText;
+    for (AttachmentIndex.Row row : rows) {
+      long position = index.position(row);
+      if (position != 0
+          && position <= view.end()
+          && !view.unsaved().get(Math.toIntExact(position))) {
+        saved.add(row.content());
+      } else {
+        holdsUnsaved |= row.state() == AttachmentIndex.State.HELD;
+      }
+    }
+  }
+
+  public DocumentStatus of(Document merged) {
+    if (ofText != DocumentStatus.SAVED) {
+      return holdsUnsaved ? DocumentStatus.ON_DEVICE : ofText;
+    }
+    boolean areSaved =
+        merged.isDeleted()
+            || merged.attachments().values().stream()
+                .map(Attachment::decodeOrNull)
+                .allMatch(this::isSaved);
+    return areSaved && !holdsUnsaved ? DocumentStatus.SAVED : DocumentStatus.TEXT_SAVED;
+  }
+
+  /** For a document that is too large to tell which attachments it has. */
+  public DocumentStatus ofUnread() {
+    return of(new Document());
+  }
+
+  AttachmentInfo.Status of(@Nullable Attachment file, boolean isDownloaded) {
+    if (isSaved(file)) {
+      return AttachmentInfo.Status.SAVED;
+    }
+    return isDownloaded ? AttachmentInfo.Status.ON_DEVICE : AttachmentInfo.Status.NOT_SENT;
+  }
+
+  private boolean isSaved(@Nullable Attachment file) {
+    if (file == null || !file.hasHeader() || file.content().roots().isEmpty()) {
+      return ofText != DocumentStatus.ON_DEVICE;
+    }
+    return saved.contains(file.contentId());
+  }
+}

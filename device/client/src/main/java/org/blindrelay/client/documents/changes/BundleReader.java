@@ -1,0 +1,106 @@
+package org.blindrelay.client.documents.changes;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.client.storage.SizedCache;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.LruMap;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one document's changes out of stored bundles.
+ *
+ * <p>A large bundle holds changes to many documents. Its first few readers each make only their
+ * own. If more come soon, its changes are made once for all of them.
+ */
+public final class BundleReader {
+  private static final long MAX_CACHED_BYTES = Math.min(32 << 20, Footprint.LIMIT / 4);
+  private static final int MAX_REMEMBERED_BUNDLES = 64;
+  private static final int MIN_CACHED_BUNDLE_BYTES = 4096;
+
+  /** So many passes over a bundle cost about as much as making all its changes. */
+  private static final int FEW_READS = 8;
+
+  private final SizedCache<Hash, Cached> cached = new SizedCache<>(MAX_CACHED_BYTES);
+
+  /** The bundles that were read once of late, each with its reader. */
+  private final Map<Hash, Topic> lastReader = new LruMap<>(MAX_REMEMBERED_BUNDLES);
+
+  private static final class Cached {
+    final Hash space;
+    final Hash id;
+    final byte[] encoded;
+    final Map<Topic, List<Change>> byDocument = new HashMap<>();
+    @Nullable Bundle bundle;
+    int reads;
+
+    Cached(Hash space, Hash id, byte[] encoded, @Nullable Bundle bundle) {
+      this.space = space;
+      this.id = id;
+      this.encoded = encoded;
+      this.bundle = bundle;
+    }
+
+    Slice slice(Topic document) {
+      if (reads < FEW_READS) {
+        reads++;
+        return bundle == null
+            ? Slice.ofStored(space, id, encoded, document)
+            : new Slice(id, bundle.header(), bundle.changesOf(document));
+      }
+      if (bundle == null) {
+        bundle = (Bundle) Item.parseStored(space, encoded);
+      }
+      if (byDocument.isEmpty()) {
+        for (Change change : bundle.changes()) {
+          byDocument.computeIfAbsent(change.document(), unused -> new ArrayList<>()).add(change);
+        }
+      }
+      return new Slice(id, bundle.header(), byDocument.getOrDefault(document, List.of()));
+    }
+  }
+
+  public void arrived(Bundle bundle) {
+    if (bundle.encoded().length >= MIN_CACHED_BUNDLE_BYTES) {
+      keep(new Cached(bundle.space(), bundle.id(), bundle.encoded(), bundle), bundle.header());
+    }
+  }
+
+  /** Returns null if the item at that position is damaged, or is not a bundle. */
+  @Nullable Slice read(SpaceStore store, long position, Hash id, Topic document) {
+    Cached known = cached.get(id);
+    if (known != null) {
+      return known.slice(document);
+    }
+    byte[] body = store.body(position);
+    if (body == null || !Bundle.isBundle(body)) {
+      return null;
+    }
+    Slice slice = Slice.ofStored(store.id(), id, body, document);
+    if (body.length >= MIN_CACHED_BUNDLE_BYTES) {
+      Topic before = lastReader.put(id, document);
+      if (before != null && !before.equals(document)) {
+        keep(new Cached(store.id(), id, body, null), slice.header());
+      }
+    }
+    return slice;
+  }
+
+  public void reload() {
+    cached.clear();
+  }
+
+  /** It is charged what it takes once its changes are made, and listed by document. */
+  private void keep(Cached bundle, BundleHeader header) {
+    cached.put(bundle.id, bundle, 3L * bundle.encoded.length + 450L * header.changeCount());
+  }
+}

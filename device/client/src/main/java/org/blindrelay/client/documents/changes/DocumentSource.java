@@ -1,0 +1,225 @@
+package org.blindrelay.client.documents.changes;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.auth.Keyring;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.FormatVersion;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.LogOrder;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.Outbox;
+import org.jspecify.annotations.Nullable;
+
+/** All that a device has stored of one document: its bundles, unsealed changes and keys. */
+public final class DocumentSource {
+  private static final int POSITIONS_AT_ONCE = 4096;
+
+  /** What all of a device's documents are read from. */
+  public record Shared(
+      VerifiedStore verifiedStore,
+      Outbox outbox,
+      Keyring keyring,
+      ChangeCipher cipher,
+      BundleReader bundles,
+      UnsignedChanges backlog) {}
+
+  public final Shared shared;
+  public final Address address;
+  public final DocumentKeys keys;
+  private @Nullable String knownName;
+
+  public DocumentSource(Shared shared, Address address) {
+    this.shared = shared;
+    this.address = address;
+    this.keys =
+        new DocumentKeys(
+            shared.cipher(),
+            epoch -> {
+              ContentKey key = shared.keyring().key(address.space(), epoch);
+              return key == null ? null : DocumentKey.of(key, address.topic());
+            },
+            new UnmarkedEdits(this)::missedBy);
+  }
+
+  public SpaceStore store() {
+    return shared.verifiedStore().store().space(address.space());
+  }
+
+  /**
+   * Visits the document's items after a position in the log, with null for unreadable ones, until
+   * the visitor returns false. Returns the position that it got to.
+   */
+  public long visit(long after, BiPredicate<Hash, @Nullable Slice> visitor) {
+    SpaceStore store = store();
+    long last = after;
+    List<Long> positions;
+    do {
+      positions = store.positions(address.topic(), last, POSITIONS_AT_ONCE);
+      for (long position : positions) {
+        Hash id = store.entry(position).id();
+        if (!visitor.test(id, slice(position, id))) {
+          return position;
+        }
+        last = position;
+      }
+    } while (positions.size() == POSITIONS_AT_ONCE);
+    return store.end().position();
+  }
+
+  /** Returns null unless the store holds a readable bundle with that id. */
+  public @Nullable Slice slice(Hash bundle) {
+    long position = store().position(bundle);
+    return position == 0 ? null : slice(position, bundle);
+  }
+
+  public @Nullable Slice slice(long position, Hash bundle) {
+    return isErased() ? null : storedSlice(position, bundle);
+  }
+
+  /** The same, even if the document is erased. */
+  @Nullable Slice storedSlice(long position, Hash bundle) {
+    return shared.bundles().read(store(), position, bundle, address.topic());
+  }
+
+  /** An erased document reads as one that has no changes. */
+  public boolean isErased() {
+    return shared.verifiedStore().access(address.space()).erasures().isErased(address.topic());
+  }
+
+  public void requireNotErased() {
+    if (isErased()) {
+      throw new BlindrelayException("that document was erased for good; use another name");
+    }
+  }
+
+  /** Whether a bundle is stored, and has changes to the document. */
+  public boolean isOfThisDocument(Hash bundle) {
+    long position = store().position(bundle);
+    return position > 0 && store().positions(address.topic(), position - 1, 1).contains(position);
+  }
+
+  public List<Change> unsealed() {
+    return isErased() ? List.of() : shared.backlog().changes(address);
+  }
+
+  /** Those of some unsealed changes whose keys have arrived, as they will read once sealed. */
+  public List<org.blindrelay.merge.Change> decryptUnsealed(List<Change> unsealed) {
+    List<org.blindrelay.merge.Change> opened = keys.decryptKnown(unsealed, false);
+    if (!opened.isEmpty() && shared.backlog().isEarlier(address.space())) {
+      opened.replaceAll(keys.marksOfEarlier(unsealed.get(0).context()));
+    }
+    return opened;
+  }
+
+  /** For those of its bundles that have receipts, when the replicas say that they had them. */
+  public Map<Hash, Instant> storedBy() {
+    List<Long> positions = store().positions(address.topic(), 0, Integer.MAX_VALUE);
+    return shared.outbox().receipts().times(address.space(), positions);
+  }
+
+  /** Whether the grant under which a change was made gives its author at least this role. */
+  public boolean gives(ChangeContext context, Role role) {
+    SpaceAccess access = shared.verifiedStore().access(address.space());
+    return access.has(context.grant())
+        && access.record(context.grant()).gives(context.author(), role);
+  }
+
+  /** Whether this device made it. */
+  public boolean isOwn(Slice slice) {
+    return slice.header().context().author().equals(shared.backlog().author());
+  }
+
+  public boolean isHeld(Slice slice) {
+    return shared.keyring().isHeld(slice.bundle(), slice.header());
+  }
+
+  /** Whatever is merged while a record is damaged gets a version of its own, and is redone. */
+  public byte[] accessVersion() {
+    return isAccessDamaged() ? new byte[1] : shared.keyring().accessVersion(address.space());
+  }
+
+  /**
+   * Whether the access records leave all its bundles as they were written. A state that was merged
+   * with nothing held is then still right, under whatever records that was.
+   */
+  public boolean isUntouchedByAccess() {
+    boolean[] untouched = {true};
+    visit(
+        0,
+        (bundle, slice) ->
+            untouched[0] =
+                slice == null
+                    ? store().holds(bundle)
+                    : !isHeld(slice) && slice.header().version() != FormatVersion.V0_1);
+    return untouched[0] && !isErased();
+  }
+
+  public boolean isAccessDamaged() {
+    return shared.verifiedStore().isAccessDamaged(address.space());
+  }
+
+  /** Whether a published snapshot's author may still write, and knew of the removals that we do. */
+  public boolean isCurrent(PublicKey author, SnapshotHeader header) {
+    Role role = shared.verifiedStore().access(address.space()).rights().role(author);
+    return role != null && role.includes(Role.WRITER) && header.access().equals(settledAccess());
+  }
+
+  /** Names the removals that this device knows of, whatever bundles it holds. */
+  public Hash settledAccess() {
+    return SnapshotHeader.accessOf(shared.keyring().settledAccessVersion(address.space()));
+  }
+
+  /** Whether this device holds the bundles that it takes to tell which others are held. */
+  public boolean isAccessSettled() {
+    return settledAccess().equals(SnapshotHeader.accessOf(accessVersion()));
+  }
+
+  /** Whether every stored bundle has its whole past before it. */
+  public boolean isLogWhole() {
+    return new LogOrder(shared.verifiedStore().store()).isWhole(address.space());
+  }
+
+  public String nameOf(PublicKey device) {
+    return shared.keyring().deviceName(address.space(), device);
+  }
+
+  /** The name that the first change to give one does, for a document that cannot be merged. */
+  public Optional<String> firstName() {
+    List<String> names = new ArrayList<>();
+    visit(
+        0,
+        (bundle, slice) -> {
+          keys.decryptKnown(slice == null ? List.of() : slice.changes(), false)
+              .forEach(
+                  change ->
+                      ChangeSummary.name(change.plaintext())
+                          .filter(this::isName)
+                          .ifPresent(names::add));
+          return names.isEmpty();
+        });
+    return names.stream().findFirst();
+  }
+
+  public boolean isName(String name) {
+    if (!name.equals(knownName)
+        && DocumentNames.isOf(address.topic(), name, shared.keyring().topics(address.space()))) {
+      knownName = name;
+    }
+    return name.equals(knownName);
+  }
+}

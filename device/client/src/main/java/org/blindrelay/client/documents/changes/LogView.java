@@ -1,0 +1,117 @@
+package org.blindrelay.client.documents.changes;
+
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that decides what a space's documents show, at one moment. A document shows the same under
+ * two views unless they differ in something that concerns it. Sets are of positions in the log.
+ *
+ * @param unsaved the items in effect that are not known to be on two replicas
+ * @param lackedKeys the epochs whose keys have not arrived
+ * @param lastUnsealed the newest unsealed change
+ * @param previews a digest of each preview
+ * @param approvals a digest of whose sign-offs count
+ */
+public record LogView(
+    int end,
+    BitSet unsaved,
+    BitSet held,
+    BitSet damaged,
+    List<Hash> lackedKeys,
+    @Nullable Hash lastUnsealed,
+    Map<Topic, Hash> previews,
+    Hash approvals) {
+
+  private static final int HAS_UNSEALED = 1;
+  private static final int HAS_APPROVALS = 2;
+
+  public static LogView empty() {
+    return new LogView(
+        0, new BitSet(), new BitSet(), new BitSet(), List.of(), null, Map.of(), Hash.ZERO);
+  }
+
+  /** The items that are new, or whose effect or status may have changed. */
+  public BitSet changedSince(LogView earlier) {
+    BitSet changed = new BitSet();
+    boolean readsAlike =
+        lackedKeys.containsAll(earlier.lackedKeys) && approvals.equals(earlier.approvals);
+    changed.set(readsAlike ? earlier.end + 1 : 1, end + 1);
+    addDifference(changed, unsaved, earlier.unsaved);
+    addDifference(changed, held, earlier.held);
+    addDifference(changed, damaged, earlier.damaged);
+    return changed;
+  }
+
+  private static void addDifference(BitSet sum, BitSet a, BitSet b) {
+    BitSet difference = (BitSet) a.clone();
+    difference.xor(b);
+    sum.or(difference);
+  }
+
+  public Encoder encode(Encoder out) {
+    out.varint(end);
+    List.of(unsaved, held, damaged).forEach(set -> writeRuns(out, set));
+    boolean hasApprovals = !approvals.equals(Hash.ZERO);
+    out.ids(lackedKeys)
+        .u8((lastUnsealed == null ? 0 : HAS_UNSEALED) | (hasApprovals ? HAS_APPROVALS : 0));
+    if (lastUnsealed != null) {
+      out.id(lastUnsealed);
+    }
+    out.varint(previews.size());
+    previews.forEach((document, digest) -> out.id(document).id(digest));
+    return hasApprovals ? out.id(approvals) : out;
+  }
+
+  public static LogView decode(Decoder in) {
+    int end = in.varint(Integer.MAX_VALUE);
+    BitSet unsaved = readRuns(in);
+    BitSet held = readRuns(in);
+    BitSet damaged = readRuns(in);
+    List<Hash> lackedKeys = in.hashes();
+    int flags = in.u8();
+    return new LogView(
+        end,
+        unsaved,
+        held,
+        damaged,
+        lackedKeys,
+        (flags & HAS_UNSEALED) == 0 ? null : in.hash(),
+        readPreviews(in),
+        (flags & HAS_APPROVALS) == 0 ? Hash.ZERO : in.hash());
+  }
+
+  /** Writes a set as the length and start of each run, and then a zero. */
+  public static void writeRuns(Encoder out, BitSet set) {
+    for (int start = set.nextSetBit(0); start >= 0; ) {
+      int after = set.nextClearBit(start);
+      out.varint(after - start).varint(start);
+      start = set.nextSetBit(after);
+    }
+    out.varint(0);
+  }
+
+  public static BitSet readRuns(Decoder in) {
+    BitSet set = new BitSet();
+    for (int length; (length = in.varint(Integer.MAX_VALUE)) > 0; ) {
+      int start = in.varint(Integer.MAX_VALUE);
+      set.set(start, start + length);
+    }
+    return set;
+  }
+
+  private static Map<Topic, Hash> readPreviews(Decoder in) {
+    Map<Topic, Hash> previews = new LinkedHashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      previews.put(in.topic(), in.hash());
+    }
+    return previews;
+  }
+}

@@ -1,0 +1,116 @@
+package org.blindrelay.client.documents.changes;
+
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.blindrelay.client.SignOff;
+import org.blindrelay.client.issue.Seal;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.crdt.TextMark;
+import org.blindrelay.merge.edit.Document;
+
+/** The seals of one document, from its changes that are not held. */
+public final class Seals {
+  /** {@code depth} is one more than that of any that it replaces. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Entry(Hash change, Seal seal, byte[] signed, int depth, boolean counts) {}
+
+  private final Map<Hash, Entry> entries = new HashMap<>();
+  private final Set<Hash> replaced = new HashSet<>();
+  private final Hash space;
+  private final Predicate<String> isName;
+
+  public Seals(Hash space, Predicate<String> isName) {
+    this.space = space;
+    this.isName = isName;
+  }
+
+  /** Takes a change, with the records by right of which it may sign. */
+  public void offer(Change change, Supplier<Set<Hash>> rights) {
+    if (!change.held()) {
+      TextMark.SIGN_OFF.read(change).ifPresent(text -> add(change, text, rights.get()));
+    }
+  }
+
+  private void add(Change change, String text, Set<Hash> rights) {
+    byte[] signed;
+    Seal seal;
+    try {
+      signed = Base64.getDecoder().decode(text);
+      seal = Seal.verify(signed);
+    } catch (FormatException | IllegalArgumentException e) {
+      return; // Like any malformed change, it has no effect.
+    }
+    if (seal.space().equals(space)
+        && isName.test(seal.document())
+        && seal.device().equals(change.author())) {
+      int depth = 0;
+      for (Hash earlier : seal.replaces()) {
+        Entry known = entries.get(earlier);
+        depth = Math.max(depth, known == null ? 0 : known.depth + 1);
+      }
+      boolean counts = rights.contains(seal.authority());
+      entries.put(change.id(), new Entry(change.id(), seal, signed, depth, counts));
+      if (counts) {
+        replaced.addAll(seal.replaces());
+      }
+    }
+  }
+
+  /** What {@link Seal#version} is for a document whose value prints as this. */
+  public static Hash versionOf(String json, Map<String, byte[]> files) {
+    Encoder out = new Encoder().string(json);
+    files.forEach((name, reference) -> out.string(name).bytes(reference));
+    return out.hash();
+  }
+
+  /** It reads the history only of a document that has a sign-off. */
+  public static SignOff.State stateOf(
+      Document merged, String json, boolean hasConflicts, Supplier<Seals> read) {
+    if (!merged.mayBeSigned()) {
+      return SignOff.State.UNSIGNED;
+    }
+    Seals seals;
+    try {
+      seals = read.get();
+    } catch (StoredPast.Unavailable e) {
+      return SignOff.State.UNKNOWN;
+    }
+    List<Entry> standing = seals.standing();
+    if (standing.isEmpty()) {
+      return seals.entries.isEmpty() ? SignOff.State.UNSIGNED : SignOff.State.WITHDRAWN;
+    }
+    Hash present = versionOf(json, merged.attachments());
+    boolean isSigned = standing.stream().anyMatch(each -> each.seal.version().equals(present));
+    return isSigned && !hasConflicts && !merged.isDeleted()
+        ? SignOff.State.SIGNED
+        : SignOff.State.AMENDED;
+  }
+
+  /** In an order on which all devices agree. */
+  public List<Entry> all() {
+    List<Entry> all = new ArrayList<>(entries.values());
+    all.sort(Comparator.comparingInt(Entry::depth).thenComparing(Entry::change));
+    return all;
+  }
+
+  public List<Entry> standing() {
+    return all().stream().filter(each -> each.counts && !isReplaced(each)).collect(toList());
+  }
+
+  public boolean isReplaced(Entry entry) {
+    return replaced.contains(entry.change);
+  }
+}

@@ -1,0 +1,40 @@
+package org.blindrelay.client.documents.changes;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Change;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.VerifiedStore;
+
+/** A file or preview of an unsealed change. It gets its header when that is sealed. */
+public record UnsealedAttachment(Change change, boolean isPreview, List<Hash> roots) {
+  /** Among a change's parts, it stands between the file's and the preview's. */
+  public static final Hash PREVIEW_FOLLOWS = Hash.ZERO;
+
+  static List<UnsealedAttachment> of(Change change, List<Hash> parts) {
+    int split = parts.indexOf(PREVIEW_FOLLOWS);
+    List<UnsealedAttachment> all = new ArrayList<>();
+    if (split >= 0) {
+      all.add(new UnsealedAttachment(change, true, parts.subList(split + 1, parts.size())));
+    }
+    all.add(new UnsealedAttachment(change, false, split < 0 ? parts : parts.subList(0, split)));
+    all.removeIf(each -> each.roots.isEmpty());
+    return all;
+  }
+
+  /** It reads only the last chunk, and counts every other part as a full one. */
+  int bytes(VerifiedStore verifiedStore) {
+    Hash space = change.context().space();
+    List<Hash> parts = verifiedStore.reachableParts(space, roots);
+    byte[] last = verifiedStore.store().space(space).part(parts.get(parts.size() - 1));
+    return (parts.size() - 1) * Part.MAX_BYTES + (last == null ? Part.MAX_BYTES : last.length);
+  }
+
+  AttachmentHeader sign(Signer author, VerifiedStore verifiedStore) {
+    return AttachmentHeader.sign(
+        change.context(), author, change.document(), isPreview, bytes(verifiedStore), roots);
+  }
+}

@@ -1,0 +1,122 @@
+package org.blindrelay.client.documents.history;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.blindrelay.client.Difference;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Pointer;
+import org.jspecify.annotations.Nullable;
+
+/** Compares two versions for people to read, in time that follows their size. */
+public final class Differences {
+  private final List<Difference> found = new ArrayList<>();
+
+  public List<Difference> list() {
+    return found;
+  }
+
+  /** Compares the values at a place. Null stands for none. */
+  public Differences values(
+      String pointer, @Nullable JsonElement before, @Nullable JsonElement after) {
+    if (before instanceof JsonObject was && after instanceof JsonObject is) {
+      for (String key : union(was.keySet(), is.keySet())) {
+        values(Pointer.child(pointer, key), was.get(key), is.get(key));
+      }
+    } else if (before instanceof JsonArray was && after instanceof JsonArray is) {
+      rows(pointer, was.asList(), is.asList());
+    } else if (before == null ? after != null : after == null || !Json.equal(before, after)) {
+      found.add(new Difference(pointer, before, after));
+    }
+    return this;
+  }
+
+  /** Compares attachments by their references. */
+  public Differences attachments(Map<String, byte[]> before, Map<String, byte[]> after) {
+    for (String name : union(before.keySet(), after.keySet())) {
+      if (!Arrays.equals(before.get(name), after.get(name))) {
+        JsonElement file = new JsonPrimitive(name);
+        found.add(
+            new Difference(
+                "attachment:" + name,
+                before.containsKey(name) ? file : null,
+                after.containsKey(name) ? file : null));
+      }
+    }
+    return this;
+  }
+
+  /** A row that has moved out of order shows as removed and added. */
+  private void rows(String pointer, List<JsonElement> before, List<JsonElement> after) {
+    int start = 0;
+    int end = 0;
+    int shorter = Math.min(before.size(), after.size());
+    while (start < shorter && Json.equal(before.get(start), after.get(start))) {
+      start++;
+    }
+    while (start + end < shorter
+        && Json.equal(before.get(before.size() - 1 - end), after.get(after.size() - 1 - end))) {
+      end++;
+    }
+    List<JsonElement> was = before.subList(start, before.size() - end);
+    List<JsonElement> is = after.subList(start, after.size() - end);
+    int[] origins = origins(was, is);
+    BitSet kept = new BitSet();
+    for (int row = 0; row < is.size(); row++) {
+      boolean stays = origins[row] >= kept.length();
+      values(pointer + "/" + (start + row), stays ? was.get(origins[row]) : null, is.get(row));
+      if (stays) {
+        kept.set(origins[row]);
+      }
+    }
+    for (int row = kept.nextClearBit(0); row < was.size(); row = kept.nextClearBit(row + 1)) {
+      values(pointer + "/" + (start + row), was.get(row), null);
+    }
+  }
+
+  /** For each later row, the index of an equal earlier one, or of one with its id, or -1. */
+  private static int[] origins(List<JsonElement> before, List<JsonElement> after) {
+    int[] origins = new int[after.size()];
+    Arrays.fill(origins, -1);
+    BitSet taken = new BitSet();
+    for (Function<JsonElement, String> key :
+        List.<Function<JsonElement, String>>of(Json::print, Differences::idOf)) {
+      Map<String, Deque<Integer>> free = new HashMap<>();
+      for (int row = taken.nextClearBit(0);
+          row < before.size();
+          row = taken.nextClearBit(row + 1)) {
+        free.computeIfAbsent(key.apply(before.get(row)), unused -> new ArrayDeque<>(1)).add(row);
+      }
+      for (int row = 0; row < origins.length; row++) {
+        Deque<Integer> like = origins[row] < 0 ? free.get(key.apply(after.get(row))) : null;
+        if (like != null && !like.isEmpty()) {
+          origins[row] = like.remove();
+          taken.set(origins[row]);
+        }
+      }
+    }
+    return origins;
+  }
+
+  private static String idOf(JsonElement row) {
+    return row instanceof JsonObject object && object.has("id") ? Json.print(object.get("id")) : "";
+  }
+
+  private static Set<String> union(Set<String> some, Set<String> others) {
+    Set<String> all = new TreeSet<>(some);
+    all.addAll(others);
+    return all;
+  }
+}

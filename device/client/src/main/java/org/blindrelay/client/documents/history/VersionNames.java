@@ -1,0 +1,147 @@
+package org.blindrelay.client.documents.history;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.Rows;
+import org.blindrelay.client.documents.snapshots.LoadedDocument;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives callers names for a document's versions, and reads them back. Needs the lock.
+ *
+ * <p>Heads alone do not say what was shown: that also depends on which changes before them were
+ * held. So a name is a list of heads and perhaps a <em>token</em>, which stands for the held
+ * changes. Without one, none was held, unless a head is an edit that this device made while some
+ * were. A name keeps its meaning, whatever is held or admitted later. Once a document has such
+ * edits, no name is given out bare, so that a bare one can be checked against the history.
+ */
+public final class VersionNames {
+  /** A version's heads, the token of its held changes, and whether its name gave none. */
+  public record Version(Set<Hash> heads, Hash held, boolean isBare) {}
+
+  /** A token starts with so many zero bytes, and no change's id does. */
+  private static final int TOKEN_ZEROS = 12;
+
+  private static final Hash NONE_HELD = tokenOf(Set.of());
+
+  /** Stands for held changes that cannot be told, so that an edit of the version is refused. */
+  public static final Hash UNKNOWN = tokenOf(Set.of(Hash.ZERO));
+
+  private final Engine engine;
+  private final Address document;
+
+  public VersionNames(DocumentSource source) {
+    engine = source.shared.verifiedStore().store().engine();
+    document = source.address;
+  }
+
+  static Hash tokenOf(Set<Hash> held) {
+    byte[] digest = new Encoder().ids(new TreeSet<>(held)).hash().toBytes();
+    Arrays.fill(digest, 0, TOKEN_ZEROS, (byte) 0);
+    return Hash.fromBytes(digest);
+  }
+
+  private static boolean isToken(Hash id) {
+    return !id.equals(Hash.ZERO)
+        && Arrays.equals(Arrays.copyOf(id.toBytes(), TOKEN_ZEROS), new byte[TOKEN_ZEROS]);
+  }
+
+  /** The name of what a document shows now. */
+  public List<Hash> of(LoadedDocument loaded) {
+    List<Hash> name = loaded.merged().heads();
+    Hash token = keep(loaded.held());
+    Version implied = read(name);
+    if (!implied.held.equals(token) || (implied.isBare && loaded.merged().hasBlindEdits())) {
+      name.add(token);
+    }
+    return name;
+  }
+
+  /** The same as one id, which is that of a change only if that alone names the version. */
+  public Hash oneFor(LoadedDocument loaded) {
+    List<Hash> name = of(loaded);
+    if (name.size() == 1) {
+      return name.get(0);
+    }
+    Set<Hash> meaning = new TreeSet<>(name);
+    meaning.add(tokenOf(loaded.held()));
+    Hash alias = new Encoder().ids(meaning).hash();
+    if (stored(alias) == null) {
+      engine.write(put(new Batch(), alias, meaning));
+    }
+    return alias;
+  }
+
+  /** Lets a new change's id name the version that its author saw, with that change. */
+  public void noteEdit(Hash change, Set<Hash> held, LoadedDocument document) {
+    if (!held.isEmpty() || document.replay().merged().hasBlindEdits()) {
+      engine.write(put(new Batch(), change, List.of(change, keep(held))));
+    }
+  }
+
+  public Version read(List<Hash> name) {
+    Set<Hash> heads = new TreeSet<>();
+    Set<Hash> given = new TreeSet<>();
+    Set<Hash> implied = new TreeSet<>();
+    for (Hash id : name) {
+      if (isToken(id)) {
+        given.add(id);
+      } else {
+        byte[] row = engine.get(PRIVATE, key(id));
+        List<Hash> meaning = row == null ? List.of(id) : new Decoder(row).hashes();
+        meaning.forEach(part -> (isToken(part) ? implied : heads).add(part));
+      }
+    }
+    List<Hash> tokens = new ArrayList<>(given.isEmpty() ? implied : given);
+    return new Version(
+        heads,
+        tokens.isEmpty() ? NONE_HELD : tokens.size() == 1 ? tokens.get(0) : UNKNOWN,
+        tokens.isEmpty());
+  }
+
+  /** The changes that a token stands for, or null if this device has no note of it. */
+  @Nullable Set<Hash> heldBy(Hash token) {
+    List<Hash> held = token.equals(NONE_HELD) ? List.of() : stored(token);
+    return held == null ? null : new TreeSet<>(held);
+  }
+
+  /**
+   * Reading must work on a full disk. An edit is then refused if other changes are held by then.
+   */
+  private Hash keep(Set<Hash> held) {
+    if (held.isEmpty()) {
+      return NONE_HELD;
+    }
+    Hash token = tokenOf(held);
+    if (stored(token) == null && engine.hasRoom()) {
+      engine.write(put(Batch.recomputable(), token, held));
+    }
+    return token;
+  }
+
+  private @Nullable List<Hash> stored(Hash id) {
+    byte[] row = engine.getUnlessDamaged(PRIVATE, key(id));
+    return row == null ? null : new Decoder(row).hashes();
+  }
+
+  private Batch put(Batch batch, Hash id, Collection<Hash> meaning) {
+    return batch.put(PRIVATE, key(id), new Encoder().ids(meaning).toBytes());
+  }
+
+  private byte[] key(Hash id) {
+    return Rows.VERSION_NAME.key(document).id(id).toBytes();
+  }
+}

@@ -1,0 +1,500 @@
+package org.blindrelay.client.runtime;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.DeviceKeys;
+import org.blindrelay.access.Organization;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.DeviceStatus;
+import org.blindrelay.client.Platform;
+import org.blindrelay.client.auth.Credentials;
+import org.blindrelay.client.auth.DeviceKeyring;
+import org.blindrelay.client.auth.DirectoryEntry;
+import org.blindrelay.client.auth.KeyRepairs;
+import org.blindrelay.client.auth.LostWork;
+import org.blindrelay.client.auth.SpaceState;
+import org.blindrelay.client.auth.Upgrades;
+import org.blindrelay.client.auth.identity.ClusterPin;
+import org.blindrelay.client.auth.identity.EnrolmentRequest;
+import org.blindrelay.client.auth.identity.Identity;
+import org.blindrelay.client.auth.identity.Invite;
+import org.blindrelay.client.auth.identity.RecoveryKit;
+import org.blindrelay.client.auth.keys.Founding;
+import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.maintenance.LogMending;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.client.storage.DeviceLock;
+import org.blindrelay.client.storage.LazySyncEngine;
+import org.blindrelay.client.storage.Transactions;
+import org.blindrelay.client.sync.LoopHost;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Notice;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.DeviceSecrets;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.sync.Following;
+import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.Removals;
+import org.blindrelay.sync.RevocationStore;
+import org.blindrelay.sync.SyncActivity;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One device's state over any engine, with no files, sockets, clocks or threads: given the same
+ * calls and the same {@link Random}, it writes the same bytes.
+ *
+ * <p>All state is touched inside {@link #transact}, one thread at a time. When the outermost
+ * transaction returns, what it wrote is durable, and when it throws, none of that is left.
+ */
+public final class Core implements LoopHost {
+  private static final String FOUNDER_NAME = "admin";
+
+  private final Transactions transactions;
+  private final LazySyncEngine engine;
+  private final SyncActivity syncActivity = new SyncActivity();
+  private final Identity identity;
+  private final ClusterPin cluster;
+  private final Random random;
+  private final int bundleLimit;
+  private @Nullable Workspace workspace;
+  private volatile @Nullable Platform platform;
+  private volatile long defaultAttachmentBudget = Long.MAX_VALUE;
+  private volatile @Nullable Supplier<Instant> clock;
+
+  private Core(LazySyncEngine engine, Identity identity, Random random, int bundleLimit) {
+    this.engine = engine;
+    this.identity = identity;
+    this.cluster = new ClusterPin(engine, identity);
+    this.random = random;
+    this.bundleLimit = bundleLimit;
+    this.transactions = new Transactions(engine, new Caches());
+  }
+
+  private final class Caches implements Transactions.Caches {
+    @Override
+    public void reload() {
+      cluster.reload();
+      if (workspace != null) {
+        workspace.reload();
+      }
+    }
+
+    @Override
+    public @Nullable Workspace workspace() {
+      return workspace;
+    }
+  }
+
+  /** Opens the device that the engine holds. */
+  public static Core open(Engine store, Random random, int bundleLimit) {
+    LazySyncEngine engine = new LazySyncEngine(store);
+    Identity identity = Identity.load(engine);
+    if (identity == null) {
+      throw new BlindrelayException(
+          "This device was never set up. Start with 'org create' or 'device request'.");
+    }
+    return new Core(engine, identity, random, bundleLimit);
+  }
+
+  /** Makes a device that is yet to be enrolled, or opens the one of that name that is here. */
+  public static Core request(Engine store, Random random, int bundleLimit, String deviceName) {
+    return request(store, random, bundleLimit, deviceName, ContentKey.generate(random));
+  }
+
+  /** The same, with the secret from which a new device's keys follow. */
+  public static Core request(
+      Engine store, Random random, int bundleLimit, String deviceName, ContentKey seed) {
+    String name = Names.checked("device", deviceName);
+    Identity earlier = Identity.load(store);
+    if (earlier != null && earlier.name().equals(name)) {
+      return open(store, random, bundleLimit);
+    }
+    Core core = fresh(store, random, bundleLimit, seed, name);
+    core.write(core.identity.putSelf(new Batch()));
+    return core;
+  }
+
+  /** Makes an organization and its first administrator, which is called "admin". */
+  public static Core createOrganization(Engine store, Random random, int bundleLimit, String name) {
+    return createOrganization(store, random, bundleLimit, name, RecoveryKit.Keeper.ON_DEVICE);
+  }
+
+  /** The same, with the keeper of its recovery key. */
+  public static Core createOrganization(
+      Engine store, Random random, int bundleLimit, String name, RecoveryKit.Keeper keeper) {
+    String checked = Names.checked("organization", name);
+    Core core = fresh(store, random, bundleLimit, ContentKey.generate(random), FOUNDER_NAME);
+    core.run(() -> core.found(checked, keeper));
+    return core;
+  }
+
+  /** Makes a device that acts as the recovery key. It must sync before it can do anything. */
+  public static Core recover(Engine store, Random random, int bundleLimit, String recoveryJson) {
+    RecoveryKit kit = RecoveryKit.fromJson(recoveryJson);
+    Core core = fresh(store, random, bundleLimit, kit.key(), Founding.RECOVERY_NAME);
+    Batch batch = Identity.putCluster(core.identity.putSelf(new Batch()), kit.clusterJson());
+    core.write(Identity.putMembership(batch, kit.organization(), Credential.OF_RECOVERY_KEY));
+    return core;
+  }
+
+  private static Core fresh(
+      Engine store, Random random, int bundleLimit, ContentKey seed, String name) {
+    Identity earlier = Identity.load(store);
+    if (earlier != null) {
+      throw new BlindrelayException(
+          "That directory already holds the device " + earlier.name() + ". Use an empty one.");
+    }
+    LazySyncEngine engine = new LazySyncEngine(store);
+    Identity identity = new Identity(engine, new DeviceSecrets(seed), name);
+    return new Core(engine, identity, random, bundleLimit);
+  }
+
+  /** Writes the identity and the directory's founding record in one batch. */
+  private void found(String name, RecoveryKit.Keeper keeper) {
+    DeviceSecrets root = new DeviceSecrets(ContentKey.generate(random));
+    DeviceKeys recovery = Identity.keysOf(root);
+    Credential credential =
+        Credential.OF_RECOVERY_KEY.issue(root.signer(), recovery.id(), identity.id(), true);
+    Founding founding =
+        Founding.of(
+            "directory", identity, credential, recovery, List.of(), device -> false, random);
+    Organization organization = new Organization(name, recovery, founding.record().id());
+    workspace = newWorkspace(organization);
+    Batch batch = identity.putSelf(new Batch());
+    keeper.keep(new RecoveryKit(root.seed(), organization, ""), batch);
+    Identity.putMembership(batch, organization, credential);
+    workspace.directory.put(
+        new DirectoryEntry(identity.name(), identity.keys(), credential, false), batch);
+    workspace.recorder.publish(founding.record(), founding.wraps(), batch);
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  /** Each is run, under the lock, when writes have become durable. The list is thread-safe. */
+  public List<Runnable> writeListeners() {
+    return engine.listeners;
+  }
+
+  /** Runs the observer, under the lock, at every write to the store, durable or not. */
+  public void observeWrites(Consumer<Batch> observer) {
+    engine.writeObservers.add(observer);
+  }
+
+  @Override
+  public SyncActivity syncActivity() {
+    return syncActivity;
+  }
+
+  public String enrolmentRequest() {
+    return new EnrolmentRequest(identity.name(), identity.keys()).toJson(identity.signer());
+  }
+
+  /** Returns the invite for a request. */
+  public String enroll(String requestJson) {
+    EnrolmentRequest request = EnrolmentRequest.fromJson(requestJson);
+    return with(parts -> parts.administration.enroll(List.of(request)).get(0));
+  }
+
+  /** Takes up an invite. A device that has an organization or a cluster keeps them. */
+  public void join(String inviteJson) {
+    Invite invite = Invite.fromJson(inviteJson);
+    if (!invite.device().equals(identity.id())) {
+      throw new BlindrelayException(
+          "That invite is for another device. Have the request of "
+              + identity.name()
+              + " enrolled.");
+    }
+    run(
+        () -> {
+          Organization joined = identity.organization();
+          Batch batch = new Batch();
+          if (joined == null) {
+            Identity.putMembership(batch, invite.organization(), invite.credential());
+          } else if (!joined.toJson().equals(invite.organization().toJson())) {
+            throw new BlindrelayException(
+                "This device already belongs to another organization, "
+                    + joined.name()
+                    + ". Make a new request from an empty directory.");
+          } else {
+            new Credentials(workspace()).offer(invite.credential(), batch);
+          }
+          cluster.pinIfNone(invite.clusterJson(), batch);
+        });
+  }
+
+  /** Pins a cluster. Invites carry it from then on. */
+  public void connect(String clusterJson) {
+    run(() -> cluster.pin(clusterJson, new Batch()));
+  }
+
+  public Hash createSpace(String name) {
+    return with(parts -> parts.spaces.create(name).id());
+  }
+
+  /** The id of the space with that name. Throws if there is none. */
+  public Hash spaceId(String name) {
+    return with(parts -> parts.spaces.find(name).id());
+  }
+
+  public void grant(Hash space, Map<String, Role> roles) {
+    run(() -> workspace().membership(space).add(roles));
+  }
+
+  public void remove(Hash space, String deviceName) {
+    run(() -> workspace().membership(space).remove(List.of(deviceName), false));
+  }
+
+  public DeviceStatus status() {
+    return with(parts -> parts.standing().status());
+  }
+
+  public boolean hasJoined() {
+    return transact(() -> workspace != null || identity.organization() != null);
+  }
+
+  public Organization organization() {
+    return with(parts -> parts.organization);
+  }
+
+  public DeviceKeyring keyring() {
+    return with(parts -> parts.keyring);
+  }
+
+  public Documents documents() {
+    return with(parts -> parts.documents);
+  }
+
+  @Override
+  public VerifiedStore verifiedStore() {
+    return with(parts -> parts.verifiedStore);
+  }
+
+  @Override
+  public Outbox outbox() {
+    return with(parts -> parts.outbox);
+  }
+
+  @Override
+  public Following following() {
+    return with(parts -> parts.following);
+  }
+
+  @Override
+  public RevocationStore revocations() {
+    return with(parts -> parts.revocations);
+  }
+
+  @Override
+  public Removals removals() {
+    return with(parts -> parts.revokedMembers);
+  }
+
+  @Override
+  public Signer signer() {
+    return identity.signer();
+  }
+
+  @Override
+  public byte[] credential() {
+    return with(parts -> new Credentials(parts).best().encode());
+  }
+
+  @Override
+  public ClusterMap map() {
+    return with(parts -> cluster.map());
+  }
+
+  @Override
+  public @Nullable ClusterMap mapForProofs() {
+    return cluster.forDates();
+  }
+
+  @Override
+  public void adopt(ClusterMap other) {
+    cluster.adopt(other);
+  }
+
+  /** Zero, as for a disk of unknown size, sets no limit. */
+  public void setDefaultAttachmentBudget(long bytes) {
+    defaultAttachmentBudget = bytes > 0 ? bytes : Long.MAX_VALUE;
+  }
+
+  /** Gives changes their time from now on. Nothing else reads it. */
+  public void setClock(Supplier<Instant> source) {
+    clock = source;
+  }
+
+  private @Nullable Instant now() {
+    Supplier<Instant> source = clock;
+    return source == null ? null : source.get();
+  }
+
+  public void setPlatform(@Nullable Platform now) {
+    platform = now;
+  }
+
+  @Override
+  public @Nullable Platform platform() {
+    return platform;
+  }
+
+  @Override
+  public Random random() {
+    return random;
+  }
+
+  @Override
+  public boolean hasUnsealed() {
+    return with(parts -> parts.documents.unsealedChanges() > 0);
+  }
+
+  @Override
+  public @Nullable Hash lastOwnBundle(Hash space) {
+    return workspace().documents.lastOwnBundle(space);
+  }
+
+  @Override
+  public void seal(Predicate<Hash> spaces) {
+    run(
+        () -> {
+          workspace().documents.seal(spaces);
+          workspace().directory.share();
+          workspace().spaces.catchUp(); // A grant may need further records for its keys.
+        });
+  }
+
+  @Override
+  public void afterDownload() {
+    run(
+        () -> {
+          new LogMending(workspace()).run();
+          workspace().erasing.run();
+          workspace().spaces.catchUp();
+          workspace().knownKeys.save();
+        });
+  }
+
+  @Override
+  public boolean caughtUp(Hash space) {
+    return with(
+        parts -> {
+          boolean upgraded = Upgrades.publishIfDue(parts, space);
+          boolean mended = LostWork.mend(parts, space);
+          return parts.membership(space).closeDemotions() || upgraded || mended;
+        });
+  }
+
+  @Override
+  public boolean replaceSheets(Hash space, Hash record) {
+    return with(
+        parts -> new KeyRepairs(parts, parts.verifiedStore.access(space)).sendToAll(record));
+  }
+
+  @Override
+  public Predicate<Hash> shownAttachments(Hash space, Topic document) {
+    return with(parts -> parts.documents.shownAttachments(space, document));
+  }
+
+  @Override
+  public List<String> missingKeys(Hash space) {
+    return with(parts -> parts.standing().missingKeys(space));
+  }
+
+  @Override
+  public String describe(Hash space) {
+    if (space.equals(Notice.inboxOf(identity.id()))) {
+      return "(this device's inbox)";
+    }
+    return with(
+        parts -> {
+          SpaceState state = parts.spaces.stored(space);
+          if (space.equals(parts.organization.directory())) {
+            return "the organization's directory";
+          }
+          return state == null ? space.brief() : state.label();
+        });
+  }
+
+  /** Runs one transaction on the device's parts. Throws if the device has not joined. */
+  public <T> T with(Function<Workspace, T> work) {
+    return transact(() -> work.apply(workspace()));
+  }
+
+  /** Runs one transaction that returns nothing. */
+  public void run(Runnable work) {
+    transact(
+        () -> {
+          work.run();
+          return true;
+        });
+  }
+
+  @Override
+  public <T> T transact(Supplier<T> work) {
+    return transactions.run(work);
+  }
+
+  @Override
+  public DeviceLock lock() {
+    return transactions.lock;
+  }
+
+  @Override
+  public long unsyncedBytes() {
+    return engine.unsyncedBytes();
+  }
+
+  /** Waits for the running transaction, refuses all later ones, and returns whether it was open. */
+  public boolean close() {
+    return transactions.close();
+  }
+
+  private void write(Batch batch) {
+    run(() -> engine.write(batch));
+  }
+
+  /** The device's parts. Call it only inside a transaction. */
+  public Workspace workspace() {
+    if (workspace == null) {
+      unmendedWorkspace().mend();
+    }
+    return unmendedWorkspace();
+  }
+
+  /** For a salvage, whose store may be too damaged to be mended in the usual way. */
+  public Workspace unmendedWorkspace() {
+    if (workspace == null) {
+      Organization organization = identity.organization();
+      if (organization == null) {
+        throw new BlindrelayException(
+            "This device has not joined an organization. Have its request enrolled, then run"
+                + " 'device join INVITE_FILE'.");
+      }
+      workspace = newWorkspace(organization);
+    }
+    return workspace;
+  }
+
+  private Workspace newWorkspace(Organization organization) {
+    Workspace made =
+        new Workspace(
+            engine, identity, organization, random, this::now, bundleLimit, cluster::forDates);
+    made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
+    return made;
+  }
+}
