@@ -16,7 +16,7 @@ an upload, while any of three can be the gateway and stream the download. That m
 | A slow node refuses the `Hello` | Simple | All or nothing, and the device loses its place | Was in; removed in ca0fcf9 |
 | **Admit while the node's own backlog is short, and tell those in line of a shorter one** | Each node takes what it has room for. The device knows what a move costs on its link. | One number on each forwarded request | Chosen |
 
-Those not built were weighed on paper. [protocol.md](../docs/internals/protocol.md#overload-and-limits-on-one-device) has the rules.
+Those not built were weighed on paper. [protocol.md](../docs/internals/flow-control.md#overload) has the rules.
 
 ## Runs
 

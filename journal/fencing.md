@@ -11,7 +11,7 @@ So either they never do once B is out, or someone else knows that they did.
 
 ## Options
 
-Only the last was built. [The protocol](../docs/internals/protocol.md#fencing) describes it.
+Only the last was built. [The protocol](../docs/internals/restarts.md#fencing) describes it.
 
 | Option | Verdict |
 | --- | --- |

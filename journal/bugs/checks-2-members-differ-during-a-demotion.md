@@ -32,6 +32,6 @@ takes to be right. In the usual revocation nothing is late, and there is none.
 - A Witness is its author's word. Until any member has been in port, a hostile one can make a thief's edit show, with a warning. It is the same record as an honest member's for saved work.
 - Two new tags, so nodes must be upgraded first.
 
-**Limits.** From reading; I have not shown these. Signatures are checked against the device's cluster, so one that has none pinned passes over every Dating. And a hostile host can make devices [disagree on whether a revocation is late](../../docs/guides/revocation.md#the-rules), and so on whether it holds anything.
+**Limits.** From reading; I have not shown these. Signatures are checked against the device's cluster, so one that has none pinned passes over every Dating. And a hostile host can make devices [disagree on whether a revocation is late](../../docs/internals/revocation-list.md#the-rules), and so on whether it holds anything.
 
 **Tests.** `OpenCasePropertyTest`, `LateWorkStoriesTest.aShipmateAtSeaHolds…` and `soDoesOneThatBringsIt…`, each of which I saw fail without the fix. `TestimonyTest` tries forged records, and cannot run on the old code.
