@@ -170,3 +170,17 @@ does not show that an old seed's bug is gone. The scripted stories do that.
   it was damaged (9141). It demanded edits of a device whose removal had just arrived (4041). It took
   an item's bytes, sent by the liar as an attachment, for the item (10370). It stopped syncing while
   a device still had a shipmate's bundle to relay (2625).
+
+## The sweeps at 8f5ffbe and b306eab3
+
+At 8f5ffbe, with `testing/simulation/run seeds FIRST COUNT 4`, spread over 80 machines of 4 AMD EPYC cores:
+
+| Seeds | Failed | Completed syncs | Acks | Also | Core-seconds a seed |
+| --- | --: | --: | --: | --- | --: |
+| 57,000,000 to 57,079,999 | 0 | 1.9 million | 5.3 million | 123,000 rebuilt replicas | 0.36 |
+| 157,000,000 to 157,019,999, with moves | 1 | 650,000 | 2.1 million | 81,000 finished moves | 1.0 |
+
+In the one that failed, a tablet did not find its moved cluster in time. That is fixed, and the seed passes; the sweep was not run again.
+At that commit the simulation could also lose a violation that it had found, so these counts are a lower bound.
+
+At b306eab3, on one machine, seeds 30,000 to 39,999 all passed. Of 2,000 with moves, from 100,030,000, one failed: [sweep-2](bugs/sweep-2-a-removed-tablet-offers-a-rotten-record.md), which is fixed.

@@ -89,3 +89,23 @@ stay, so draining it does the same repair, gives nothing up, and can be undone: 
 an hour needs no new identities. Only an operator can say "lost".
 
 Fifteen minutes, and the limit on how many nodes are drained at once, are judgements and were not measured.
+
+## On separate machines
+
+At a4e132c, a cluster of one-core machines in three zones went from 6 nodes to 12 to 9 under
+`blindrelay chaos load --seconds 330 --seed 21`, with `--replace-after 30`. A voter's machine was destroyed
+while partitions were moving to the new nodes. Within a minute it had been replaced, with no command.
+Removing it and two live nodes then took under 30 s, and left 22 partitions on each of the nine.
+`chaos check` found no violation in 19,807 changes and 11,012 syncs. The stores were small.
+
+## A node's CPU
+
+CPU time of a node's whole process, as the median of three runs of `cluster up --nodes 4` with no
+devices, from `/proc/PID/stat`. The machine was a 32-core AMD EPYC VM that other work kept busy.
+
+| | A voter | Another node |
+| --- | --: | --: |
+| Start, to 3 s after serving | 2.61 s | 2.46 s |
+| 30 s idle | 0.12 s | 0.10 s |
+| A process's first sitting, for one `cluster set` | 1.50 s | 0.26 s |
+| 10 s more of that sitting, which ends after 20 s with no decision | 0.30 s | 0.07 s |

@@ -93,3 +93,14 @@ Two took more than the 600 seeds that CI runs.
 | `mark-one-fsync-late` | 671 |
 | `removal-needs-its-heads` | 565 |
 | `demotion-holds-at-once` | 636 |
+
+## Which were run at which commit
+
+On the product of aedeb80d, with the checks of cf8d30df, `testing/simulation/plant` caught all 41 [planted faults](planted-faults.md): the 32 of the protocol by seed 562, and the
+9 [of moves](moves.md#planted-faults) by seed 100,000,525. With none planted, the first 600 seeds and the first 1,500 with moves passed.
+At bb83f370, with today's holds, the two faults of removals and demotions were run again, and took 1,821 seeds and 104. `RemovalTest` catches the first in every build.
+The first 600 do not notice an answer or a push that skips the wait for its fsync; `StalledDiskStoriesTest` does.
+At 5aeb160c, [some of the faults were run again](second-reading-of-changed-checks.md#from-9ef06453-to-5aeb160c). The seeds missed an unsigned nonce and two faults of brief reads, which `StaleAnswerStoriesTest` and `ManySpacesStoriesTest` catch.
+At 4dd9f4bf [the others were run](#at-4dd9f4bf), and seeds caught each within 700.
+The four [faults of erasure](erasure.md#what-the-simulation-found) are caught by seed 300,000,085.
+Of the three [faults of receipts](receipts-as-proof.md#what-the-simulation-found), the first seed catches two. The first 150 miss `proof-from-one-receipt`, which `ReceiptStoriesTest` catches.

@@ -68,3 +68,13 @@ A start took 1.6, 1.7 and 2.5 s of CPU, and 1.0 s three times with thresholds tw
 
 RocksDB, the TLS library and the curve's tables were loaded one after another, in about 0.25 s. They now load on three threads (5b9fe65). The gain was
 lost in the noise: 1.2, 1.7, 2.0 and 2.6 s before, and 1.6, 1.6, 1.6 and 2.1 s after.
+
+## The servers of 0.1
+
+These runs kept bodies in RocksDB's blob files. Times are in seconds, and [the benchmark's page](../docs/benchmarks/restart-and-rebuild.md) defines the columns.
+
+| Changes | Bundles | First answer | Resident then, MB | Voting | Changes missed | First sync | First read | Peak, MB | Bytes a change |
+| --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 3 million* | 287,293 | 2.1 | 225 | 6.5 | 102,985 | 0.4 | 1.0 | 420 | 132.7 |
+| 30 million* | 2,871,886 | 1.7 | 209 | 5.9 | 112,426 | 0.5 | 1.1 | 380 | 121.4 |
+| 10 million* | 10,000,000 | 2.2 | 214 | 8.1 | 26,439 | 1.3 | 9.2 | 424 | 541.0 |

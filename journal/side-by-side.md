@@ -114,7 +114,7 @@ divides the medians. None of the six had a violation.
 
 ### Goals
 
-A file named here is one run, whose figures are in [fleet.md](../docs/benchmarks/fleet.md#one-knob-at-a-time).
+A file named here is one run, whose figures are in [fleet.md](heavy-knobs.md#every-knob).
 
 | Test | Goal | Result |
 | --- | --- | --- |

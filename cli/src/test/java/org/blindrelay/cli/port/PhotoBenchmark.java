@@ -22,7 +22,10 @@ import org.blindrelay.format.Item;
 import org.blindrelay.server.Disk;
 import org.junit.jupiter.api.Test;
 
-/** Prints the times in docs/guides/attachments.md. It runs only by name, one method at a time. */
+/**
+ * Prints the times in docs/benchmarks/links-and-photos.md. It runs only by name, one method at a
+ * time.
+ */
 class PhotoBenchmark extends WithPort {
   private static final int PHOTOS = Integer.getInteger("photos", 250);
   private static final int PHOTO_BYTES = Integer.getInteger("photoBytes", 3_000_000);

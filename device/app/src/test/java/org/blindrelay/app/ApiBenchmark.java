@@ -19,7 +19,7 @@ import org.blindrelay.client.Unlock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Times each call of the API. It runs only when named: see docs/guides/local-api.md. */
+/** Prints the times in docs/benchmarks/queries-and-api.md. It runs only when named. */
 class ApiBenchmark {
   private static final int REPORTS = Integer.getInteger("reports", 100);
   private static final int CHANGES_EACH = 10;
