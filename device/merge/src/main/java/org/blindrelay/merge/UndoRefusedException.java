@@ -14,6 +14,8 @@ public final class UndoRefusedException extends BlindrelayException {
     IN_CONFLICT("what it wrote has a conflict; choose a version there"),
     /** The edit settled a conflict, or was made inside one. */
     MADE_IN_CONFLICT("it was made where there was a conflict; edit the document instead"),
+    /** The edit replaced work that has been held since, which no undo may bring back. */
+    HELD("it replaced work that has since been held; edit the document instead"),
     /** The edit left everything as it was. */
     NO_EFFECT("it changed nothing");
 

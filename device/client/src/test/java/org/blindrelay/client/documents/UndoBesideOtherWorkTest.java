@@ -1,6 +1,7 @@
 package org.blindrelay.client.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.google.gson.JsonPrimitive;
@@ -15,6 +16,7 @@ import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.SnapshotWorker;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.Test;
 
 /** Undos beside held work, across snapshots, and beside each other. */
@@ -188,7 +190,38 @@ class UndoBesideOtherWorkTest {
     ada.report().edit(edit -> edit.set("/mm", 11));
     office.admin.remove(office.space, "cy");
     meet();
+    assertRefusedAsHeld(ada.report()::undo);
+    assertBothShow("{'mm':11}");
+  }
+
+  @Test
+  void anUndoBringsBackNoPartOfASentenceWhoseRestIsHeldByThen() {
+    start("{'notes':'Bow plate sound'}");
+    cy.report().edit(edit -> edit.splice("/notes", 10, 0, "not "));
+    ada.pullFrom(cy);
+    ada.report().edit(edit -> edit.splice("/notes", 10, 9, "bent"));
+    office.admin.remove(office.space, "cy");
+    meet();
+    assertRefusedAsHeld(ada.report()::undo);
+    assertBothShow("{'notes':'Bow plate bent'}");
+  }
+
+  @Test
+  void workThatIsHeldByThenStopsNoUndoElsewhere() {
+    start("{'tank':{'mm':12,'pits':1}}");
+    cy.report().edit(edit -> edit.set("/tank/mm", 9));
+    ada.pullFrom(cy);
+    ada.report().edit(edit -> edit.set("/tank/pits", 2));
+    office.admin.remove(office.space, "cy");
+    meet();
     ada.report().undo();
-    assertBothShow("{'mm':12}");
+    assertBothShow("{'tank':{'mm':12,'pits':1}}");
+  }
+
+  private static void assertRefusedAsHeld(Runnable undo) {
+    assertThatThrownBy(undo::run)
+        .isInstanceOfSatisfying(
+            UndoRefusedException.class,
+            refusal -> assertThat(refusal.reason()).isEqualTo(UndoRefusedException.Reason.HELD));
   }
 }

@@ -16,6 +16,7 @@ import org.blindrelay.merge.Change;
 import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.HeldSince;
 import org.blindrelay.merge.crdt.Operation;
 import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.Slot;
@@ -57,6 +58,9 @@ final class UndoPlanner {
     for (int next = 0; next < edit.size(); ) {
       advance(pending.takeUpTo(edit.get(next).dependencies()));
       next = invertStretch(next);
+    }
+    if (copy.hasHeld() && HeldSince.isBeneath(edit, copy.history, source.past())) {
+      throw new UndoRefusedException(Reason.HELD);
     }
     if (inverses.stream().allMatch(DocumentInverse::isEmpty)) {
       throw new UndoRefusedException(Reason.NO_EFFECT);
