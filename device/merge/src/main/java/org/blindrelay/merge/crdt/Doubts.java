@@ -11,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.blindrelay.merge.crdt.SharedList.Item;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
@@ -54,16 +55,26 @@ public record Doubts(BitSet guessed, Map<Integer, SortedSet<Integer>> copies) {
     return doubts;
   }
 
-  /** The same, with the copies that someone has chosen to keep side by side. */
+  /**
+   * The same, with the copies that someone has chosen to keep side by side. That choice is an
+   * overwrite, which ends their conflict, but does not make them different rows.
+   */
   static Doubts withKeptCopies(List<Item> items, History history) {
     Doubts doubts = among(items, history);
+    List<Item> unkept = items.stream().map(Item::withoutOverwrites).collect(Collectors.toList());
+    if (!unkept.equals(items)) {
+      among(unkept, history)
+          .copies
+          .forEach((row, copies) -> copies.forEach(copy -> doubts.addPair(row, copy)));
+    }
     if (!history.isLinear()) {
       doubts.addCopies(
           items,
           Doubts::likenessOf,
           (one, other) ->
-              !history.saw(Ids.node(one.id), Ids.node(other.id))
-                  && !history.saw(Ids.node(other.id), Ids.node(one.id)));
+              idOf(one) != null
+                  || (!history.saw(Ids.node(one.id), Ids.node(other.id))
+                      && !history.saw(Ids.node(other.id), Ids.node(one.id))));
     }
     return doubts;
   }
@@ -94,11 +105,17 @@ public record Doubts(BitSet guessed, Map<Integer, SortedSet<Integer>> copies) {
 
   /** As {@link Row#likeness}, without printing the rest of a row that has an id. */
   private static String likenessOf(Item item) {
+    String id = idOf(item);
+    return id == null ? rowOf(item).likeness() : id;
+  }
+
+  /** The likeness of a row that has an id. */
+  private static @Nullable String idOf(Item item) {
     Slot id = item.slot.type() == ValueType.MAP ? item.slot.map().get("id") : null;
     JsonObject idAlone = new JsonObject();
     idAlone.add("id", id == null ? JsonNull.INSTANCE : id.toJson());
     Row named = Row.of(idAlone);
-    return (named.id == null ? rowOf(item) : named).likeness();
+    return named.id == null ? null : named.likeness();
   }
 
   private static Row rowOf(Item item) {

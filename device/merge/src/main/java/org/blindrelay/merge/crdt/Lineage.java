@@ -5,6 +5,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.merge.crdt.Operation.Kind;
 import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.SharedList.Item;
@@ -20,11 +22,29 @@ import org.jspecify.annotations.Nullable;
  * <p>Overwriting an item starts a new lineage, which is how both of two versions are kept.
  *
  * @param tag names the row's first item, alike on every device
+ * @param root the tag that it would have if no item of the row had been overwritten
  * @param isSure whether no row with another tag is likely to be the same
  */
-public record Lineage(long tag, boolean isSure) {
+public record Lineage(long tag, long root, boolean isSure) {
   private static final String PREFIX = "\0was ";
-  private static final Pattern NAME = Pattern.compile(PREFIX + "([A-Za-z0-9+/]{11})(\\??)");
+  private static final String TAG = "([A-Za-z0-9+/]{11})";
+  private static final Pattern NAME = Pattern.compile(PREFIX + TAG + TAG + "?(\\??)");
+  private static final int IS_SURE = 1;
+  private static final int HAS_ROOT = 2;
+
+  static Lineage read(Decoder from) {
+    long tag = from.fixed(Long.BYTES);
+    int flags = from.varint(IS_SURE | HAS_ROOT);
+    long root = (flags & HAS_ROOT) == 0 ? tag : from.fixed(Long.BYTES);
+    return new Lineage(tag, root, (flags & IS_SURE) != 0);
+  }
+
+  void write(Encoder to) {
+    to.fixed(tag, Long.BYTES).varint((isSure ? IS_SURE : 0) | (root == tag ? 0 : HAS_ROOT));
+    if (root != tag) {
+      to.fixed(root, Long.BYTES);
+    }
+  }
 
   /** Null if the edit in the making began it, since that has no hash yet. */
   public static @Nullable Lineage of(Item item, History history) {
@@ -40,9 +60,10 @@ public record Lineage(long tag, boolean isSure) {
       return marked;
     }
     int change = ByteBuffer.wrap(history.ids.id(Ids.node(item)).toBytes()).getInt();
-    return new Lineage(
-        (long) hintOf(item, origin, history) << Integer.SIZE | Integer.toUnsignedLong(change),
-        isSure(origin));
+    long tag =
+        (long) hintOf(item, origin, history) << Integer.SIZE | Integer.toUnsignedLong(change);
+    long root = origin.isOverwritten() ? of(item, origin.withoutOverwrites(), history).tag : tag;
+    return new Lineage(tag, root, isSure(origin));
   }
 
   /** That of a removed item, which the state has forgotten, from the operations in it. */
@@ -99,13 +120,16 @@ public record Lineage(long tag, boolean isSure) {
   }
 
   public Lineage doubted() {
-    return new Lineage(tag, false);
+    return new Lineage(tag, root, false);
+  }
+
+  Lineage withoutOverwrites() {
+    return new Lineage(root, root, isSure);
   }
 
   /** Marks an item that the edit has inserted. */
   public void mark(Editor editor, Path item) {
-    byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(tag).array();
-    String name = PREFIX + Base64.getEncoder().withoutPadding().encodeToString(bytes);
+    String name = PREFIX + print(tag) + (root == tag ? "" : print(root));
     editor.emit(Kind.REMOVE, item.key(isSure ? name : name + "?"), Value.NULL);
   }
 
@@ -121,10 +145,20 @@ public record Lineage(long tag, boolean isSure) {
       return null;
     }
     Matcher name = NAME.matcher(key);
-    return name.matches()
-        ? new Lineage(
-            ByteBuffer.wrap(Base64.getDecoder().decode(name.group(1))).getLong(),
-            name.group(2).isEmpty())
-        : null;
+    if (!name.matches()) {
+      return null;
+    }
+    long tag = parse(name.group(1));
+    long root = name.group(2) == null ? tag : parse(name.group(2));
+    return new Lineage(tag, root, name.group(3).isEmpty());
+  }
+
+  private static String print(long tag) {
+    byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(tag).array();
+    return Base64.getEncoder().withoutPadding().encodeToString(bytes);
+  }
+
+  private static long parse(String tag) {
+    return ByteBuffer.wrap(Base64.getDecoder().decode(tag)).getLong();
   }
 }

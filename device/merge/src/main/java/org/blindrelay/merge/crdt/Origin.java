@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param replaced the item that it removed, if it had no mark and only put one item for another, as
  *     choosing a removed row does
  * @param lineage null unless it was marked with one
+ * @param former what that change said, once the item is overwritten; null until then
  */
 public record Origin(
-    Source source, long replaced, @Nullable Lineage lineage, boolean isOverwritten) {
+    Source source, long replaced, @Nullable Lineage lineage, @Nullable Origin former) {
   /** By the mark: none, either {@link RetiredMark} for rows, or a {@link GuessMark}. */
   enum Source {
     NEW,
@@ -26,7 +27,6 @@ public record Origin(
   }
 
   public static final Origin NONE = new Origin(Source.NEW, Ids.START);
-  static final Origin OVERWRITTEN = new Origin(Source.NEW, Ids.START, null, true);
   private static final Origin RESTORED = new Origin(Source.RESTORED, Ids.START);
   private static final Origin CHOSEN = new Origin(Source.CHOSEN, Ids.START);
 
@@ -38,7 +38,23 @@ public record Origin(
   private static final int IS_OVERWRITTEN = 2 * HAS_LINEAGE;
 
   private Origin(Source source, long replaced) {
-    this(source, replaced, null, false);
+    this(source, replaced, null, null);
+  }
+
+  Origin overwritten() {
+    return isOverwritten() ? this : new Origin(Source.NEW, Ids.START, null, this);
+  }
+
+  boolean isOverwritten() {
+    return former != null;
+  }
+
+  /** As it would be if neither the item nor an earlier item of its row had been overwritten. */
+  Origin withoutOverwrites() {
+    if (former != null) {
+      return former.withoutOverwrites();
+    }
+    return lineage == null ? this : with(lineage.withoutOverwrites());
   }
 
   boolean isRestored() {
@@ -47,15 +63,15 @@ public record Origin(
 
   /** For an item that got a {@link GuessMark} as it was inserted. */
   Origin guessed() {
-    return source == Source.NEW ? new Origin(Source.SAVED, replaced, lineage, false) : this;
+    return source == Source.NEW ? new Origin(Source.SAVED, replaced, lineage, null) : this;
   }
 
   Origin with(Lineage marked) {
-    return new Origin(source, replaced, marked, false);
+    return new Origin(source, replaced, marked, null);
   }
 
   long footprint() {
-    return lineage == null ? 0 : 56;
+    return (lineage == null ? 0 : 64) + (former == null ? 0 : 32 + former.footprint());
   }
 
   /** Of the items that a change inserts. */
@@ -94,18 +110,25 @@ public record Origin(
   }
 
   static Origin read(Decoder from, StateReader in) {
-    int code = from.varint(IS_OVERWRITTEN);
-    if (code == 0 || code == IS_OVERWRITTEN) {
-      return code == 0 ? NONE : OVERWRITTEN;
+    int code = from.varint(2 * IS_OVERWRITTEN - 1);
+    Origin inserted = read(code % IS_OVERWRITTEN, from, in);
+    return code < IS_OVERWRITTEN ? inserted : inserted.overwritten();
+  }
+
+  private static Origin read(int code, Decoder from, StateReader in) {
+    if (code == 0) {
+      return NONE;
     }
     Origin origin =
         new Origin(SOURCES.get(code % REPLACES), (code & REPLACES) == 0 ? Ids.START : in.id(from));
-    return code < HAS_LINEAGE
-        ? origin
-        : origin.with(new Lineage(from.fixed(Long.BYTES), from.varint(1) == 1));
+    return code < HAS_LINEAGE ? origin : origin.with(Lineage.read(from));
   }
 
   void write(Encoder to, StateWriter out) {
+    (former == null ? this : former).write(to, out, isOverwritten());
+  }
+
+  private void write(Encoder to, StateWriter out, boolean isOverwritten) {
     to.varint(
         SOURCES.indexOf(source)
             + (replaced == Ids.START ? 0 : REPLACES)
@@ -115,7 +138,7 @@ public record Origin(
       out.id(to, replaced);
     }
     if (lineage != null) {
-      to.fixed(lineage.tag(), Long.BYTES).varint(lineage.isSure() ? 1 : 0);
+      lineage.write(to);
     }
   }
 }

@@ -44,6 +44,20 @@ public final class SharedList implements Container {
       this.shown = shown;
     }
 
+    /** For comparing rows: the item with its origin {@link Origin#withoutOverwrites}. */
+    Item withoutOverwrites() {
+      Origin first = origin.withoutOverwrites();
+      return first.equals(origin) ? this : copy(position, first);
+    }
+
+    private Item copy(long newPosition, Origin newOrigin) {
+      Item copy = new Item(id, newPosition, slot, false);
+      copy.editors = editors;
+      copy.guesses = guesses;
+      copy.origin = newOrigin;
+      return copy;
+    }
+
     public boolean isUnedited() {
       return editors.isEmpty();
     }
@@ -223,11 +237,7 @@ public final class SharedList implements Container {
     Item item = body.get().byId().get(operation.subject());
     if (item != null && !context.held && context.isAfter(Ids.node(item.position))) {
       remove(item, context);
-      Item moved = new Item(item.id, position, item.slot, false);
-      moved.editors = item.editors;
-      moved.guesses = item.guesses;
-      moved.origin = item.origin;
-      add(moved, context);
+      add(item.copy(position, item.origin), context);
     }
   }
 
@@ -260,7 +270,7 @@ public final class SharedList implements Container {
       Guesses guesses = item.guesses;
       Origin origin = item.origin;
       if (operation.kind() == Kind.SET && operation.path().length == steps) {
-        item.origin = Origin.OVERWRITTEN;
+        item.origin = origin.overwritten();
       }
       item.editors = old.with(context);
       item.guesses = guesses.with(operation, steps, old, context);
