@@ -117,8 +117,8 @@ So one clean run proved little. A few stories in 100,000 still fail, and those t
 | 98016489 | A sentence ran into its neighbour, whose earlier edit then passed for a repair of its conflict. | Fixed. A repair must have changed the sentences as they were then. |
 | 98070517 (rows-8) | After someone kept both copies of a row, two people each removed another copy, and the row was gone. | Fixed. Removing a copy chooses the other, even if both were kept. |
 | 39044635 (rows-9) | One declines a removed row, since going back has put a copy there. Its author meanwhile undoes the going back. | Fixed. Declining a row chooses an equal one that shows. |
-| 98064940 (note-17) | Two bring a sentence back into a note that was overwritten without it, and one corrects it. It shows twice. | Open. Nothing records that a sentence was there, so they are two new ones. |
-| 39032966, 39045565, 39049900, 39060823, 39073040 | An outcome lacks a space that every author's version had. Each author's words are offered. | Open, and not traced to its source. It is what remains of note-14. |
+| 98064940 (note-17) | Two bring a sentence back into a note that was overwritten without it, and one corrects it. It shows twice. | [Fixed](bugs/note-17-a-restored-sentence-shows-twice.md). Nothing recorded that a sentence had been there. |
+| 39032966, 39045565, 39049900, 39060823, 39073040 | An outcome lacks a space that every author's version had. Each author's words are offered. | [Fixed](bugs/note-14-a-conflict-offers-a-mix.md). It had two sources. |
 
 The judge's four were mended. It missed a word that an undo typed without its space (33020599), and the stop that an outcome adds to an unfinished sentence (93008431, 93062625).
 It also did not count going back as replacing (93082290).

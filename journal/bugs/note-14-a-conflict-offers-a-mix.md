@@ -1,6 +1,6 @@
 # note-14: a conflict offered a mix that nobody saw
 
-Status: fixed, but for [outcomes that lack a space](../sentence-conflicts.md#the-runs-after-note-14-and-note-16).
+Status: fixed.
 
 **Found** by AtSea's seed 5092531. Ada types in a note and goes back. Meanwhile Bo types in it, and then overwrites it. The conflict offered `w1 w2w8`.
 
@@ -19,7 +19,12 @@ those the mix stays on offer, because some work is nowhere else.
 
 **Not chosen.** Leaving out the splices that the remover had seen mends this seed, but two stranded typists still make a mix. Dropping the outcome loses the merged plain fields of a row.
 
-**What is left.** In seed 39049900 two people overwrite `w1 w2 `. One goes back while the other erases her own text, and the conflict offers `w1 w2` beside `w1 w2 `.
-Its source is not traced. `known-bugs/run note-14` shows it on real tablets.
+**Outcomes that lacked a space.** Six more stories offered `w1 w2` beside `w1 w2 `. The missing character was a space only because AtSea edits whole words,
+and going back keeps the spaces between them. A corrected digit could likewise be offered without its sentence.
 
-**Tests.** `OverwrittenTextTest.whatARemovalTookIsNotOfferedAsAMixThatNobodySaw` and the seeds in `AtSeaTest` failed before.
+| Seeds | Source | Fix |
+| --- | --- | --- |
+| 39032966, 39045565, 39049900 | One outcome was the text without the characters of stranded typists, even those that a later author had kept. | That outcome is deleted. The authors' own versions are offered anyway, and the first outcome has every character. |
+| 39060823, 39073040, 40003772 | In a removed row, a text was only what a second removal had left of it. The first fix looked only for sentence conflicts. | `UnmixedValue`: a text that would have a conflict of any kind reads as one author left it. That is replayed from the history, since the state has forgotten what was removed. |
+
+**Tests.** The three tests marked note-14 in `OverwrittenTextTest` and the seeds in `AtSeaTest` failed before.

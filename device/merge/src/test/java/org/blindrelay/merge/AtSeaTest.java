@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AtSeaTest {
   private static final int[] ONCE_FAILED = {
     5045512, 5045781, 5059068, 5092531, 6011342, 31077382, 33020599, 36005228, 36005632, 36036937,
-    36055573, 39044635
+    36055573, 39032966, 39044635, 39045565, 39049900, 39060823, 39073040, 40003772
   };
 
   @ParameterizedTest

@@ -34,6 +34,30 @@ class OverwrittenTextTest extends TwoTypists {
     assertThat(a.view()).contains("Gap 1/4").doesNotContain("Gap 1/8", "Gap 3/8");
   }
 
+  // note-14
+  @Test
+  void aRemovedRowIsNotOfferedWithWhatAnotherRemovalLeftOfItsText() {
+    start("{'l':[{'id':1,'t':'Plate 12 mm'}]}");
+    a.edit(edit -> edit.remove("/l/0/t"));
+    b.edit(edit -> edit.splice("/l/0/t", 7, 1, "5"));
+    b.edit(edit -> edit.remove("/l/0"));
+    merged();
+    assertThat(a.view()).contains("'Plate 15 mm'").doesNotContain("'5'");
+  }
+
+  // note-14
+  @Test
+  void aTextIsNotOfferedWithoutTheStrandedCharactersThatItsAuthorKept() {
+    start("{'t':'Plate 12 mm'}");
+    a.edit(edit -> edit.set("/t", "0 mm"));
+    change(a, "0 mm deep", Style.SPLICE);
+    change(b, "Plate 15 mm", Style.SPLICE);
+    merged();
+    String mixed = a.string("/t");
+    change(a, mixed.replace("deep", "wide"), Style.SPLICE);
+    assertThat(texts(only())).containsOnly(a.string("/t"), "0 mm deep", "Plate 15 mm");
+  }
+
   @Test
   void anErasureIsOfferedWhenOnlyAnEqualStringOutlivesTheRemoval() {
     start("{}");

@@ -33,7 +33,7 @@ abstract class TwoTypists extends TwoDevices {
     int erased = splice.erased();
     String typed = splice.typed();
     switch (style) {
-      case SAVE -> device.put("{'t':'" + wanted + "'}");
+      case SAVE -> device.put("{'t':'" + wanted.replace("\n", "\\n") + "'}");
       case SPLICE -> device.edit(edit -> edit.splice("/t", from, erased, typed));
       case KEYSTROKES -> {
         IntStream.range(0, erased)

@@ -1,9 +1,6 @@
 package org.blindrelay.merge.conflict;
 
-import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
-import com.google.gson.JsonObject;
-import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,8 +19,6 @@ import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.PathHistory;
 import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Slot;
-import org.blindrelay.merge.crdt.TextReview;
-import org.blindrelay.merge.crdt.ValueType;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
@@ -149,30 +144,10 @@ record Removed(
     }
     // Of too many authors, some have their work only in the mix.
     JsonElement value =
-        own.size() < Clash.MAX_SIDES ? unmixed(slot, editor, history) : slot.toJson();
+        own.size() < Clash.MAX_SIDES
+            ? UnmixedValue.of(slot, place, kept, editor, history)
+            : slot.toJson();
     return new Removed(slot, value, isChanged, editor, remover, position);
-  }
-
-  /**
-   * A choice writes its value anew, which would pass a mixed text off as sound. So such a text
-   * reads as one author left it. The {@link OwnVersions} have the others.
-   */
-  static JsonElement unmixed(Slot slot, int editor, History history) {
-    if (slot.type() == ValueType.MAP) {
-      JsonObject members = new JsonObject();
-      slot.map()
-          .entries()
-          .forEach(each -> members.add(each.getKey(), unmixed(each.getValue(), editor, history)));
-      return members;
-    } else if (slot.type() == ValueType.LIST) {
-      JsonArray items = new JsonArray();
-      slot.list().slots().forEach(item -> items.add(unmixed(item, editor, history)));
-      return items;
-    }
-    TextReview review = slot.review(history);
-    return review == null || review.conflicts().isEmpty()
-        ? slot.toJson()
-        : new JsonPrimitive(review.asLastLeft(Frontier.of(editor, history)));
   }
 
   /** The edit, if any, that came before a change and that the remover lacked. */

@@ -274,7 +274,8 @@ final class UnseenEdits {
     Slot merged = Removed.replay(place, fitting, history);
     boolean isMixed =
         merged.isVisible()
-            && !Json.equal(merged.toJson(), Removed.unmixed(merged, own.node(), history));
+            && !Json.equal(
+                merged.toJson(), UnmixedValue.of(merged, place, fitting, own.node(), history));
     List<Step> version =
         (isMixed
                 ? Stream.of(alone, opened(alone, own), fitting)

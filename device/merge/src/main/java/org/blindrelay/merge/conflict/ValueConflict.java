@@ -129,9 +129,6 @@ final class ValueConflict {
   }
 
   private void addRemoved(Removed removed, Map<Integer, JsonElement> own) {
-    if (origins != null && origins.showsStranded()) {
-      values.add(outcomes.value(new JsonPrimitive(origins.withoutStranded()), origins.overwrite));
-    }
     if (own.values().stream().noneMatch(version -> isFragmentOf(version, removed.value()))) {
       values.add(outcomes.value(removed.value(), removed.editor()));
     }

@@ -20,6 +20,7 @@ import org.blindrelay.merge.crdt.Operation.Kind;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
 import org.blindrelay.merge.graph.IntList;
+import org.blindrelay.merge.text.Sentences;
 
 /**
  * Turns edits whose arguments have been checked into operations. Each is applied to the real state
@@ -215,8 +216,21 @@ public final class Editor {
    * Marks a character, which may be hidden, as chosen: it types a space after it and erases that.
    */
   void touch(Location text, long element) {
-    Place place = text.slot().text().sequence().placeAfter(element);
-    long typed = emit(Kind.TYPE, text.path, place, Ids.START, Value.string(" "));
+    typeAndErase(text, text.slot().text().sequence().placeAfter(element), " ");
+  }
+
+  /**
+   * Call after a splice that brought old text back. If that ends a sentence, this leaves an erased
+   * stop before it, since an overwrite may have removed the one that tells a merge that it is old.
+   */
+  public void markRestored(Location text, int at, String restored) {
+    if (!Sentences.ends(restored.codePoints().toArray()).isEmpty()) {
+      typeAndErase(text, text.slot().text().sequence().placeAt(at), ".");
+    }
+  }
+
+  private void typeAndErase(Location text, Place place, String character) {
+    long typed = emit(Kind.TYPE, text.path, place, Ids.START, Value.string(character));
     emit(Kind.ERASE_ONE, text.path, Place.after(typed), typed, Value.NULL);
   }
 

@@ -29,9 +29,6 @@ public final class TextOrigins {
   /** Those of them whose typing still shows. */
   private final Set<Integer> shownStranded = new HashSet<>();
 
-  /** That write. */
-  public int overwrite = -1;
-
   private final Transcript transcript;
   private final History history;
 
@@ -76,11 +73,6 @@ public final class TextOrigins {
     return !shownStranded.isEmpty();
   }
 
-  /** The text without what was stranded in it. */
-  public String withoutStranded() {
-    return text(run -> !shownStranded.contains(run.inserter()));
-  }
-
   private void findStranded(int write) {
     Set<Integer> overwritten = new TreeSet<>();
     for (int i = 0; i < transcript.overwritten.size(); i++) {
@@ -118,7 +110,6 @@ public final class TextOrigins {
       }
     }
     stranded.addAll(shownStranded);
-    overwrite = write;
   }
 
   /** The first splice of a string erases what was stranded behind it, which settles nothing. */

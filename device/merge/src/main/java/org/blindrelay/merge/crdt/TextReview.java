@@ -36,9 +36,6 @@ public final class TextReview {
   private final Transcript transcript;
   private final History history;
 
-  /** The last splices. */
-  private final Frontier present;
-
   private final Supplier<List<Clash>> findClashes;
 
   /** Null while all that is known is that there is one, which is all that a snapshot asks. */
@@ -60,7 +57,7 @@ public final class TextReview {
     Settlements settlements = new Settlements(transcript, history);
     open.removeIf(dispute -> settlements.isChosen(dispute) || settlements.isErased(dispute));
     past = PastDisputes.of(open, transcript, history);
-    present = finder.present();
+    Frontier present = finder.present();
     List<Clash> earlier = Clash.group(open, transcript, present);
     Supplier<List<Clash>> withPresent =
         () -> {
@@ -122,13 +119,6 @@ public final class TextReview {
       }
     }
     return conflicts;
-  }
-
-  /** The text as the latest of its last splices left it, of those in a version if it has any. */
-  public String asLastLeft(Frontier preferred) {
-    Frontier known = present.only(preferred);
-    int splice = (known.size() > 0 ? known : present).latest();
-    return transcript.text(transcript.runs, Frontier.of(splice, history));
   }
 
   /** Where its conflicts, listed yet or not, lie among the code points that show. */

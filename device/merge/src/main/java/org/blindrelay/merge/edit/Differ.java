@@ -221,6 +221,9 @@ public final class Differ {
       int erased = splice.to() - splice.from();
       if (listener == null) {
         editor.splice(text, splice.from(), erased, splice.text());
+        if (lineages != null) {
+          editor.markRestored(text, splice.from(), splice.text());
+        }
       } else {
         listener.splice(pointer, splice.from(), erased, splice.text());
       }

@@ -70,7 +70,8 @@ public final class DisputeFinder {
           isLong ? unshared.within(passage) : transcript.runs(passage.from(), passage.to(), merge);
       List<Frontier> sides = sides(last(runs, merge), branches);
       if (sides.size() > 1
-          && new SentenceRule(transcript, runs, isLong, merge, remembering(sides)).isBroken()) {
+          && new SentenceRule(transcript, runs, isLong, merge, remembering(sides), history)
+              .isBroken()) {
         Range said = transcript.trim(passage, merge, run -> sides.stream().anyMatch(run::showsIn));
         found.add(new Dispute(said.from(), said.to(), sides));
       }

@@ -196,11 +196,16 @@ public final class Passages {
    * sentence back by rewording its neighbour, as a comparison of whole texts can.
    */
   private boolean mayRestoreSentence(Range range) {
-    return transcript.stops.any(range, merge, stop -> isErasedInAll(stop.run()))
+    return transcript.stops.any(
+            range, merge, stop -> isErasedInAll(stop.run()) || marksRestoring(stop.run()))
         && transcript.stops.any(
             range,
             merge,
             stop -> transcript.endsSentence(stop, merge) && !branchesAgree(stop, true));
+  }
+
+  private boolean marksRestoring(Run stop) {
+    return stop.isErasedByItsTypist() && merge.test(stop.inserter());
   }
 
   private boolean isErasedInAll(Run run) {

@@ -9,11 +9,12 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.blindrelay.merge.graph.Frontier;
+import org.blindrelay.merge.graph.History;
 
 /**
  * Judges a passage in which concurrent edits meet. It is in conflict unless the merge reads as
  * every author who changed or chose it left it, and as at least one saw it. The exception is that
- * different whole sentences merge quietly.
+ * whole sentences merge quietly, if they are new and were always different.
  */
 public final class SentenceRule {
   /** Of more authors than this, each is taken to have changed the passage. */
@@ -22,6 +23,8 @@ public final class SentenceRule {
   private final Transcript transcript;
   private final List<Run> runs;
   private final boolean isLong;
+  private final History history;
+  private final Frontier merge;
   private final List<Frontier> sides;
   private final String merged;
 
@@ -30,7 +33,14 @@ public final class SentenceRule {
    * one, only the unshared. Its versions read alike only if they have the very same characters.
    */
   SentenceRule(
-      Transcript transcript, List<Run> runs, boolean isLong, Frontier merge, List<Frontier> sides) {
+      Transcript transcript,
+      List<Run> runs,
+      boolean isLong,
+      Frontier merge,
+      List<Frontier> sides,
+      History history) {
+    this.history = history;
+    this.merge = merge;
     this.isLong = isLong;
     this.transcript = transcript;
     this.runs = runs;
@@ -47,7 +57,8 @@ public final class SentenceRule {
     for (int a = 0; sides.size() > 2 && sides.size() <= MAX_COMPARED && a < sides.size(); a++) {
       for (Frontier other : sides.subList(0, a)) {
         List<Frontier> pair = List.of(sides.get(a), other);
-        if (new SentenceRule(transcript, runs, isLong, Frontier.union(pair), pair).isBroken()) {
+        if (new SentenceRule(transcript, runs, isLong, Frontier.union(pair), pair, history)
+            .isBroken()) {
           return true;
         }
       }
@@ -94,7 +105,8 @@ public final class SentenceRule {
       return false; // Each side may be bringing that sentence back, in other words.
     }
     return combinesWholeSentences(text(common), sides.stream().map(this::text), merged)
-        && keepsChosenSentences();
+        && keepsChosenSentences()
+        && !new EarlierWordings(transcript, merge, sides, history).mayRepeatASentence(runs);
   }
 
   private boolean hasStop(Run run) {
@@ -125,10 +137,11 @@ public final class SentenceRule {
     return expected.equals(count(merged));
   }
 
+  /** An overwrite forgets those, so {@code Editor.markRestored} types and erases one anew. */
   private boolean isErasedStop(Run run, IntPredicate common) {
     return !run.isShown()
         && hasStop(run)
-        && common.test(run.inserter())
+        && (common.test(run.inserter()) || run.isErasedByItsTypist())
         && !sides.stream().allMatch(run::showsIn);
   }
 

@@ -73,9 +73,7 @@ final class TextInverse implements Inverse {
         ids.addAll(idsBefore.slice(gap.oldStart(), gap.oldStart() + gap.oldLength()));
         content.append(present.readTo(start)).append(back);
         present.skipTo(start + gap.newLength());
-        target
-            .steps()
-            .add(listener -> listener.splice(target.pointer(), at, gap.newLength(), back));
+        target.steps().splice(target.pointer(), at, gap.newLength(), back);
       }
       edges.add(from + passage.to - passage.from + ids.size() - present.index());
     }

@@ -75,6 +75,15 @@ final class UndoSteps {
     add(listener -> writeRow(list, index, row, listener));
   }
 
+  void splice(String pointer, int at, int delete, String restored) {
+    add(listener -> listener.splice(pointer, at, delete, restored));
+    addSmall(
+        edit -> {
+          Editor editor = Editor.of(edit);
+          editor.markRestored(editor.root().require(pointer), at, restored);
+        });
+  }
+
   void list(Listener listener) {
     steps.forEach(step -> step.accept(listener));
   }
