@@ -48,3 +48,16 @@ The host kept the last run of 8a7d448b waiting five times as long as any other. 
 
 Nearly the same code cost `busy-small.json` 141 and 657 ms in the first set, and 129 and 570 in this one. So this VM was about a tenth quicker for that workload.
 Multiplying the two sets' ratios gives 0.56 of a32073fe's server CPU and 0.67 of its devices', where dividing across the VMs gives 0.51 and 0.58. The products are the safer figures.
+
+## 479b241e against a32073fe
+
+| `port-dense.json` | 479b241e | a32073fe | Ratio |
+| --- | --- | --- | --: |
+| Up to date: p50, ms | 76, 75, 71 | 120, 99, 121 | 0.62 |
+| p99 | 406, 372, 301 | 573, 478, 943 | 0.65 |
+| Second sync, p99 | 215, 205, 130 | 281, 247, 517 | 0.73 |
+| Live acks, p99 | 112, 117, 77 | 134, 139, 107 | 0.83 |
+| Server CPU a device, ms | 31.8, 30.6, 30.0 | 38.1, 35.5, 39.2 | 0.80 |
+| Device process CPU a device, ms | 124, 124, 113 | 144, 139, 154 | 0.86 |
+
+The bytes sent for each change were 0.99 of a32073fe's.
