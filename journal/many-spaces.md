@@ -21,6 +21,9 @@ The last is a pure abbreviation. The signed digest covers whole ids and cursors,
 listing said, and the argument for P4 is the old one. It has one fallback for every failure, which is the old read. That
 includes nodes of 0.3.0: their gateways route by the ask's first space and pass unknown fields on, and their replicas refuse an ask without places.
 
+The digest was first cut to 16 bytes. It has no nonce, and a member chooses the ids that a cursor hashes, so about 2^64 tries beforehand would give two logs of one length with one digest. After a rollback, one could have passed for the other.
+It is now a whole hash. By arithmetic that adds 2 KB to the idle syncs below, for 64 partitions at two replicas each. A nonce would cost no bytes, but would need an argument about how quickly an attacker can hash.
+
 The cost is still linear, at a fifteenth of the slope. News costs a second round trip under the lease, so devices with under 64 spaces do not use it.
 
 | Idle sync, four nodes | Before | After |

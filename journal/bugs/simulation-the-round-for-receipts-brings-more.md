@@ -9,5 +9,6 @@ bundle arrived meanwhile. Node 3 signed for no listing, and a sync added one rou
 
 A sync now adds a round once for each replica of a space that it has read in this way, so it still ends. Only a sync that lacks receipts after its first extra round pays for another. The same replica can
 still bring unsigned work twice, if more than a page arrives between two rounds. The device then asks at its next sync.
+That cannot starve an ack. These are a reader's receipts, for work that is saved already. An ack rests on the receipts of the uploader's own `Put`, and `Pass` considers going back only once its outbox has nothing left to ack.
 
 The seed failed before this change and is its only test.

@@ -79,7 +79,7 @@ class AppStatusTest {
     try (Browser browser = new Browser(dir);
         App app = new App(tablet, dir.resolve("app"), App.Options.defaults())) {
       browser.driver.get(app.folder().openingPage().toUri().toString());
-      browser.awaitText(".sync", "Up to date");
+      browser.awaitText(".sync", "Up to date · as of ");
       List.of(0, 1).forEach(port.cluster::stop);
       tablet.space("stuck").document("survey").put("{}");
 

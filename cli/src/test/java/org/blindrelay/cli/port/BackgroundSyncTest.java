@@ -71,6 +71,20 @@ class BackgroundSyncTest extends WithPort {
   }
 
   @Test
+  void theSummaryNamesTheLastLeasedReadThoughAnEditWasSavedSince() throws Exception {
+    try (Device tablet = port.writer("dated")) {
+      Watched watched = new Watched(tablet, BackgroundOptions.defaults());
+      watched.untilSaved(0);
+      tablet.space("dated").document("log").put("{}");
+
+      SyncState state =
+          watched.until(one -> one.phase() == Phase.UP_TO_DATE && one.changesSent() == 1);
+      assertThat(state.upToDateAsOf()).isNotNull();
+      assertThat(state.summary()).isEqualTo("Up to date as of " + state.upToDateAsOf() + ".");
+    }
+  }
+
+  @Test
   void freeingASpaceEndsUpToDateAtOnceAndFollowingBringsItBackUnasked() throws Exception {
     Device tablet = port.writer("freed");
     tablet.space("freed").document("log").put("{}");

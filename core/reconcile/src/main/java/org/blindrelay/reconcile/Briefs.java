@@ -20,7 +20,6 @@ public final class Briefs {
   public static final int MAX_SPACES = 8192;
 
   private static final int SLOTS = Quorums.NEWCOMER + 1;
-  private static final int DIGEST_BYTES = 16;
 
   private Briefs() {}
 
@@ -57,7 +56,7 @@ public final class Briefs {
     }
 
     public ByteString bytes() {
-      return ByteString.copyFrom(spaces.hash().toBytes(), 0, DIGEST_BYTES);
+      return Wire.bytes(spaces.hash());
     }
   }
 }

@@ -37,7 +37,10 @@ public record SyncState(
     /** The application has switched it off. */
     OFFLINE,
     SYNCING,
-    /** The latest sync completed, everything is saved, and others' changes are being pushed. */
+    /**
+     * Everything is saved, and the device had all acked work at {@link SyncState#upToDateAsOf}.
+     * Later work is pushed, which promises nothing, so show that time with it.
+     */
     UP_TO_DATE,
     /** The same, but the link is too slow to prove it. See {@link SyncState#currentAsOf}. */
     SLOW_LINK,
@@ -53,7 +56,7 @@ public record SyncState(
         switch (phase) {
           case OFFLINE -> "Offline.";
           case SYNCING -> "Syncing.";
-          case UP_TO_DATE -> "Up to date" + except + ".";
+          case UP_TO_DATE -> "Up to date as of " + upToDateAsOf + except + ".";
           case SLOW_LINK -> "Saved, and current as of " + currentAsOf + except + ".";
           case WAITING -> "Could not sync, and will try again.";
           case CLOSED -> "Not syncing.";

@@ -16,6 +16,7 @@ import org.blindrelay.reconcile.Briefs;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Read;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +44,23 @@ class ManySpacesStoriesTest {
 
     assertThat(askedInFull()).hasSize(1);
     assertThat(idle.bytesSent() + idle.bytesReceived()).isLessThan(1500 + 12 * SPACES);
+  }
+
+  /** Half a hash would let a member prepare two logs with one digest, in 2^64 tries. */
+  @Test
+  void unchangedSpacesAreVouchedForWithAWholeHash() {
+    List<Listing> listings = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          listings.addAll(frame.getAnswer().getListingsList());
+          return false;
+        };
+    sync();
+
+    assertThat(listings)
+        .filteredOn(listing -> listing.getStatus() == Listing.Status.BRIEF)
+        .isNotEmpty()
+        .allMatch(listing -> listing.getRoot().size() == Hash.BYTES);
   }
 
   @Test

@@ -96,6 +96,8 @@ function photosToSend({ to_send: left, total, bytes_to_send: bytes }) {
   return bytes > 0 && 'previews to send';
 }
 
+const DAY_AND_MINUTE = { month: 'short', day: 'numeric', hour: 'numeric', minute: '2-digit' };
+
 function summarize(status, unsent, mayLack) {
   if (!status) {
     return {
@@ -136,6 +138,8 @@ function summarize(status, unsent, mayLack) {
     const doing = onlyPhotos || (due > 0 && `${count(due, 'photo')} to fetch`);
     return { tone: 'busy', title: doing ? `Syncing · ${doing}` : 'Syncing…', detail };
   }
-  if (facts.some(Boolean)) return { tone: 'idle', title: titled('Up to date'), detail };
-  return { tone: 'good', title: 'Up to date', detail };
+  // Only the last leased read proves it. Pushes since then may have been lost.
+  const proved = new Date(status.sync.up_to_date_as_of).toLocaleString([], DAY_AND_MINUTE);
+  const title = `${titled('Up to date')} · as of ${proved}`;
+  return { tone: facts.some(Boolean) ? 'idle' : 'good', title, detail };
 }
