@@ -250,6 +250,19 @@ class SentenceConflictTest extends TwoTypists {
     assertThat(b.conflicts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void anEditThatLeftAConflictOpenDoesNotSettleItWhenANeighbourArrives(int depth) {
+    diverge("Gap 3/4.", "Gap 1/4.", "Gap 3/8.", Style.SPLICE);
+    IntStream.range(0, depth).forEach(i -> a.edit(deeper -> {}));
+    b.edit(deeper -> {});
+    change(a, "Bow ok. Gap 1/4.", Style.SAVE);
+    change(b, "Keel ok. Gap 1/8.", Style.SPLICE);
+    boolean wasOffered = a.view().contains("Gap 3/8.");
+    merged();
+    assertThat(a.view().contains("Gap 3/8.")).isEqualTo(wasOffered);
+  }
+
   @Test
   void anErasureByOneWhoLackedTheConflictDoesNotMakeTypingSettleIt() {
     shareText("Gap 3/4");

@@ -67,14 +67,18 @@ final class Repairs {
             .sorted(history::compare)
             .limit(MAX_REPAIRS)
             .map(splice -> afterMerge(Frontier.of(splice, history)))
-            .anyMatch(version -> readsAsASide(version) && changedItsSentences(version.changes));
+            .anyMatch(version -> readsAsASide(version) && wasARepairThen(version.changes));
   }
 
-  /** They may have run into their neighbours since, whose edits were no repairs at the time. */
-  private boolean changedItsSentences(Frontier version) {
+  /**
+   * The sentences may have gained or lost characters at their edges since, which settles nothing.
+   */
+  private boolean wasARepairThen(Frontier version) {
     Range extent = dispute.extent(transcript, version);
     List<Run> then = transcript.runs(extent.from(), extent.to(), version);
-    return !transcript.text(then, version).equals(transcript.text(then, merge.changes));
+    String text = transcript.text(then, version);
+    return !text.equals(transcript.text(then, merge.changes))
+        && sides.stream().anyMatch(side -> text.equals(transcript.text(then, side.changes)));
   }
 
   private boolean readsAsASide(Version version) {
