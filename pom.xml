@@ -44,6 +44,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- The quick tier. -Dtier=slow runs the other tests, and -Dtier=all runs both. -->
+    <test.tags>!slow</test.tags>
     <cli.forks>1</cli.forks>
     <!-- Modules that run on a tablet set this to false. They are the published library. -->
     <android.skip>true</android.skip>
@@ -180,6 +182,7 @@
         <version>3.5.6</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <groups>${test.tags}</groups>
           <systemPropertyVariables>
             <blindrelay.root>${maven.multiModuleProjectDirectory}</blindrelay.root>
           </systemPropertyVariables>
@@ -201,6 +204,42 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>slow-tier</id>
+      <activation>
+        <property>
+          <name>tier</name>
+          <value>slow</value>
+        </property>
+      </activation>
+      <properties>
+        <test.tags>slow</test.tags>
+      </properties>
+    </profile>
+    <profile>
+      <id>both-tiers</id>
+      <activation>
+        <property>
+          <name>tier</name>
+          <value>all</value>
+        </property>
+      </activation>
+      <properties>
+        <test.tags>any() | none()</test.tags>
+      </properties>
+    </profile>
+    <!-- A test that -Dtest names runs whatever its tier. -->
+    <profile>
+      <id>named-tests</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <test.tags>any() | none()</test.tags>
+      </properties>
+    </profile>
     <!-- The formatter, Error Prone, NullAway and the Android API check. -->
     <profile>
       <id>checks</id>

@@ -6,85 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
-import org.blindrelay.membership.ClusterConfig;
-import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.server.ClusterLayout.Host;
 import org.blindrelay.server.ClusterStatus.Member;
-import org.blindrelay.server.LocalCluster.State;
 import org.blindrelay.wire.control.Order;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Real nodes that have lost their stores or gone back to backups, and the operator's folders. */
-class RestoredClusterTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(2 * Heard.PATIENCE_SECONDS);
-  private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
-
-  @TempDir Path dir;
-  @TempDir Path elsewhere;
-  private final int basePort = LocalCluster.freeBasePort(6);
-  private LocalCluster cluster;
-
-  @BeforeEach
-  void start() {
-    LocalCluster.Options options = LocalCluster.Options.defaults().withOwned(true);
-    cluster = LocalCluster.create(dir, 3, basePort, LocalClusterTest.ORGANIZATION, options);
-    cluster.up();
-  }
-
-  @AfterEach
-  void down() {
-    cluster.down();
-  }
-
-  private NodeDirectory node(int number) {
-    return ClusterLayout.node(dir, number);
-  }
-
-  private Backups backups(int node) {
-    return new Backups(elsewhere.resolve("backups-" + node));
-  }
-
-  private void restore(int node) {
-    Disk.deleteTree(node(node).path());
-    backups(node).restore(node(node), null);
-  }
-
-  /** The old machine's memory may prove that a backup lacks nothing, and its replicas resume. */
-  private void restoreOnNewMachine(int number) throws IOException {
-    loseMark(number);
-    restore(number);
-  }
-
-  private void loseMark(int number) throws IOException {
-    Files.deleteIfExists(MarkFile.path(node(number), node(number).signer().publicKey()));
-  }
-
-  /** A copy of the cluster's folder as it is now, without the nodes' folders. */
-  private Path copyOfFolder(String name) {
-    Path copy = elsewhere.resolve(name);
-    Disk.write(copy.resolve("operator.key"), Disk.read(dir.resolve("operator.key")));
-    CharterFile.publish(copy, CharterFile.read(dir));
-    return copy;
-  }
-
-  private static ClusterStatus await(Path folder, Predicate<ClusterStatus> wanted) {
-    try (Operator operator = new Operator(folder)) {
-      Polling.until(PATIENCE, () -> wanted.test(operator.status()));
-      ClusterStatus status = operator.status();
-      assertThat(status).matches(wanted);
-      return status;
-    }
-  }
-
+/** Real nodes that have lost their stores or gone back to backups. */
+class RestoredClusterTest extends WithRestorableCluster {
   @Test
   void noMapOfTheLostClusterDisturbsTheRestoredOneAndALaterNodeStillJoinsIt() {
     FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
@@ -112,101 +43,6 @@ class RestoredClusterTest {
       operator.order(Order.newBuilder().setReplaceAfterSeconds(700));
       assertThat(operator.status().replaceAfterSeconds()).isEqualTo(700);
     }
-  }
-
-  @Test
-  void anyFolderFindsTheNodesAfterARotationAndOnceTheirEarlierKeysAreEndorsed() {
-    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
-    Path laptop = copyOfFolder("laptop");
-    try (Operator operator = new Operator(dir)) {
-      Order.Builder order = Order.newBuilder();
-      for (int node : FOUNDERS) {
-        order.addPut(operator.endorse(node, Administration.withNewKeys(operator, node), 2));
-      }
-      operator.order(order);
-    }
-    await(laptop, status -> status.mapVersion() == 2 && status.node(0).answers());
-
-    cluster.down();
-    FOUNDERS.forEach(this::restore);
-    Disk.deleteTree(dir.resolve("operator.key"));
-    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.UNSIGNED);
-    FOUNDERS.forEach(cluster::start);
-    ClusterStatus strange = await(laptop, status -> status.node(2).state() == State.OTHER_KEYS);
-    assertThat(strange.troubles()).allMatch(each -> each.remedy().contains("--operator-key"));
-
-    new Confirmation(node(0)).give(laptop.resolve("operator.key"));
-    await(laptop, status -> status.serving() == 3);
-  }
-
-  private void rotate(List<Integer> nodes) {
-    try (Operator operator = new Operator(dir)) {
-      Order.Builder order = Order.newBuilder();
-      for (int node : nodes) {
-        order.addPut(operator.endorse(node, Administration.withNewKeys(operator, node), 2));
-      }
-      operator.order(order);
-    }
-  }
-
-  @Test
-  void aLaterNodeJoinsThoughItKnowsTheOthersOnlyByKeysThatTheyNoLongerHave() {
-    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
-    rotate(FOUNDERS);
-    await(dir, status -> status.serving() == 3 && status.canChangeMap());
-    try (Operator operator = new Operator(dir)) {
-      Administration admin = new Administration(operator, line -> {}, PATIENCE);
-      String address = "127.0.0.1:" + (basePort + 3);
-      admin.add(List.of(new Host(address, address, "")), List.of());
-      cluster.refresh();
-      cluster.start(3);
-      admin.awaitJoined(List.of(3));
-    }
-    backups(3).create(node(3), 1, 0);
-    cluster.down();
-    List.of(0, 1, 2, 3).forEach(this::restore);
-
-    new Confirmation(node(0)).give(null);
-    List.of(0, 1, 2, 3).forEach(cluster::start);
-
-    Polling.until(
-        PATIENCE.multipliedBy(2), () -> CharterFile.read(node(3).path()).map().generation() > 0);
-    await(dir, status -> status.serving() == 4 && status.movesLeft() == 0);
-  }
-
-  @Test
-  void aBackupFromBeforeItsRotationBeginsNoGenerationInAClusterThatLivesOn() {
-    backups(0).create(node(0), 1, 0);
-    rotate(List.of(0));
-    await(dir, status -> status.serving() == 3 && status.mapVersion() == 2);
-    cluster.stop(0);
-    restore(0);
-    CharterFile.write(node(0).path(), CharterFile.read(dir));
-    Disk.write(node(0).started(), "0");
-
-    assertThatThrownBy(() -> new Confirmation(node(0)).give(dir.resolve("operator.key")))
-        .hasMessageContainingAll("lives on", "cluster replace");
-
-    assertThat(CharterFile.read(node(0).path()).map().generation()).isZero();
-  }
-
-  @Test
-  void aBackupFromBeforeItsRotationIsTakenIfTheOtherReplicasWaitForIt() {
-    backups(0).create(node(0), 1, 0);
-    rotate(List.of(0));
-    await(dir, status -> status.serving() == 3 && status.mapVersion() == 2);
-    cluster.stop(0);
-    cluster.wipe(1);
-    cluster.start(1);
-    await(dir, status -> status.node(1).answers() && !hasTrouble(status, "backup confirm"));
-    restore(0);
-    CharterFile.write(node(0).path(), CharterFile.read(dir));
-    Disk.write(node(0).started(), "0");
-    new RestoreMark(node(1)).settledIn();
-
-    new Confirmation(node(0)).give(dir.resolve("operator.key"));
-
-    assertThat(CharterFile.read(node(0).path()).map().generation()).isPositive();
   }
 
   @Test
@@ -268,56 +104,6 @@ class RestoredClusterTest {
 
     assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
     cluster.up();
-  }
-
-  private void switchOffForADay(List<Integer> nodes) throws IOException {
-    cluster.down();
-    for (int number : nodes) {
-      Disk.write(node(number).lastRun(), Instant.now().minus(RestoreState.IDLE_AFTER).toString());
-      loseMark(number);
-    }
-  }
-
-  @Test
-  void aFolderWithAnotherHistorySaysSoAndSparesNoNode() {
-    await(dir, now -> now.serving() == 3);
-    Path laptop = copyOfFolder("laptop");
-    ClusterConfig founded = CharterFile.read(dir);
-    rotate(List.of(0));
-    await(dir, now -> now.serving() == 3 && now.mapVersion() == 2);
-    ClusterMap lost = founded.map().edit().build().edit().build().edit().build();
-    CharterFile.publish(laptop, new ClusterConfig(lost, founded.voters(), 1, 0, List.of()));
-
-    ClusterStatus status = await(laptop, now -> hasTrouble(now, "start every node"));
-    assertThat(status.nodes()).noneMatch(Member::mayStop);
-
-    new Confirmation(node(1)).give(laptop.resolve("operator.key"));
-    await(laptop, now -> now.serving() == 3 && now.troubles().isEmpty());
-  }
-
-  private static boolean hasTrouble(ClusterStatus status, String remedy) {
-    return status.troubles().stream().anyMatch(each -> each.remedy().contains(remedy));
-  }
-
-  @Test
-  void aFolderThatKnowsASignedRestoreFollowsALaterUnsignedOne() {
-    Path laptop = copyOfFolder("laptop");
-    Generation lost = new Generation(CharterFile.read(dir), 0, Instant.now().minusSeconds(600));
-    lost.endorse(Operator.readKey(laptop.resolve("operator.key")));
-    CharterFile.publish(laptop, lost.build());
-    ClusterConfig second = new Generation(CharterFile.read(dir), 0, Instant.now()).build();
-    cluster.down();
-    FOUNDERS.forEach(node -> CharterFile.writeConfirmed(node(node).path(), second));
-    FOUNDERS.forEach(cluster::start);
-
-    await(laptop, status -> status.mapVersion() >= second.version());
-
-    ClusterMap.Node fresh = second.map().nodes().get(1);
-    ClusterMap.Node moved = new ClusterMap.Node("host:1", "", fresh.key(), fresh.tlsPin());
-    ClusterMap.Node early = moved.endorsed(Operator.readKey(laptop.resolve("operator.key")), 1, 2);
-    ClusterMap replayed = second.map().edit().putNode(1, early).build();
-    assertThatThrownBy(() -> Endorsements.check(laptop, second.map(), replayed))
-        .hasMessageContaining("not endorsed");
   }
 
   @Test

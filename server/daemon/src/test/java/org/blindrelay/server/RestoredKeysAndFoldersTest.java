@@ -1,0 +1,142 @@
+package org.blindrelay.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.Generation;
+import org.blindrelay.server.ClusterLayout.Host;
+import org.blindrelay.server.ClusterStatus.Member;
+import org.blindrelay.server.LocalCluster.State;
+import org.blindrelay.wire.control.Order;
+import org.junit.jupiter.api.Test;
+
+/** Restores that undo a rotation of keys, or that the operator's folder does not know of. */
+class RestoredKeysAndFoldersTest extends WithRestorableCluster {
+  @Test
+  void anyFolderFindsTheNodesAfterARotationAndOnceTheirEarlierKeysAreEndorsed() {
+    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
+    Path laptop = copyOfFolder("laptop");
+    try (Operator operator = new Operator(dir)) {
+      Order.Builder order = Order.newBuilder();
+      for (int node : FOUNDERS) {
+        order.addPut(operator.endorse(node, Administration.withNewKeys(operator, node), 2));
+      }
+      operator.order(order);
+    }
+    await(laptop, status -> status.mapVersion() == 2 && status.node(0).answers());
+
+    cluster.down();
+    FOUNDERS.forEach(this::restore);
+    Disk.deleteTree(dir.resolve("operator.key"));
+    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.UNSIGNED);
+    FOUNDERS.forEach(cluster::start);
+    ClusterStatus strange = await(laptop, status -> status.node(2).state() == State.OTHER_KEYS);
+    assertThat(strange.troubles()).allMatch(each -> each.remedy().contains("--operator-key"));
+
+    new Confirmation(node(0)).give(laptop.resolve("operator.key"));
+    await(laptop, status -> status.serving() == 3);
+  }
+
+  @Test
+  void aLaterNodeJoinsThoughItKnowsTheOthersOnlyByKeysThatTheyNoLongerHave() {
+    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
+    rotate(FOUNDERS);
+    await(dir, status -> status.serving() == 3 && status.canChangeMap());
+    try (Operator operator = new Operator(dir)) {
+      Administration admin = new Administration(operator, line -> {}, PATIENCE);
+      String address = "127.0.0.1:" + (basePort + 3);
+      admin.add(List.of(new Host(address, address, "")), List.of());
+      cluster.refresh();
+      cluster.start(3);
+      admin.awaitJoined(List.of(3));
+    }
+    backups(3).create(node(3), 1, 0);
+    cluster.down();
+    List.of(0, 1, 2, 3).forEach(this::restore);
+
+    new Confirmation(node(0)).give(null);
+    List.of(0, 1, 2, 3).forEach(cluster::start);
+
+    Polling.until(
+        PATIENCE.multipliedBy(2), () -> CharterFile.read(node(3).path()).map().generation() > 0);
+    await(dir, status -> status.serving() == 4 && status.movesLeft() == 0);
+  }
+
+  @Test
+  void aBackupFromBeforeItsRotationBeginsNoGenerationInAClusterThatLivesOn() {
+    backups(0).create(node(0), 1, 0);
+    rotate(List.of(0));
+    await(dir, status -> status.serving() == 3 && status.mapVersion() == 2);
+    cluster.stop(0);
+    restore(0);
+    CharterFile.write(node(0).path(), CharterFile.read(dir));
+    Disk.write(node(0).started(), "0");
+
+    assertThatThrownBy(() -> new Confirmation(node(0)).give(dir.resolve("operator.key")))
+        .hasMessageContainingAll("lives on", "cluster replace");
+
+    assertThat(CharterFile.read(node(0).path()).map().generation()).isZero();
+  }
+
+  @Test
+  void aBackupFromBeforeItsRotationIsTakenIfTheOtherReplicasWaitForIt() {
+    backups(0).create(node(0), 1, 0);
+    rotate(List.of(0));
+    await(dir, status -> status.serving() == 3 && status.mapVersion() == 2);
+    cluster.stop(0);
+    cluster.wipe(1);
+    cluster.start(1);
+    await(dir, status -> status.node(1).answers() && !hasTrouble(status, "backup confirm"));
+    restore(0);
+    CharterFile.write(node(0).path(), CharterFile.read(dir));
+    Disk.write(node(0).started(), "0");
+    new RestoreMark(node(1)).settledIn();
+
+    new Confirmation(node(0)).give(dir.resolve("operator.key"));
+
+    assertThat(CharterFile.read(node(0).path()).map().generation()).isPositive();
+  }
+
+  @Test
+  void aFolderWithAnotherHistorySaysSoAndSparesNoNode() {
+    await(dir, now -> now.serving() == 3);
+    Path laptop = copyOfFolder("laptop");
+    ClusterConfig founded = CharterFile.read(dir);
+    rotate(List.of(0));
+    await(dir, now -> now.serving() == 3 && now.mapVersion() == 2);
+    ClusterMap lost = founded.map().edit().build().edit().build().edit().build();
+    CharterFile.publish(laptop, new ClusterConfig(lost, founded.voters(), 1, 0, List.of()));
+
+    ClusterStatus status = await(laptop, now -> hasTrouble(now, "start every node"));
+    assertThat(status.nodes()).noneMatch(Member::mayStop);
+
+    new Confirmation(node(1)).give(laptop.resolve("operator.key"));
+    await(laptop, now -> now.serving() == 3 && now.troubles().isEmpty());
+  }
+
+  @Test
+  void aFolderThatKnowsASignedRestoreFollowsALaterUnsignedOne() {
+    Path laptop = copyOfFolder("laptop");
+    Generation lost = new Generation(CharterFile.read(dir), 0, Instant.now().minusSeconds(600));
+    lost.endorse(Operator.readKey(laptop.resolve("operator.key")));
+    CharterFile.publish(laptop, lost.build());
+    ClusterConfig second = new Generation(CharterFile.read(dir), 0, Instant.now()).build();
+    cluster.down();
+    FOUNDERS.forEach(node -> CharterFile.writeConfirmed(node(node).path(), second));
+    FOUNDERS.forEach(cluster::start);
+
+    await(laptop, status -> status.mapVersion() >= second.version());
+
+    ClusterMap.Node fresh = second.map().nodes().get(1);
+    ClusterMap.Node moved = new ClusterMap.Node("host:1", "", fresh.key(), fresh.tlsPin());
+    ClusterMap.Node early = moved.endorsed(Operator.readKey(laptop.resolve("operator.key")), 1, 2);
+    ClusterMap replayed = second.map().edit().putNode(1, early).build();
+    assertThatThrownBy(() -> Endorsements.check(laptop, second.map(), replayed))
+        .hasMessageContaining("not endorsed");
+  }
+}
