@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One organization's bad month, told through the command line on real server processes. */
+@Tag("slow")
 class AccessCommandsTest {
   private static final String AS = "as() { blindrelay --home \"$@\"; }\n";
 

@@ -9,10 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.blindrelay.app.Browser;
 import org.blindrelay.app.Caller;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
+@Tag("slow")
 class AppDemoTest {
   private static final String NOTES = "Bow plating sound. Pitting starts aft of frame 12.";
 

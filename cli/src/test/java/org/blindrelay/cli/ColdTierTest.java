@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the guide to the cold tier against two real SeaweedFS servers, and goes on from there. */
+@Tag("slow")
 class ColdTierTest {
   private static final int PHOTO_BYTES = 20_000_000;
   private static final Duration PATIENCE = Duration.ofMinutes(2);

@@ -11,10 +11,12 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Enrolment, rosters and the recovery key, through the command line. */
+@Tag("slow")
 class EnrolmentCommandsTest {
   private static final String AS = "as() { blindrelay --home \"$@\"; }\n";
   private static final Pattern FINGERPRINT = Pattern.compile("([0-9a-f]{5}-){4}[0-9a-f]{5}");

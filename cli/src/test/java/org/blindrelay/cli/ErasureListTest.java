@@ -3,10 +3,12 @@ package org.blindrelay.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A list in another form than an erasure expects must not be read as naming other documents. */
+@Tag("slow")
 class ErasureListTest {
   private static final String CONFIRM = " --from - --recovery key.json --yes --offline";
 

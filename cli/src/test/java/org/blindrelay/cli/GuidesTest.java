@@ -14,10 +14,12 @@ import java.util.regex.Pattern;
 import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands of the tutorial, and of guides for head office and the host, on a cluster. */
+@Tag("slow")
 class GuidesTest {
   @TempDir Path dir;
   private Shell shell;

@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The operator's commands on real processes, with Ratis, in long stories that share a cluster. */
+@Tag("slow")
 class MembershipTest {
   @TempDir Path dir;
 

@@ -20,10 +20,12 @@ import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.discovery.Shipmates;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs in a network namespace with only loopback, so that no multicast reaches a real network. */
+@Tag("slow")
 class NearbyTest {
   private static final String ISOLATED = "unshare --net --map-root-user ";
 

@@ -3,10 +3,12 @@ package org.blindrelay.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One device's way from a file to queries, an undo and a file again. */
+@Tag("slow")
 class QueryCommandsTest {
   @Test
   void aFileIsImportedQueriedEditedAndExported(@TempDir Path dir) {

@@ -1,9 +1,11 @@
 package org.blindrelay.cli;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class RemoteNodesTest {
   @Test
   void nodesThatWereMovedToTheirHostsAreNotSaidToBeStopped(@TempDir Path dir) {

@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.SupersededException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** How a node starts, or refuses to, on a host that is not as it should be. */
+@Tag("slow")
 class ServerStartTest {
   private static final String SERVER = "blindrelay server --dir c/node-0";
 

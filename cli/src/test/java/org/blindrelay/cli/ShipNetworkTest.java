@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
  * The command and real nodes, with a ship's network between. The nodes listen on loopback under the
  * name shore.test. Each JVM looks names up in a file, so no question leaves this machine.
  */
+@Tag("slow")
 class ShipNetworkTest {
   private static final String HOSTS = "BLINDRELAY_JAVA_OPTS+=' -Djdk.net.hosts.file=%s'\n";
   private static final String NO_PROXIES = "unset https_proxy HTTPS_PROXY no_proxy NO_PROXY\n";

@@ -15,10 +15,12 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.blindrelay.cli.port.Port;
 import org.blindrelay.client.Device;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An app that is shrunk and obfuscated with no rules but those in the library's jars. */
+@Tag("slow")
 class ShrunkLibraryTest {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 

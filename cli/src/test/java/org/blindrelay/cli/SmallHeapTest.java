@@ -30,10 +30,12 @@ import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The real command with a tablet's heap, in spaces that a desktop with a large one has filled. */
+@Tag("slow")
 class SmallHeapTest extends WithPort {
   private static final String TABLET =
       """

@@ -22,11 +22,13 @@ import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.NodeDirectory;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each release wrote must open whole. The archives come from resources/stored/make. */
+@Tag("slow")
 class StoredFormatsTest {
   private static final Pattern STORED_PORT = Pattern.compile(":1740(\\d)\"");
 

@@ -13,9 +13,11 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Real servers, through connections that break sooner than one bundle is across. */
+@Tag("slow")
 class BreakingLinkTest extends WithPort {
   private static final SyncOptions BRIEF =
       SyncOptions.defaults().withTimeout(Duration.ofSeconds(40));

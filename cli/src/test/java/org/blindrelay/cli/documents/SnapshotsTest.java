@@ -46,9 +46,11 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.transport.TlsDialer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Long documents through real servers. No test here asks for a snapshot to be made. */
+@Tag("slow")
 class SnapshotsTest extends WithPort {
   private static final String NAME = "log";
   private static final int LONG = 10_500;

@@ -19,11 +19,13 @@ import org.blindrelay.fleet.bench.Trace;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real editing traces, one change for each transaction, through real servers. */
+@Tag("slow")
 class TracesTest extends WithPort {
 
   @ParameterizedTest

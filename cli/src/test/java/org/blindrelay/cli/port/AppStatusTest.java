@@ -24,11 +24,13 @@ import org.blindrelay.fleet.workload.Workload;
 import org.blindrelay.format.ClusterMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 
 /** What the app tells an inspector of states that only a real cluster can bring about. */
+@Tag("slow")
 class AppStatusTest {
   private static Port port;
 

@@ -28,10 +28,12 @@ import org.blindrelay.format.Part;
 import org.blindrelay.format.Topic;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.Store;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Erasures on real servers, whose files are searched afterwards. */
+@Tag("slow")
 class ErasureTest extends WithPort {
   private static final String SPACE = "ship";
   private static final String LOG = "log";

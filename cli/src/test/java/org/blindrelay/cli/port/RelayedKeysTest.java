@@ -26,12 +26,14 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Access records with sheets of keys, which reach the cluster only through a shipmate. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Tag("slow")
 class RelayedKeysTest {
   private Port port;
 

@@ -17,12 +17,14 @@ import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.Disk;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.Operator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old backups cannot pass for a cluster that has gone on elsewhere. */
+@Tag("slow")
 class RestoredNodesTest {
   private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
 

@@ -21,10 +21,12 @@ import org.blindrelay.server.Disk;
 import org.blindrelay.server.NodeDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** How the revocation list comes back to a cluster that has lost every node's folder. */
+@Tag("slow")
 class RestoredRevocationsTest {
   private static final List<Integer> NODES = List.of(0, 1, 2);
   private static final SyncOptions BRIEFLY = Port.SYNC.withTimeout(Duration.ofSeconds(8));

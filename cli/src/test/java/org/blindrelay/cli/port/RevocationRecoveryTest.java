@@ -20,10 +20,12 @@ import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Revocations through the loss of servers' disks and of administrators, each on a new cluster. */
+@Tag("slow")
 class RevocationRecoveryTest {
   private static final List<Integer> NODES = List.of(0, 1, 2);
 

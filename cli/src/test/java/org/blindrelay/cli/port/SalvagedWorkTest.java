@@ -30,10 +30,12 @@ import org.blindrelay.store.Keys;
 import org.blindrelay.store.MirroredEngine;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Something rots on a tablet that has unsent work. After a salvage, all the rest is saved. */
+@Tag("slow")
 class SalvagedWorkTest extends WithPort {
   private static final byte[] PHOTO = new byte[300_000];
   private static int spaces;

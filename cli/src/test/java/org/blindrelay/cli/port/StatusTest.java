@@ -25,9 +25,11 @@ import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.Item;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A document's status, its feed and its indexes, through real servers. */
+@Tag("slow")
 class StatusTest extends WithPort {
 
   /** The status, on which the document and a query must agree. */

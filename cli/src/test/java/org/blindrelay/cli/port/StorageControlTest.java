@@ -33,11 +33,13 @@ import org.blindrelay.format.Item;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("slow")
 class StorageControlTest extends WithPort {
   private static final byte[] PHOTO = new byte[200_000];
   private static final byte[] FILM = new byte[3_000_000];

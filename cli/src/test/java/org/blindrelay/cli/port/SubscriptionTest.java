@@ -16,8 +16,10 @@ import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class SubscriptionTest extends WithPort {
   /** Under the half minute after which a subscribed device syncs anyway. */
   private static final int PATIENCE_SECONDS = 25;

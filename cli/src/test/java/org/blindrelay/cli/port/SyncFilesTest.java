@@ -53,9 +53,11 @@ import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Get;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class SyncFilesTest extends WithPort {
   private static final byte[] FILM = new byte[1_500_000];
 

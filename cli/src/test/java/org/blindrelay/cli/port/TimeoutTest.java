@@ -20,11 +20,13 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Item;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** A call to sync ends, whatever else the device is doing and whatever its listeners throw. */
 @Timeout(value = 3, unit = MINUTES)
+@Tag("slow")
 class TimeoutTest extends WithPort {
   @Test
   void aTimeoutHoldsWhileABackgroundSyncIsStillTrying() throws Exception {

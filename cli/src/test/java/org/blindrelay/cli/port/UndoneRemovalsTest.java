@@ -13,10 +13,12 @@ import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Space;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A ship's administrator removes a stolen tablet at sea, and loses her role before she returns. */
+@Tag("slow")
 class UndoneRemovalsTest extends WithPort {
   private Space office;
   private Device stolen;

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import javax.imageio.ImageIO;
 import org.blindrelay.access.Role;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,7 @@ import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 
 /** Seeing and settling what shipmates did without seeing each other. */
+@Tag("slow")
 class ConflictsPageTest extends OpenSurvey {
   @Test
   void aReportDeletedWhileItWasEditedSaysSoUntilSomeoneDecides() {

@@ -7,12 +7,14 @@ import java.util.List;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncState;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 
 /** Small things in the page that once answered wrongly, or left the user stuck. */
+@Tag("slow")
 class DeadEndsTest extends OpenSurvey {
   @Test
   void aSearchFindsWhatShowsAndNoIds() {

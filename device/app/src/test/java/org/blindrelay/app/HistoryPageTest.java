@@ -5,10 +5,12 @@ import static org.blindrelay.app.Browser.eventually;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParser;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 
 /** Looking back, and going back. */
+@Tag("slow")
 class HistoryPageTest extends OpenSurvey {
   @Test
   void historyNamesAuthorsAndBringsBackAVersion() {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
 import org.blindrelay.client.Conflict;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Undos and choices that the page must send again, not knowing whether they were made. */
+@Tag("slow")
 class LostAnswersTest extends OpenSurvey {
   @Test
   void anUndoWhoseAnswerWasLostCanBeRedone() {

@@ -8,10 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Space;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.Keys;
 
+@Tag("slow")
 class ManagePageTest extends OpenSurvey {
   private static final Path THICKNESS =
       Path.of(System.getProperty("blindrelay.root"), "example/forms/thickness.json").normalize();

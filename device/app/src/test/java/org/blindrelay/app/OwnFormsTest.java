@@ -15,11 +15,13 @@ import javax.imageio.ImageIO;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Space;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
 
+@Tag("slow")
 class OwnFormsTest extends OpenSurvey {
   private static final String FITS =
       "return [...document.querySelectorAll('.form :is(input, textarea, .segments span)')]"

@@ -11,10 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.imageio.ImageIO;
 import org.blindrelay.client.AttachmentPolicy;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 
+@Tag("slow")
 class PhotosPageTest extends OpenSurvey {
   @Test
   void aPhotoIsStoredWithAPreviewAndSaysThatItIsNotSaved(@TempDir Path card) throws IOException {

@@ -17,9 +17,11 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What reaches the paper. The PDFs are left under target/screenshots, to be looked at. */
+@Tag("slow")
 class PrintTest extends OpenSurvey {
   private static final String TITLE =
       "Annual survey" + " of hull and machinery".repeat(6) + ", end";

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A page that is reloaded while the browser still has a draft of its edits. */
+@Tag("slow")
 class ReloadTest extends OpenSurvey {
   /** The device makes each edit, but the page hears of it only after {@code answer()}. */
   private static final String DELAY_ANSWERS =

@@ -5,8 +5,10 @@ import static org.blindrelay.app.Browser.eventually;
 
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Space;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class SearchAllTest extends OpenSurvey {
   @Test
   void aSearchFindsAnotherShipsReportOfTheSameNameAndEditsGoThere() {

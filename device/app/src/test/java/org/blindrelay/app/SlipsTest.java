@@ -7,6 +7,7 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonParser;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 
 /** Each key and tap acts on what the user saw, whatever has moved or arrived meanwhile. */
+@Tag("slow")
 class SlipsTest extends OpenSurvey {
   @Test
   void keysThatWaitForAnUndoGoWhereTheyWereTyped() {

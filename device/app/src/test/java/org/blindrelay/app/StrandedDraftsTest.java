@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.WindowType;
 
 /** Unsent edits when the app comes back on another port, or the browser's storage fails. */
+@Tag("slow")
 class StrandedDraftsTest extends OpenSurvey {
   private static final String TYPED = "Bow sound. Stern dry. Keel bent.";
 

@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WindowType;
 
 /** The survey is open in two tabs of one tablet. Each test starts in the second. */
+@Tag("slow")
 class TwoTabsTest extends OpenSurvey {
   private String first;
 

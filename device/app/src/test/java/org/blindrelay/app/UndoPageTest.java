@@ -8,6 +8,7 @@ import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +17,7 @@ import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
 
 /** Undoing and going back beside a shipmate's work. */
+@Tag("slow")
 class UndoPageTest extends OpenSurvey {
   private Document theirs() {
     return ship.theirs(SURVEY);

@@ -15,12 +15,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import org.blindrelay.access.Role;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.WindowType;
 
 /** What the page holds while the device has not stored it, and what it says meanwhile. */
+@Tag("slow")
 class UnsentWorkTest extends OpenSurvey {
   @Test
   void typingWhileTheProcessIsPausedIsNotCalledStoredAndOutlivesThePage() {

@@ -18,12 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.imageio.ImageIO;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 
 /** The app as an inspector uses it, in a real browser. */
+@Tag("slow")
 class WebAppTest extends OpenSurvey {
   /** Real indexing is too quick to catch, so the page's query is held up and its status made up. */
   @Test

@@ -28,12 +28,14 @@ import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteEngine;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What someone finds who gets at a device's folder. */
+@Tag("slow")
 class DeviceFolderTest {
   private static final Unlock OLD = Unlock.key(new byte[32]);
   private static final Unlock NEW = Unlock.key("n".repeat(32).getBytes(ISO_8859_1));

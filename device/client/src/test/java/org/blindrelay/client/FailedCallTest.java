@@ -26,6 +26,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.StoreException;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Each call of a device meets one failure, at each of its reads, writes and fsyncs in turn. What
  * returned stays, and what threw leaves nothing: at once, after more work, and after a restart.
  */
+@Tag("slow")
 class FailedCallTest {
   private static final long SEED = 1;
   private static final Unlock KEY = Unlock.key(new byte[32]);

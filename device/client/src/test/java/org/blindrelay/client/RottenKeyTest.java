@@ -26,12 +26,14 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.blindrelay.store.sqlite.SqliteSchema;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * One bit flips where nothing is authenticated. The device still reads rightly, or says why not.
  */
+@Tag("slow")
 class RottenKeyTest {
   private static final Unlock KEY = Unlock.key(new byte[32]);
   private static final DeviceOptions OPTIONS = DeviceOptions.defaults().withoutFsync();

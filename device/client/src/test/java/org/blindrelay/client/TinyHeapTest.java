@@ -13,10 +13,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.TooLargeException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A process with a quarter of a tablet's heap meets its limits with a quarter of the data. */
+@Tag("slow")
 class TinyHeapTest {
   private static final Unlock KEY = Unlock.key(new byte[32]);
   private static final DeviceOptions OPTIONS = DeviceOptions.defaults().withoutFsync();

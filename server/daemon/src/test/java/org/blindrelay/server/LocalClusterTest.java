@@ -26,10 +26,12 @@ import org.blindrelay.store.rocksdb.RocksEngine;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real server processes, with no devices. */
+@Tag("slow")
 class LocalClusterTest {
   private static final Duration PATIENCE = Duration.ofSeconds(Heard.PATIENCE_SECONDS);
   static final String ORGANIZATION =

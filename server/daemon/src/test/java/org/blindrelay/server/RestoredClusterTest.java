@@ -12,9 +12,11 @@ import org.blindrelay.membership.Trouble;
 import org.blindrelay.server.ClusterLayout.Host;
 import org.blindrelay.server.ClusterStatus.Member;
 import org.blindrelay.wire.control.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Real nodes that have lost their stores or gone back to backups. */
+@Tag("slow")
 class RestoredClusterTest extends WithRestorableCluster {
   @Test
   void noMapOfTheLostClusterDisturbsTheRestoredOneAndALaterNodeStillJoinsIt() {

@@ -13,9 +13,11 @@ import org.blindrelay.server.ClusterLayout.Host;
 import org.blindrelay.server.ClusterStatus.Member;
 import org.blindrelay.server.LocalCluster.State;
 import org.blindrelay.wire.control.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Restores that undo a rotation of keys, or that the operator's folder does not know of. */
+@Tag("slow")
 class RestoredKeysAndFoldersTest extends WithRestorableCluster {
   @Test
   void anyFolderFindsTheNodesAfterARotationAndOnceTheirEarlierKeysAreEndorsed() {

@@ -8,10 +8,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.chaos.check.Promise;
 import org.blindrelay.chaos.check.Verdict;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class ChaosTest {
   @Test
   void aRefusedLayoutLeavesItsDirectoryEmpty(@TempDir Path dir) {

@@ -31,11 +31,13 @@ import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whatever one server's disk does wrong, everyone ends up as if it had done nothing wrong. */
+@Tag("slow")
 class DamageSweepTest {
   /** Keys for so many go in sheets, and not in the record. */
   private static final int TABLETS = 68;

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.blindrelay.simulation.machine.Scheduler;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Fuzzes the frame handlers of nodes and devices together. Nothing may throw or spin. */
+@Tag("slow")
 class GarbledFramesTest {
   static LongStream seeds() {
     return LongStream.range(0, 12L * Integer.getInteger("fuzz.scale", 1));

@@ -13,11 +13,13 @@ import java.util.stream.IntStream;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.machine.Scheduler;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Subscribers edit, and sync after each edit, while one server fails. Times are simulated. */
+@Tag("slow")
 class LiveEditStoriesTest {
   private static final long FAULT = 15 * SECOND;
   private static final long LONGEST_SYNC = 3 * SECOND;

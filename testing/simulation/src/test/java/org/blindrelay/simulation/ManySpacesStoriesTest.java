@@ -18,9 +18,11 @@ import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Read;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Anna is in 70 spaces, and her syncs cost what is new in them. Ben writes in the first. */
+@Tag("slow")
 class ManySpacesStoriesTest {
   private static final int SPACES = 70;
 

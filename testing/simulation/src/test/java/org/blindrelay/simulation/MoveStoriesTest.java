@@ -46,9 +46,11 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Inspect;
 import org.blindrelay.wire.Read;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One partition on nodes 0, 1 and 2, moved step by step. Anna is at sea throughout. */
+@Tag("slow")
 class MoveStoriesTest {
   private Quay quay;
   private World world;

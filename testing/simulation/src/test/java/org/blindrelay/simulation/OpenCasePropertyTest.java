@@ -18,6 +18,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * sync. Any two with the same items hold the same, none holds what it knew to be saved in time, and
  * after a sync each holds just the late edits.
  */
+@Tag("slow")
 class OpenCasePropertyTest {
   private static final int SEEDS = Integer.getInteger("seeds", 9);
   private static final int STEPS = 14;

@@ -12,6 +12,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore loses saved work, which goes up again after a decision about its author. */
+@Tag("slow")
 class RestoredWorkStoriesTest {
   private final Quay quay = new Quay(Scenario.Host.FORGETFUL, 5, 10 * MILLI);
   private final Tablet admin = quay.admin;

@@ -34,12 +34,14 @@ import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.FileOutput;
 import org.blindrelay.sync.FileReceipts;
 import org.blindrelay.wire.Frame;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * After every step of a random voyage, compares all that says "saved" or "up to date" with the
  * servers' disks: a document's status, the device's, its files, freeing and erasing.
  */
+@Tag("slow")
 class SavedPropertyTest {
   /** More with {@code -Dseeds}. */
   private static final int SEEDS = Integer.getInteger("seeds", 16);

@@ -24,11 +24,13 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Read;
 import org.blindrelay.wire.Share;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives answers and queues to their limits, and weighs every frame and queue as it is sent. */
+@Tag("slow")
 class SizeLimitsTest {
   private static final int KIB = 1024;
   private static final int MIB = 1024 * KIB;

@@ -23,6 +23,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
  * so many removals are undone. Every item reaches every device, as through a host that ignores
  * removals. The checks ask only which record follows which, and who can open which key.
  */
+@Tag("slow")
 class RemovedDevicesPropertyTest {
   private static final int SEEDS = Integer.getInteger("seeds", 25);
   private static final int STEPS = 50;

@@ -12,12 +12,14 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * An administrator grants and revokes, and a stolen administrator's tablet adds devices of its own,
  * while writers hear of all that late and in part. In the end the thieves get every byte.
  */
+@Tag("slow")
 class RevokedKeysPropertyTest {
   private static final int SEEDS = Integer.getInteger("seeds", 20);
   private static final int STEPS = 40;

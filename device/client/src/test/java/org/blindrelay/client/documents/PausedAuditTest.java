@@ -13,9 +13,11 @@ import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.ForwardingEngine;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A document of so many bundles that auditing or publishing its snapshot takes several steps. */
+@Tag("slow")
 class PausedAuditTest {
   private static final int BUNDLES = PublishedSnapshots.MIN_CHANGES;
 

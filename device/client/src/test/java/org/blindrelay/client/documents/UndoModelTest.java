@@ -27,6 +27,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * has, so the model is the words that each change added and took away. {@code -Dundo.seeds=N} runs
  * more seeds.
  */
+@Tag("slow")
 class UndoModelTest {
   private static final Pattern WORD = Pattern.compile("W[0-9]+");
   private static final int STEPS = 24;

@@ -21,11 +21,13 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.SpaceStore;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Queries, counts and the feed against brute force. {@code -Dquery.seeds=N} runs more seeds. */
+@Tag("slow")
 class QueryModelTest {
   private static final List<String> NAMES = names(90);
 

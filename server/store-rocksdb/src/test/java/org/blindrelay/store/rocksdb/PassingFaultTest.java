@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.StoreException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Each read, write and fsync of a store's life fails in turn, and the disk is sound again at once.
  * The caller carries on regardless. Whatever a sync covered must be there afterwards.
  */
+@Tag("slow")
 class PassingFaultTest {
   @TempDir Path dir;
   private final Set<Integer> synced = new TreeSet<>();

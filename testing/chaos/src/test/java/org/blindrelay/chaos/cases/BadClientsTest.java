@@ -31,6 +31,7 @@ import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Refusal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whatever a client sends, the servers give nothing away, log no bug, and serve honest work. */
 @ExtendWith(SharedHarbour.class)
+@Tag("slow")
 class BadClientsTest {
   private static final long LAST_REQUEST = 123_456_789;
 

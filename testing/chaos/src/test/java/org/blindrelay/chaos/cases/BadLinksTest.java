@@ -19,6 +19,7 @@ import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Replies that are cut, lost or replaced, and a link that keeps dropping. */
 @ExtendWith(SharedHarbour.class)
+@Tag("slow")
 class BadLinksTest {
   private static final SyncOptions BRIEFLY =
       SyncOptions.defaults().withTimeout(Duration.ofMillis(1500));

@@ -7,10 +7,12 @@ import java.nio.file.Path;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Snapshot upkeep gives way to calls, but they must not put it off for ever. */
+@Tag("slow")
 class BusyWriterTest {
   private static final int EDITS_FOR_A_SNAPSHOT = 10_000;
 

@@ -20,11 +20,13 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.rocksdb.RocksEngine;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Bundles and chunks that rot, are altered or vanish on the servers' disks. */
 @ExtendWith(SharedHarbour.class)
+@Tag("slow")
 class DamageTest {
   private static final byte[] PHOTO = Vessel.noise(200_000);
 

@@ -23,6 +23,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.sqlite.SqliteEngine;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Small file systems that really fill. The scenes run in a child process with mounts of its own, so
  * they need no root and leave nothing mounted.
  */
+@Tag("slow")
 class FullDiskTest {
   private static final List<String> OWN_MOUNTS = List.of("unshare", "--map-root-user", "--mount");
   private static final String CLEAR_ERROR = "(?is).*\\b(full|room|space left)\\b.*";

@@ -27,10 +27,12 @@ import org.blindrelay.reconcile.Hellos;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(SharedHarbour.class)
+@Tag("slow")
 class QuotaTest {
   @Test
   void onlyStoredBytesCountAndWorkOverTheQuotaWaitsUntilItIsRaised(Vessel vessel)

@@ -9,10 +9,12 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.server.Administration;
 import org.blindrelay.server.Operator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node is replaced while a tablet is at sea. */
+@Tag("slow")
 class ReplacedNodeTest {
   private static final int HISTORY_BUNDLES = 200;
 

@@ -20,10 +20,12 @@ import org.blindrelay.server.NodeDirectory;
 import org.blindrelay.server.Operator;
 import org.blindrelay.server.ServerMain;
 import org.blindrelay.server.SupersededException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real processes that are started again while a peer is dead, or beside a copy of themselves. */
+@Tag("slow")
 class RestartTest {
   private static final Duration PAST_THE_LEASES = Duration.ofSeconds(7);
 

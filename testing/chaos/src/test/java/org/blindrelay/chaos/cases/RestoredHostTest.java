@@ -16,12 +16,14 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.reconcile.Wire;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A host that goes back to an old backup is caught, and one that does not is never accused. */
 @ExtendWith(SharedHarbour.class)
+@Tag("slow")
 class RestoredHostTest {
   @Test
   void devicesProveTheLossAndUploadAgain(Vessel vessel) {

@@ -46,6 +46,7 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,6 +56,7 @@ import org.junit.jupiter.api.io.TempDir;
  * leak, and nothing else. In metrics, a courier's files and the devices' own disks it must find
  * nothing.
  */
+@Tag("slow")
 class SecrecyTest {
   private static final String SENT_LEAK = "leak-sent-by-a-careless-client";
   private static final String PRINTED_LEAK = "leak-in-a-setting-of-the-server";

@@ -14,10 +14,12 @@ import org.blindrelay.server.Administration;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.Operator;
 import org.blindrelay.wire.control.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Every node is replaced, at other addresses, while two tablets are at sea. */
+@Tag("slow")
 class SeedTest {
   @Test
   void aTabletThatKnowsASeedFindsTheClusterAndAnotherIsToldHowTo(@TempDir Path dir) {

@@ -22,11 +22,13 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
 import org.blindrelay.format.BlindrelayException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Edits in mid-sync, clones, killed processes, wrong clocks and size limits. */
 @ExtendWith(SharedHarbour.class)
+@Tag("slow")
 class TabletMishapsTest {
   @Test
   void anEditMadeDuringASyncIsAckedOrCountedAsUnackedAlsoAfterARestart(Vessel vessel) {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.server.LocalCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class RelayTripTest {
   @Test
   void passesOnlyOnceTheReaderShowsEveryValue() throws IOException {

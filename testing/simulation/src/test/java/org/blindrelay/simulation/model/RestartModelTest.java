@@ -3,10 +3,12 @@ package org.blindrelay.simulation.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.blindrelay.simulation.model.RestartModel.Flaw;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class RestartModelTest {
   @Test
   void noOrderOfEventsGivesAWrongAnswer() {

@@ -10,6 +10,7 @@ import org.blindrelay.fleet.bench.restart.RestartBench.Kind;
 import org.blindrelay.fleet.bench.restart.RestartBench.Result;
 import org.blindrelay.fleet.bench.restart.RestartBench.Settings;
 import org.blindrelay.fleet.host.Progress;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The benchmark itself throws on a wrong answer after the restart. */
 @EnabledOnOs(OS.LINUX)
+@Tag("slow")
 class RestartBenchTest {
   @TempDir Path dir;
 

@@ -23,10 +23,12 @@ import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's command reports success only for what has happened. */
+@Tag("slow")
 class AdminCommandsTest {
   private static final Duration PATIENCE = Duration.ofSeconds(Heard.PATIENCE_SECONDS);
 
