@@ -29,10 +29,12 @@ import org.blindrelay.server.LocalCluster;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Grants, removals and keys, through the client library and three server processes. */
+@Tag("slow")
 class AccessCasesTest {
   private static final Unlock KEY = Unlock.key(new byte[32]);
   private static final SyncOptions SYNC = SyncOptions.defaults().withTimeout(Duration.ofMinutes(2));

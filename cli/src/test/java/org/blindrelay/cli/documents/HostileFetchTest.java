@@ -35,6 +35,7 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.transport.TlsDialer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -42,6 +43,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * A writer signs whatever it likes, and others fetch the document from real servers. They must get
  * the history's value, or be told that they see that writer's snapshot.
  */
+@Tag("slow")
 class HostileFetchTest extends WithPort {
   private static final String NAME = "log";
 

@@ -18,9 +18,11 @@ import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Space;
 import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Through real servers: files and documents that share a name, and undos that meet. */
+@Tag("slow")
 class NothingHiddenTest extends WithPort {
   private static final String SPACE = "corvus";
   private static final String PHOTO = "IMG_0001.jpg";

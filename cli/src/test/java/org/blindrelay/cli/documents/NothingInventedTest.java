@@ -16,10 +16,12 @@ import org.blindrelay.merge.Json;
 import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 
 /** Through real servers, a merge neither makes up nor hides content without a conflict. */
+@Tag("slow")
 class NothingInventedTest extends WithPort {
   private static final String SPACE = "borealis";
 

@@ -14,8 +14,10 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.client.SyncState.Phase;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class BackgroundSyncTest extends WithPort {
   /** Under the time after which a background sync runs anyway. */
   private static final int PATIENCE_SECONDS = 20;

@@ -37,10 +37,12 @@ import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a revoked device can still do, through the client library and three server processes. */
+@Tag("slow")
 class RevocationTest {
   private static final Unlock KEY = Unlock.key(new byte[32]);
 
