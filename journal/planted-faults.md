@@ -104,3 +104,32 @@ At 5aeb160c, [some of the faults were run again](second-reading-of-changed-check
 At 4dd9f4bf [the others were run](#at-4dd9f4bf), and seeds caught each within 700.
 The four [faults of erasure](erasure.md#what-the-simulation-found) are caught by seed 300,000,085.
 Of the three [faults of receipts](receipts-as-proof.md#what-the-simulation-found), the first seed catches two. The first 150 miss `proof-from-one-receipt`, which `ReceiptStoriesTest` catches.
+
+## On real processes
+
+`VerdictTest` and `AssurancesTest` feed the checker histories that break each promise. `testing/chaos/plant`
+puts a bug in a copy of the product, and runs `chaos --extras --faults 12 --seed 1`, in about 90 s. The
+first row's patches are from `testing/simulation/planted`. They were caught at 6249be0. The other 11, of `testing/chaos/planted`, were all caught with the product of 9a9ff28e.
+
+| Planted | Caught by |
+| --- | --- |
+| No read lease; an ack from one replica; a read from one replica | `P4` |
+| Voting at once, with no catching up; resuming on any disk | `CATCH_UP` |
+| A courier's single receipt is an ack | `VIEWS` |
+| "Saved" before the ack | `SAVED` |
+| Freeing ignores the outbox | `FREEING`, `P1` |
+| "Up to date" with unacked edits | `BACKGROUND` |
+| The feed misses changes of status; attachments are left out in silence | `VIEWS` |
+| Spaces are left out in silence | `P4`, `SAVED` |
+| A fetch drops the changes after its snapshot | `VIEWS` |
+| One voter is a majority; run with `--moves --nodes 4 --faults 6` | `MAP` |
+
+`KEPT`, `HELD` and `HEALING` [each fail on release 96df573](chaos-and-saved-work.md).
+
+Two of the simulation's planted faults pass `chaos`. A node that waits out the lease cap has caught up by
+then even if it does not wait for that, and a kill seldom falls between an early ack and its write.
+
+The voters' finer rules, for returning with an old disk, rest on the `membership` module's seeded test.
+
+A log that is flushed but not fsynced was planted on separate machines. One power cut of all three
+servers gave 17 violations.
