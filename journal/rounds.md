@@ -121,3 +121,11 @@ Reaching 0.65 of the release would take about 5 ms from the present 28, and I se
 It syncs one device at a time, so no round waits. [Its figures](../docs/benchmarks/relay-benchmark.md#figures) are no higher than at 50c212d, where the four warm medians were 25, 30, 23 and 13 ms, on 12 cores of a busier or slower machine.
 But Jazz then took 122, 68, 114 and 27 ms, and has gained more, so the download's two ratios went from 0.44 and 0.48 to about 0.6 and 0.7. On a quiet VM it took 83, 46, 81 and 19 ms; our run beside that one was lost to a trace of mine.
 I did not run the two commits side by side, or try to shorten a download.
+
+## The settings in 0.4.0
+
+A round lasts at least a third of the devices' round trip, up to 30 ms divided by the node's cores. The node takes that trip from the median of its last 15 handshakes, which
+are also slow when it is full. Within the round, writes wait up to 3 ms for the fsync, so that its receipts leave with them. A node waits for nothing
+unless other gateways have brought it requests of eight devices within 200 to 400 ms.
+
+A loop goes to the back after 2 ms. If a worker is stuck for 10 ms, a stand-in takes over the other loops within another 25.
