@@ -149,6 +149,7 @@ The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) ha
 
 ## Testing
 
+- [Two tiers of tests](test-tiers.md)
 - [Trying the access fixes again](access-check.md)
 - [Android's own SQLite under the store](android-binding.md)
 - [Bugs found with real processes](bugs-from-chaos.md)
