@@ -24,7 +24,7 @@ I built only the options in bold. The others were judged on paper.
 [The manual](../docs/operations/sizing.md) has the figures. With 90% cold, a rebuild copies 0.10 of the bytes and a second backup 0.11, against a goal of 0.2.
 
 A cold part costs a rebuild 99 bytes, but still half the CPU of a hot one, since it is asked for and indexed by itself, eight to a request. Sending a whole pack's ids at once is not tried.
-Each part keeps about 370 bytes on the disk.
+Each part keeps about 370 bytes on the disk. Both figures are from before a pack's key named its header, which adds 32 bytes.
 
 ## What went wrong
 
@@ -37,11 +37,10 @@ Each part keeps about 370 bytes on the disk.
 
 ## What is open
 
-- A write that times out may still land after an erasure has deleted its pack. Nothing lists the buckets for such strays.
+- A write that times out may still land after an erasure has deleted its pack. Only the next rebuilt or moved replica lists that header again.
 - A hostile writer can name an erased attachment's parts in another document. A replica that has seen this keeps them, while one that has not deletes their pack. Only that ciphertext is lost.
 - A cluster that is restored to before an erasure counts the deleted packs as damage, until a device tells it of the erasure.
 - Seeds 400,001,000 to 400,001,399 had two failures at 7869bc31.
-  - In 400,001,322 an erased photo's pack stays in a bucket, after the whole cluster has gone back to a backup. That is [cold-1](bugs/cold-1-an-erased-photo-stays-in-a-bucket.md).
+  - In 400,001,322 an erased photo's pack stayed in a bucket, after the whole cluster had gone back to a backup. That is [cold-1](bugs/cold-1-an-erased-photo-stays-in-a-bucket.md), fixed together with [cold-3](bugs/cold-3-a-lost-nodes-pack-outlives-an-erasure.md).
   - 400,001,284 was no fault of the cold tier, and is fixed: [photos-3](bugs/photos-3-a-photo-stays-unsaved-after-a-removal.md).
-- A pack that only a lost node knew of outlives an erasure: [cold-3](bugs/cold-3-a-lost-nodes-pack-outlives-an-erasure.md).
 - It has run against SeaweedFS 4.18 only, over HTTP and once over HTTPS, and never against a provider or over a real distance.

@@ -40,10 +40,10 @@ class ColdBenchmark {
     List<String> guide = GuidesTest.blocksOf("operations/cold-tier.md");
     try (Port port = new Port(dir.resolve("port"), made -> cluster = made)) {
       Shell shell = new Shell(dir);
-      shell.ok(ColdTierTest.onPorts(guide.get(0), storesPort));
+      shell.ok(ColdTierTest.onPorts(guide.get(1), storesPort));
       JsonObject settings =
           JsonParser.parseString(
-                  ColdTierTest.onPorts(guide.get(1), storesPort).split("END'?", 3)[1])
+                  ColdTierTest.onPorts(guide.get(2), storesPort).split("END'?", 3)[1])
               .getAsJsonObject();
       settings.getAsJsonObject("cold").addProperty("move_mib_per_second", 10_000);
       settings.getAsJsonObject("cold").addProperty("scrub_mib_per_second", 0.1);

@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import org.blindrelay.chaos.load.Waiting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -88,5 +89,20 @@ class ColdTierTest {
             blindrelay --home t2 sync
             blindrelay --home t2 doc attachment aurora survey-2027 hull.jpg | cmp - hull.jpg
             """);
+
+    // Neither the stopped store nor the restores keep an erasure from finding the packs.
+    assertThat(packsInSecondStore(shell)).isEqualTo(5);
+    shell.ok(
+        "blindrelay --home admin erasure confirm aurora survey-2027"
+            + " --recovery admin-recovery-key.json --yes");
+    assertThat(Waiting.until(PATIENCE, () -> packsInSecondStore(shell) == 0)).isTrue();
+  }
+
+  private long packsInSecondStore(Shell shell) {
+    String listing =
+        shell.ok(
+            "curl -fs --aws-sigv4 aws:amz:us-east-1:s3 --user trial:secret"
+                + (" http://127.0.0.1:" + (port + 10) + "/photos"));
+    return Pattern.compile("<Key>packs/\\w+/\\w+/\\w+<").matcher(listing).results().count();
   }
 }

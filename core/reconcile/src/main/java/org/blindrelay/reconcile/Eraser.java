@@ -59,8 +59,16 @@ public final class Eraser {
       return false;
     }
 
-    /** These parts are about to be deleted. */
-    default void destroying(PartUses uses, List<Hash> parts) {}
+    /** Whether a header's parts may be in a cold tier, though this store has no trace of them. */
+    default boolean mayHavePartsElsewhere() {
+      return false;
+    }
+
+    /**
+     * These parts of an item, perhaps none, are about to be deleted. It is not called for an item
+     * that has parts here if other items need them all.
+     */
+    default void destroying(Hash space, Hash item, List<Hash> parts) {}
   }
 
   private final VerifiedStore verifiedStore;
@@ -208,7 +216,8 @@ public final class Eraser {
       owner.erasing(space, erase.documents());
       erase.items().forEach(each -> queue.addItem(batch, space, each.item()));
     }
-    queueLostParts(space, id, false, batch);
+    boolean isErasedHeader = erasures.tombstone(space, id) != null;
+    queueLostParts(space, id, isErasedHeader && owner.mayHavePartsElsewhere(), batch);
     // A bundle that cannot be read is redacted when it is mended.
     Item redacted = item != null ? erasures.redact(item) : erasures.tombstone(space, id);
     if (position == 0 || redacted == null) {

@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.store.ColdParts.PackKey;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
@@ -368,7 +369,7 @@ final class Fetcher {
   private void take(Want want, Objects.Body body) {
     if (want.isPart
         && !body.getColdPack().isEmpty()
-        && intake.takesCold(space, want.id, Wire.hash(body.getColdPack()))) {
+        && intake.takesCold(want.id, PackKey.decode(space, body.getColdPack().toByteArray()))) {
       settle(want);
       return;
     }

@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.store.ColdParts.PackKey;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.blindrelay.format.Hash;
@@ -106,7 +107,7 @@ public interface Intake {
   }
 
   /** Takes the source's word that a part is in a pack there, and returns whether it did. */
-  default boolean takesCold(Hash space, Hash part, Hash pack) {
+  default boolean takesCold(Hash part, PackKey pack) {
     return false;
   }
 

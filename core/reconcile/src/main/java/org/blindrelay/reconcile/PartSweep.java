@@ -106,9 +106,9 @@ final class PartSweep {
     PartUses uses = new PartUses(store, space);
     for (int done = 0; done < PARTS_PER_STEP && !losses.isEmpty(); done++) {
       Loss loss = losses.remove();
-      loss.parts.removeIf(part -> !unneeded.remove(part));
-      if (!loss.parts.isEmpty()) {
-        owner.destroying(uses, loss.parts);
+      boolean sharesSome = loss.parts.removeIf(part -> !unneeded.contains(part));
+      if (!sharesSome || !loss.parts.isEmpty()) {
+        owner.destroying(space, loss.item, loss.parts);
         uses.destroy(loss.parts);
       }
       // A crash may have come between an earlier try's deletions and this write.

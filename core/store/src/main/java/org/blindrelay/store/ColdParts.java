@@ -20,8 +20,27 @@ import org.jspecify.annotations.Nullable;
 public final class ColdParts {
   public static final int MAX_PER_PACK = 64;
 
+  /** The packs that were written for one attachment's header. Their names begin alike. */
+  public record Prefix(Hash space, Hash header) {}
+
   /** Names one object in the buckets. */
-  public record PackKey(Hash space, Hash pack) {}
+  public record PackKey(Hash space, Hash header, Hash pack) {
+    public static PackKey decode(Hash space, byte[] encoded) {
+      Decoder in = new Decoder(encoded);
+      PackKey key = new PackKey(space, in.hash(), in.hash());
+      in.finish();
+      return key;
+    }
+
+    /** Leaves out the space. */
+    public byte[] encode() {
+      return new Encoder().id(header).id(pack).toBytes();
+    }
+
+    public Prefix prefix() {
+      return new Prefix(space, header);
+    }
+  }
 
   private final Store store;
   private final SpaceStore space;
@@ -53,9 +72,9 @@ public final class ColdParts {
   }
 
   /** Null unless the part is cold. It may be marked damaged too. */
-  public @Nullable Hash packOf(Hash part) {
+  public @Nullable PackKey packOf(Hash part) {
     byte[] row = store.hasColdParts() ? engine.get(INDEX, key(part)) : null;
-    return row == null ? null : Hash.fromBytes(row);
+    return row == null ? null : PackKey.decode(space.id(), row);
   }
 
   /** Whether neither bucket had a sound copy of a cold part, when they were last asked. */
@@ -64,7 +83,7 @@ public final class ColdParts {
   }
 
   /** Deletes a part's bytes here, now that both buckets have given back a pack with it. */
-  public void moveOut(Hash part, Hash pack) {
+  public void moveOut(Hash part, PackKey pack) {
     boolean wasDamaged = space.isDamaged(part);
     if (space.partChildren(part) != null && (wasDamaged || packOf(part) == null)) {
       write(new Batch(), part, pack, wasDamaged);
@@ -72,7 +91,7 @@ public final class ColdParts {
   }
 
   /** Holds a part on the word of a fellow replica, which has moved it out. */
-  public void adopt(Hash part, Hash pack) {
+  public void adopt(Hash part, PackKey pack) {
     Batch batch = space.numbered(new Batch());
     if (space.partChildren(part) == null) {
       batch.put(INDEX, partKey(part), new Encoder().ids(List.of()).toBytes());
@@ -80,33 +99,23 @@ public final class ColdParts {
     write(batch, part, pack, space.isDamaged(part));
   }
 
-  private void write(Batch batch, Hash part, Hash pack, boolean wasDamaged) {
+  private void write(Batch batch, Hash part, PackKey pack, boolean wasDamaged) {
     if (space.partChildren(part) != null) {
       batch.delete(BODIES, partKey(part));
     }
-    store.noteColdParts(batch.put(INDEX, key(part), pack.toBytes()));
+    store.noteColdParts(batch.put(INDEX, key(part), pack.encode()));
     space.writeSound(batch, part, wasDamaged);
   }
 
-  /**
-   * Queues for deletion the packs that hold one attachment's parts. That includes those which this
-   * replica would make of them, since it may have been killed just after it had written one.
-   */
-  void condemn(List<Hash> parts) {
-    Set<Hash> packs = new LinkedHashSet<>();
-    for (List<Hash> members : intoPacks(parts)) {
-      packs.add(packId(members));
-      members.stream().map(this::packOf).filter(pack -> pack != null).forEach(packs::add);
-    }
-    Batch batch = new Batch();
-    packs.forEach(
-        pack -> batch.put(INDEX, condemnedKey(store, new PackKey(space.id(), pack)), new byte[0]));
-    engine.write(batch);
+  /** Queues for deletion the packs that any replica may have written for an erased header. */
+  public void condemn(Hash header) {
+    byte[] key = condemnedKey(store, new Prefix(space.id(), header));
+    engine.write(new Batch().put(INDEX, key, new byte[0]));
   }
 
-  /** The first pack that is yet to be deleted from the buckets, after the given one if any. */
-  public static @Nullable PackKey condemnedAfter(Store store, @Nullable PackKey last) {
-    List<PackKey> next = new ArrayList<>();
+  /** The first prefix that is yet to be emptied, after the given one if any. */
+  public static @Nullable Prefix condemnedAfter(Store store, @Nullable Prefix last) {
+    List<Prefix> next = new ArrayList<>();
     byte[] prefix = store.key(Row.CONDEMNED).toBytes();
     store
         .engine()
@@ -116,17 +125,17 @@ public final class ColdParts {
             Keys.after(prefix),
             key -> {
               Decoder in = Store.rest(key, prefix);
-              return !next.add(new PackKey(in.hash(), in.hash()));
+              return !next.add(new Prefix(in.hash(), in.hash()));
             });
     return next.isEmpty() ? null : next.get(0);
   }
 
-  public static void deleted(Store store, PackKey key) {
-    store.engine().write(Batch.recomputable().delete(INDEX, condemnedKey(store, key)));
+  public static void deleted(Store store, Prefix packs) {
+    store.engine().write(Batch.recomputable().delete(INDEX, condemnedKey(store, packs)));
   }
 
-  private static byte[] condemnedKey(Store store, PackKey key) {
-    return store.key(Row.CONDEMNED).id(key.space).id(key.pack).toBytes();
+  private static byte[] condemnedKey(Store store, Prefix packs) {
+    return store.key(Row.CONDEMNED).id(packs.space).id(packs.header).toBytes();
   }
 
   /** Adds to a batch that a part is cold no more. */

@@ -26,13 +26,11 @@ public final class PartUses {
   private final SpaceStore space;
   private final Engine engine;
   private final ColdParts cold;
-  private final boolean isServers;
 
   public PartUses(Store store, Hash space) {
     this.space = store.space(space);
     this.engine = store.engine();
     this.cold = new ColdParts(store, space);
-    this.isServers = store.isServers;
   }
 
   /** The ids of stored parts, sound or damaged, in order, from the first or after the given one. */
@@ -85,11 +83,8 @@ public final class PartUses {
     space.writeSound(batch.delete(INDEX, key(Row.USE, part)), part, space.isDamaged(part));
   }
 
-  /** Deletes one attachment's parts for good, wherever they are kept. */
+  /** Drops one attachment's parts, which are given parents first. */
   public void destroy(List<Hash> parts) {
-    if (isServers) {
-      cold.condemn(parts);
-    }
     for (int i = parts.size() - 1; i >= 0; i--) {
       drop(parts.get(i)); // Children first, so that a crash leaves the rest within reach.
     }

@@ -8,7 +8,7 @@ enum Row {
   SPACE('S'),
   /** A place in the feed, to the id of the space that last grew there. */
   FEED('F'),
-  /** A space's id and the id of a pack that is yet to be deleted from the cold tier. */
+  /** A space's id and the id of an erased header whose packs are yet to be deleted. */
   CONDEMNED('X'),
   /** A space's id and the id of an item or part to fetch again, to which of the two it is. */
   DAMAGED('D'),

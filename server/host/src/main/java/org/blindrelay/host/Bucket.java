@@ -1,5 +1,6 @@
 package org.blindrelay.host;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,6 +14,9 @@ public interface Bucket {
 
   /** Empty if the store says that it has no such object. A longer one is cut to the limit. */
   CompletableFuture<Optional<byte[]>> get(String key, int maxBytes);
+
+  /** The keys that begin with a prefix. It is for prefixes with a few thousand at most. */
+  CompletableFuture<List<String>> list(String prefix);
 
   CompletableFuture<?> put(String key, byte[] bytes);
 

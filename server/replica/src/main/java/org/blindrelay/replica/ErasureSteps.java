@@ -1,5 +1,10 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.access.ErasureIndex;
+import org.blindrelay.store.ColdParts;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.Set;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Eraser;
@@ -33,14 +38,31 @@ final class ErasureSteps implements Eraser.Owner {
     return true;
   }
 
+  /** Even with no buckets, since this node may be given those that its peers already have. */
   @Override
-  public void destroying(PartUses uses, List<Hash> parts) {
+  public boolean mayHavePartsElsewhere() {
+    return true;
+  }
+
+  @Override
+  public void destroying(Hash space, Hash item, List<Hash> parts) {
+    condemnPacks(space, item, parts);
+    PartUses uses = new PartUses(replica.verifiedStore.store(), space);
     for (Hash part : parts) {
       PartUses.Charge charge = uses.chargeFor(part);
       if (charge != null) {
         Quota.refund(replica.verifiedStore.store(), charge);
       }
     }
+  }
+
+  /** A shared part lies under the header that named it first, which may have been erased before. */
+  private void condemnPacks(Hash space, Hash item, List<Hash> parts) {
+    ColdParts cold = new ColdParts(replica.verifiedStore.store(), space);
+    Set<Hash> headers = new TreeSet<>(List.of(item));
+    parts.stream().map(cold::packOf).filter(Objects::nonNull).forEach(pack -> headers.add(pack.header()));
+    ErasureIndex erasures = replica.verifiedStore.access(space).erasures();
+    headers.stream().filter(header -> erasures.tombstone(space, header) != null).forEach(cold::condemn);
   }
 
   private void schedule(int millis) {

@@ -1,5 +1,6 @@
 package org.blindrelay.replica;
 
+import org.blindrelay.store.ColdParts.PackKey;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.blindrelay.format.Hash;
@@ -45,9 +46,9 @@ record ReplicaIntake(VerifiedStore verifiedStore, @Nullable ColdTier cold) imple
   }
 
   @Override
-  public boolean takesCold(Hash space, Hash part, Hash pack) {
-    if (cold != null && !verifiedStore.store().space(space).holdsPart(part)) {
-      coldParts(space).adopt(part, pack);
+  public boolean takesCold(Hash part, PackKey pack) {
+    if (cold != null && !verifiedStore.store().space(pack.space()).holdsPart(part)) {
+      coldParts(pack.space()).adopt(part, pack);
     }
     return cold != null;
   }

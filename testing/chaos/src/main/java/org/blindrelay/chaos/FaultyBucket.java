@@ -1,5 +1,8 @@
 package org.blindrelay.chaos;
 
+import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import com.google.gson.JsonObject;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -25,6 +28,8 @@ final class FaultyBucket implements AutoCloseable {
     DROPS_WRITES,
     LOSES_ALL
   }
+
+  private static final Pattern PREFIX = Pattern.compile("prefix=([^&]*)");
 
   /** By path. */
   final Map<String, byte[]> objects = new ConcurrentHashMap<>();
@@ -57,9 +62,12 @@ final class FaultyBucket implements AutoCloseable {
       Waiting.until(Duration.ofMinutes(1), () -> fault != Fault.HANGS);
       String path = request.getRequestURI().getPath();
       String method = request.getRequestMethod();
+      Matcher prefix = PREFIX.matcher(String.valueOf(request.getRequestURI().getQuery()));
       Fault now = fault;
       if (now == Fault.DOWN) {
         refuse(request, 503, "ServiceUnavailable");
+      } else if (prefix.find()) {
+        list(request, path.replaceFirst("/?$", "/"), prefix.group(1));
       } else if (method.equals("GET")) {
         get(request, objects.get(path), now == Fault.WRONG_BYTES);
       } else if (method.equals("DELETE")) {
@@ -74,6 +82,15 @@ final class FaultyBucket implements AutoCloseable {
         request.sendResponseHeaders(200, -1);
       }
     }
+  }
+
+  private void list(HttpExchange request, String bucket, String prefix) throws IOException {
+    String listing =
+        objects.keySet().stream()
+            .filter(path -> path.startsWith(bucket + prefix))
+            .map(path -> "<Contents><Key>" + path.substring(bucket.length()) + "</Key></Contents>")
+            .collect(Collectors.joining("", "<ListBucketResult>", "</ListBucketResult>"));
+    send(request, 200, listing.getBytes(StandardCharsets.UTF_8));
   }
 
   private static void get(HttpExchange request, byte @Nullable [] stored, boolean spoils)

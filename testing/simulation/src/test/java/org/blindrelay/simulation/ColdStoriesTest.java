@@ -1,5 +1,13 @@
 package org.blindrelay.simulation;
 
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Tag;
+import org.blindrelay.store.ColdParts;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.store.Batch;
+import org.blindrelay.client.internal.Core;
+import org.blindrelay.format.ChangeContext;
+import java.util.function.BiPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -39,14 +47,20 @@ class ColdStoriesTest {
   private static final int AFTER_SECONDS = 40;
   private static final int PHOTO_BYTES = 700_000;
 
-  private final Quay quay = new Quay(Scenario.Host.HONEST, 3, 60 * MILLI);
-  private final World world = quay.world;
-  private final Hash space = quay.found(quay.anna, quay.ben);
-  private final Buckets buckets =
-      new Buckets(world, 80 * MILLI, AFTER_SECONDS * 1000, TimeUnit.DAYS.toMillis(90));
+  private static final String LOSES_ACKED_ITEMS = "loses-acked-items";
+
+  private final Quay quay;
+  private final World world;
+  private final Hash space;
+  private final Buckets buckets;
   private final List<byte[]> photos = new ArrayList<>();
 
-  ColdStoriesTest() {
+  ColdStoriesTest(TestInfo test) {
+    boolean forgets = test.getTags().contains(LOSES_ACKED_ITEMS);
+    quay = new Quay(forgets ? Scenario.Host.FORGETFUL : Scenario.Host.HONEST, 3, 60 * MILLI);
+    world = quay.world;
+    space = quay.found(quay.anna, quay.ben);
+    buckets = new Buckets(world, 80 * MILLI, AFTER_SECONDS * 1000, TimeUnit.DAYS.toMillis(90));
     world.scrubs = false;
     world.use(buckets);
     world.servers.forEach(Server::restartNow);
@@ -218,6 +232,7 @@ class ColdStoriesTest {
   void destroyedPartsLeaveBothBucketsAndOneThatIsSparedComesBack() {
     photograph(PHOTO_BYTES);
     List<ByteString> doomed = chunks();
+    Hash header = headers().get(0).id();
     photograph(PHOTO_BYTES);
     awaitCold();
     ByteString spared = doomed.remove(0);
@@ -226,7 +241,9 @@ class ColdStoriesTest {
     for (Server server : world.servers) {
       server.kill(quay.scheduler.now() + SECOND);
       Engine engine = server.disk().open(new Program(quay.scheduler, "bench", 1));
-      new PartUses(new Store(engine, 0, new LogTails(0)), space)
+      Store store = new Store(engine, 0, new LogTails(0));
+      new ColdParts(store, space).condemn(header);
+      new PartUses(store, space)
           .destroy(doomed.stream().map(body -> Part.decode(body.toByteArray()).id()).toList());
       engine.sync();
     }
@@ -242,19 +259,7 @@ class ColdStoriesTest {
     awaitCold();
     quay.upToDate(quay.admin);
     Erasures.erase(quay.admin.run(), space, List.of("hull"));
-    List<Socket> uploads = new ArrayList<>();
-    quay.loses =
-        (from, frame) -> {
-          boolean putsItems = frame.getPut().getItemsCount() > 0;
-          if (putsItems && Quay.sends(quay.admin, from)) {
-            uploads.add(from);
-            return !from.equals(uploads.get(0));
-          }
-          return putsItems
-              || frame.getObjects().getBodiesList().stream()
-                  .anyMatch(body -> !body.getEncoded().isEmpty());
-        };
-
+    quay.loses = allButOneCopy(quay.admin);
     assertThat(quay.sync(quay.admin).upToDate()).isFalse();
     quay.scheduler.sleep(30 * SECOND);
 
@@ -280,6 +285,94 @@ class ColdStoriesTest {
     quay.upToDate(quay.admin);
 
     await(5, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
+  }
+
+  @Test
+  @Tag(LOSES_ACKED_ITEMS)
+  void anErasureFindsThePacksOfAPhotoThatARestoreTookFromEveryReplica() {
+    Runnable beforeTheUpload = quay.backUp();
+    photograph(PHOTO_BYTES, 5_000_000);
+    awaitCold();
+    quay.upToDate(quay.admin);
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+
+    quay.comeBackFrom(beforeTheUpload);
+    quay.sync(quay.admin);
+    await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
+  }
+
+  @Test
+  void anErasureFindsThePacksThatOnlyALostNodeKnewOf() {
+    quay.loses = allButOneCopy(quay.admin);
+    report(quay.admin).attach("photo", quay.scheduler.bytes(100_000));
+    assertThat(quay.sync(quay.admin).upToDate()).isFalse();
+    List<Server> holders =
+        world.servers.stream().filter(one -> one.disk().bodies().containsAll(chunks())).toList();
+    assertThat(holders).hasSize(1);
+    await(2 * AFTER_SECONDS, () -> chunks().stream().allMatch(buckets::hasTwoCopies));
+
+    holders.get(0).replaceDisk(world.newDisk(), quay.scheduler.now() + 300 * SECOND);
+    quay.loses = (from, frame) -> false;
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+    quay.upToDate(quay.admin);
+    await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
+  }
+
+  @Test
+  void aPackThatAnotherDocumentNeedsStaysUntilThatIsErasedToo() {
+    photograph(PHOTO_BYTES);
+    Core core = Quay.core(quay.anna);
+    Reader.open(quay.anna.run(), new Edits.Place(space, "copy")).edit(edit -> edit.set("/a", 1));
+    AttachmentHeader first = headers().get(0);
+    core.run(
+        () -> core.outbox().publish(
+            AttachmentHeader.sign(
+                core.keyring().writeContext(space),
+                core.signer(),
+                core.documents().topicOf(core, space, "copy"),
+                false,
+                first.contentBytes(),
+                first.parts()), new Batch()));
+    quay.upToDate(quay.anna);
+    awaitCold();
+    quay.upToDate(quay.admin);
+
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+    quay.upToDate(quay.admin);
+    List<String> packs = buckets.first.packs();
+    world.servers.forEach(this::rebuild);
+    quay.scheduler.sleep(30 * SECOND);
+    assertThat(packs).isEqualTo(buckets.first.packs()).isEqualTo(buckets.second.packs());
+    assertThat(chunks()).allMatch(buckets::hasTwoCopies);
+
+    Erasures.erase(quay.admin.run(), space, List.of("copy"));
+    quay.upToDate(quay.admin);
+    await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
+  }
+
+  /** Loses what a tablet uploads over any link but its first, and all that replicas copy. */
+  private static BiPredicate<Socket, Frame> allButOneCopy(Tablet tablet) {
+    List<Socket> uploads = new ArrayList<>();
+    return (from, frame) -> {
+      boolean puts = frame.getPut().getItemsCount() + frame.getPut().getPartsCount() > 0;
+      if (puts && Quay.sends(tablet, from)) {
+        uploads.add(from);
+        return !from.equals(uploads.get(0));
+      }
+      return puts
+          || frame.getObjects().getBodiesList().stream()
+              .anyMatch(body -> !body.getEncoded().isEmpty());
+    };
+  }
+
+  private List<AttachmentHeader> headers() {
+    List<AttachmentHeader> headers = new ArrayList<>();
+    for (Ledger.Entry entry : world.ledger.entries()) {
+      if (entry.item() instanceof AttachmentHeader header && !header.isPreview()) {
+        headers.add(header);
+      }
+    }
+    return headers;
   }
 
   private void photograph(int... sizes) {

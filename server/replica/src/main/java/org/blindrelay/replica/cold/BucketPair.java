@@ -1,5 +1,6 @@
 package org.blindrelay.replica.cold;
 
+import org.blindrelay.store.ColdParts.Prefix;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -145,6 +146,17 @@ final class BucketPair {
           events.measured(Measure.COLD_MENDED_COPIES, all && mends ? to.size() : 0);
           done.accept(new Secured(all ? Outcome.WRITTEN : Outcome.FAILED, pack.bytes()));
         });
+  }
+
+  /** {@code done} is given the packs that either has, and whether both have answered. */
+  void list(Prefix prefix, BiConsumer<List<PackKey>, Boolean> done) {
+    this.<Optional<List<PackKey>>>onAll(
+        buckets,
+        (bucket, listed) -> bucket.list(prefix, listed),
+        lists ->
+            done.accept(
+                lists.stream().flatMap(Optional::stream).flatMap(List::stream).distinct().toList(),
+                lists.stream().allMatch(Optional::isPresent)));
   }
 
   /** {@code done} is told whether both have deleted it. */

@@ -1,5 +1,7 @@
 package org.blindrelay.replica.cold;
 
+import java.util.List;
+import org.blindrelay.store.ColdParts.Prefix;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -67,6 +69,14 @@ final class CheckedBucket {
         bucket.put(Pack.objectName(key), encoded),
         unused -> read(key, true, copy -> done.accept(copy.pack() != null)),
         () -> done.accept(false));
+  }
+
+  /** Empty if the bucket failed. */
+  void list(Prefix prefix, Consumer<Optional<List<PackKey>>> done) {
+    await(
+        bucket.list(Pack.nameOf(prefix)).thenApply(names -> Pack.keysIn(prefix, names)),
+        keys -> done.accept(Optional.of(keys)),
+        () -> done.accept(Optional.empty()));
   }
 
   void delete(PackKey key, Consumer<Boolean> done) {

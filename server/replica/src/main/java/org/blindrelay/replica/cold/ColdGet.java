@@ -1,5 +1,6 @@
 package org.blindrelay.replica.cold;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,7 +37,7 @@ public final class ColdGet implements PartsElsewhere {
   private final @Nullable ColdTier tier;
   private final boolean isReplicas;
   private final Map<Hash, PackKey> toRead = new LinkedHashMap<>();
-  private final Map<Hash, Hash> toName = new HashMap<>();
+  private final Map<Hash, PackKey> toName = new HashMap<>();
   private Map<PackKey, Copy> copies = Map.of();
 
   /** {@code tier} is null on a node whose buckets have been taken out of its settings. */
@@ -48,11 +49,11 @@ public final class ColdGet implements PartsElsewhere {
     boolean sharesBuckets = isReplicas && tier != null && tier.id().equals(get.getColdTier());
     ColdParts cold = new ColdParts(store, space);
     for (Hash part : Wire.hashes(get.getParts()).stream().limit(MAX_PARTS).toList()) {
-      Hash pack = cold.packOf(part);
+      PackKey pack = cold.packOf(part);
       if (pack != null && sharesBuckets && !cold.isLost(part)) {
         toName.put(part, pack);
       } else if (pack != null) {
-        toRead.put(part, new PackKey(space, pack));
+        toRead.put(part, pack);
       }
     }
   }
@@ -82,7 +83,7 @@ public final class ColdGet implements PartsElsewhere {
   /** A part that was erased during the wait is no longer named. */
   private @Nullable PackKey keyOf(Hash part) {
     PackKey key = toRead.get(part);
-    return key != null && key.pack().equals(new ColdParts(store, space).packOf(part)) ? key : null;
+    return key != null && key.equals(new ColdParts(store, space).packOf(part)) ? key : null;
   }
 
   @Override
@@ -101,10 +102,10 @@ public final class ColdGet implements PartsElsewhere {
 
   @Override
   public void explain(Hash part, Objects.Body.Builder body) {
-    Hash pack = toName.get(part);
+    PackKey pack = toName.get(part);
     PackKey key = keyOf(part);
     if (pack != null) {
-      body.setColdPack(Wire.bytes(pack));
+      body.setColdPack(ByteString.copyFrom(pack.encode()));
     } else if (key != null) {
       body.setDamaged(true).setPending(tier != null && !copies.containsKey(key));
     }

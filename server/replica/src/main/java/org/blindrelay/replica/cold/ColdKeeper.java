@@ -1,5 +1,6 @@
 package org.blindrelay.replica.cold;
 
+import org.blindrelay.store.ColdParts.Prefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -52,7 +53,7 @@ public final class ColdKeeper {
   private final Owner owner;
   private final Mover mover;
   private final ColdScrub scrub;
-  private @Nullable PackKey lastCondemned;
+  private @Nullable Prefix lastCondemned;
   private long deletesFrom = Long.MIN_VALUE;
 
   public ColdKeeper(ColdTier tier, VerifiedStore verifiedStore, Loop loop, Owner owner) {
@@ -165,66 +166,34 @@ public final class ColdKeeper {
     ColdParts cold = new ColdParts(store, key.space());
     switch (result.outcome()) {
       case SOUND, WRITTEN -> {
-        group.parts().forEach(part -> cold.moveOut(part, key.pack()));
+        group.parts().forEach(part -> cold.moveOut(part, key));
         Measure what = group.isCold() ? Measure.COLD_SCRUBBED_BYTES : Measure.COLD_MOVED_BYTES;
         tier.events.measured(what, result.bytes());
       }
       case LOST ->
           group.parts().stream()
-              .filter(part -> key.pack().equals(cold.packOf(part)))
+              .filter(part -> key.equals(cold.packOf(part)))
               .forEach(store.space(key.space())::markPartDamaged);
       case FAILED -> {}
     }
   }
 
-  /** Goes round the condemned packs, so that one which cannot be deleted holds up nothing. */
+  /** Goes round the erased headers, so that one whose packs cannot be deleted holds up nothing. */
   private boolean deleteNext() {
     if (loop.nowMillis() < deletesFrom) {
       return false;
     }
-    PackKey key = ColdParts.condemnedAfter(store, lastCondemned);
-    lastCondemned = key;
-    if (key != null) {
-      owner.checkErasuresSaved(
-          key.space(), saved -> ifRunning(saved ? () -> read(key) : () -> deleted(key, false)));
+    Prefix prefix = ColdParts.condemnedAfter(store, lastCondemned);
+    lastCondemned = prefix;
+    if (prefix != null) {
+      new PackDeletion(tier, store, owner, this::backHere, prefix, all -> deleted(prefix, all)).start();
     }
-    return key != null;
+    return prefix != null;
   }
 
-  private void read(PackKey key) {
-    tier.loop.execute(
-        () ->
-            tier.moves.add(
-                ended ->
-                    tier.buckets.readIfThere(
-                        key,
-                        copy -> {
-                          ended.accept(copy.pack() == null ? 0 : copy.pack().bytes());
-                          backHere(() -> delete(key, copy));
-                        })));
-  }
-
-  /** A part that was not erased with the rest of its pack first comes back to the disk. */
-  private void delete(PackKey key, Copy copy) {
-    if (copy.pack() == null && !copy.isBad()) {
-      deleted(key, false);
-      return;
-    }
-    ColdParts cold = new ColdParts(store, key.space());
-    for (Part part : copy.pack() == null ? List.<Part>of() : copy.pack().parts()) {
-      if (key.pack().equals(cold.packOf(part.id()))) {
-        store.space(key.space()).addPart(part);
-      }
-    }
-    owner.whenDurable(
-        () ->
-            tier.loop.execute(
-                () -> tier.buckets.delete(key, both -> backHere(() -> deleted(key, both)))));
-  }
-
-  private void deleted(PackKey key, boolean fromBoth) {
+  private void deleted(Prefix prefix, boolean fromBoth) {
     if (fromBoth) {
-      ColdParts.deleted(store, key);
+      ColdParts.deleted(store, prefix);
     } else {
       deletesFrom = loop.nowMillis() + DELETE_AGAIN_MILLIS;
     }

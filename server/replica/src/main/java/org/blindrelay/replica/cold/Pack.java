@@ -1,5 +1,8 @@
 package org.blindrelay.replica.cold;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.blindrelay.store.ColdParts.Prefix;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -29,7 +32,21 @@ public final class Pack {
   }
 
   public static String objectName(PackKey key) {
-    return "packs/" + key.space() + "/" + key.pack();
+    return nameOf(key.prefix()) + key.pack();
+  }
+
+  static String nameOf(Prefix prefix) {
+    return "packs/" + prefix.space() + "/" + prefix.header() + "/";
+  }
+
+  /** The packs in a listing. A name that no replica would give under that prefix is left out. */
+  static List<PackKey> keysIn(Prefix prefix, List<String> names) {
+    Pattern packName = Pattern.compile(nameOf(prefix) + "([0-9a-f]{64})");
+    return names.stream()
+        .map(packName::matcher)
+        .filter(Matcher::matches)
+        .map(name -> new PackKey(prefix.space(), prefix.header(), Hash.fromHex(name.group(1))))
+        .toList();
   }
 
   /** Null unless these bytes are the pack with that id. It hashes them all. */

@@ -42,20 +42,20 @@ record Stretch(long through, List<Stretch.Group> groups) {
     ColdParts cold = new ColdParts(verifiedStore.store(), space);
     List<Group> groups = new ArrayList<>();
     for (List<Hash> members : cold.intoPacks(verifiedStore.reachableParts(header))) {
-      Map<Hash, List<Hash>> byPack = new LinkedHashMap<>();
+      Map<PackKey, List<Hash>> byPack = new LinkedHashMap<>();
       boolean anyIsHot = false;
       for (Hash part : members) {
-        Hash pack = cold.packOf(part);
+        PackKey pack = cold.packOf(part);
         if (pack == null) {
           anyIsHot = true;
         } else {
           byPack.computeIfAbsent(pack, unused -> new ArrayList<>()).add(part);
         }
       }
-      byPack.forEach((pack, parts) -> groups.add(new Group(new PackKey(space, pack), parts, true)));
+      byPack.forEach((pack, parts) -> groups.add(new Group(pack, parts, true)));
       if (anyIsHot) {
-        // No other replica could name a pack of only the hot ones, and so no erasure might find it.
-        groups.add(new Group(new PackKey(space, ColdParts.packId(members)), members, false));
+        // The whole pack is the one that the other replicas make, check and mend.
+        groups.add(new Group(new PackKey(space, header.id(), ColdParts.packId(members)), members, false));
       }
     }
     return groups;

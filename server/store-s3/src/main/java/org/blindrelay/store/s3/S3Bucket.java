@@ -1,5 +1,7 @@
 package org.blindrelay.store.s3;
 
+import software.amazon.awssdk.services.s3.model.S3Object;
+import java.util.List;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.Optional;
@@ -32,6 +34,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 public final class S3Bucket implements Bucket, AutoCloseable {
   private static final int THREADS = 16;
   private static final int MAX_QUEUED = 256;
+  private static final int MAX_PAGES = 64;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final S3Address address;
@@ -78,6 +81,18 @@ public final class S3Bucket implements Bucket, AutoCloseable {
             return Optional.empty();
           }
         });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> list(String prefix) {
+    return call(
+        s3 ->
+            s3.listObjectsV2Paginator(request -> request.bucket(address.bucket()).prefix(prefix))
+                .stream()
+                .limit(MAX_PAGES)
+                .flatMap(page -> page.contents().stream())
+                .map(S3Object::key)
+                .toList());
   }
 
   @Override

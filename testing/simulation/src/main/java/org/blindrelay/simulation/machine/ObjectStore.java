@@ -118,6 +118,11 @@ public final class ObjectStore implements Bucket {
   }
 
   @Override
+  public CompletableFuture<List<String>> list(String prefix) {
+    return request(false, () -> objects.keySet().stream().filter(key -> key.startsWith(prefix)).toList());
+  }
+
+  @Override
   public CompletableFuture<?> put(String key, byte[] bytes) {
     Set<ByteString> parts = new HashSet<>();
     for (Decoder in = new Decoder(bytes); key.startsWith("packs/") && in.remaining() > 0; ) {

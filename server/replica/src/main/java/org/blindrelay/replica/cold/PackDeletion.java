@@ -1,0 +1,105 @@
+package org.blindrelay.replica.cold;
+
+import java.util.function.IntConsumer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Part;
+import org.blindrelay.store.ColdParts;
+import org.blindrelay.store.ColdParts.PackKey;
+import org.blindrelay.store.ColdParts.Prefix;
+import org.blindrelay.store.Store;
+
+/**
+ * One try at deleting an erased header's packs. It asks the buckets which there are, since the
+ * replica that wrote them may have been lost or restored.
+ */
+final class PackDeletion {
+  private final ColdTier tier;
+  private final Store store;
+  private final ColdParts cold;
+  private final ColdKeeper.Owner owner;
+  private final Executor shard;
+  private final Prefix prefix;
+  private final Consumer<Boolean> done;
+  private final Deque<PackKey> left = new ArrayDeque<>();
+  private final List<Hash> keptParts = new ArrayList<>();
+  private boolean hasFailed;
+
+  /**
+   * @param shard runs a task on the replica's loop, unless the replica has stopped
+   * @param done is told there whether nothing is left to try again
+   */
+  PackDeletion(ColdTier tier, Store store, ColdKeeper.Owner owner, Executor shard, Prefix prefix, Consumer<Boolean> done) {
+    this.tier = tier;
+    this.store = store;
+    this.cold = new ColdParts(store, prefix.space());
+    this.owner = owner;
+    this.shard = shard;
+    this.prefix = prefix;
+    this.done = done;
+  }
+
+  void start() {
+    owner.checkErasuresSaved(
+        prefix.space(), saved -> shard.execute(saved ? this::list : () -> done.accept(false)));
+  }
+
+  private void paced(Consumer<IntConsumer> job) {
+    tier.loop.execute(() -> tier.moves.add(job));
+  }
+
+  private void list() {
+    paced(ended ->
+        tier.buckets.list(
+            prefix,
+            (packs, byBoth) -> {
+              ended.accept(0);
+              shard.execute(() -> {
+                left.addAll(packs);
+                goOn(byBoth);
+              });
+            }));
+  }
+
+  private void goOn(boolean succeeded) {
+    hasFailed |= !succeeded;
+    PackKey key = left.poll();
+    if (key == null) {
+      // What was kept for another item may have been erased meanwhile.
+      done.accept(!hasFailed && keptParts.stream().allMatch(part -> cold.packOf(part) != null));
+      return;
+    }
+    paced(ended ->
+        tier.buckets.readIfThere(
+            key,
+            copy -> {
+              ended.accept(copy.pack() == null ? 0 : copy.pack().bytes());
+              shard.execute(() -> spareAndDelete(key, copy));
+            }));
+  }
+
+  /** A pack stays if other items need all of it. If they need some, that comes back to the disk. */
+  private void spareAndDelete(PackKey key, Copy copy) {
+    Pack pack = copy.pack();
+    if (pack != null) {
+      List<Part> needed =
+          pack.parts().stream().filter(part -> key.equals(cold.packOf(part.id()))).toList();
+      if (needed.size() == pack.parts().size()) {
+        needed.forEach(part -> keptParts.add(part.id()));
+        goOn(true);
+        return;
+      }
+      needed.forEach(store.space(key.space())::addPart);
+    } else if (!copy.isBad()) {
+      goOn(false);
+      return;
+    }
+    owner.whenDurable(
+        () -> tier.loop.execute(() -> tier.buckets.delete(key, both -> shard.execute(() -> goOn(both)))));
+  }
+}
