@@ -34,6 +34,8 @@ Each part keeps about 370 bytes on the disk. Both figures are from before a pack
 - **I expected two lying buckets to be like two dead ones.** They are not: the parts count as damaged, and a tablet that has them uploads them again. That is right, since the node cannot tell it from a loss. The story now expects it.
 - **Moving was first written without an fsync,** which is safe. But the simulation judges only durable state, so on an idle node it never saw a part leave. It is now an ordinary write.
 - **Room came back only after an hour with no deletion,** which a long move may never give. There is now a limit of a day.
+- **The guide's wait for a photo to leave was only likely to be enough.** It watched the segments shrink after an upload, but an ack needs just two replicas. The third could still be fetching the bytes, and `du` skips a file that is rewritten under it. The guide now sees the photo on all three nodes before it turns the tier on, and then waits for less than the smallest pack, with a count that fails if a file goes.
+- **SeaweedFS takes 29 s to stop,** and answers 500 meanwhile. A test that restarted it sooner failed in one run of two, probably on its ports. The guide now kills it.
 
 ## What is open
 

@@ -1,6 +1,5 @@
 package org.blindrelay.cli;
 
-import org.blindrelay.chaos.load.Waiting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.server.LocalCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -39,7 +39,7 @@ class ColdTierTest {
   }
 
   static void stopStores(Path dir, int port) {
-    new Shell(dir).run("cat store-*.pid | xargs -r kill");
+    new Shell(dir).run("cat store-*.pid | xargs -r kill -9"); // Else it lingers for 30 s.
     // SeaweedFS leaves a socket for each port behind.
     new Shell(dir).run("rm -f /tmp/seaweedfs-*-{%d..%d}.sock".formatted(port, port + 19));
   }
@@ -90,19 +90,23 @@ class ColdTierTest {
             blindrelay --home t2 doc attachment aurora survey-2027 hull.jpg | cmp - hull.jpg
             """);
 
-    // Neither the stopped store nor the restores keep an erasure from finding the packs.
-    assertThat(packsInSecondStore(shell)).isEqualTo(5);
+    assertThat(packsAt(shell, port + 10)).isEqualTo(5);
     shell.ok(
         "blindrelay --home admin erasure confirm aurora survey-2027"
             + " --recovery admin-recovery-key.json --yes");
-    assertThat(Waiting.until(PATIENCE, () -> packsInSecondStore(shell) == 0)).isTrue();
+    String startBoth =
+        GuidesTest.blocksOf("operations/cold-tier.md").get(1).split("(?<=done\n)", 2)[0];
+    shell.ok(onPorts(startBoth.replace(" 9110", "").replace("mkdir", "test -d"), port));
+    assertThat(Waiting.until(PATIENCE, () -> packsAt(shell, port + 10) == 0)).isTrue();
+    assertThat(Waiting.until(PATIENCE, () -> packsAt(shell, port) == 0)).isTrue();
   }
 
-  private long packsInSecondStore(Shell shell) {
+  private static long packsAt(Shell shell, int port) {
     String listing =
         shell.ok(
-            "curl -fs --aws-sigv4 aws:amz:us-east-1:s3 --user trial:secret"
-                + (" http://127.0.0.1:" + (port + 10) + "/photos"));
+            "curl -fs --retry 60 --retry-all-errors --retry-delay 1"
+                + " --aws-sigv4 aws:amz:us-east-1:s3 --user trial:secret"
+                + (" http://127.0.0.1:" + port + "/photos"));
     return Pattern.compile("<Key>packs/\\w+/\\w+/\\w+<").matcher(listing).results().count();
   }
 }

@@ -13,7 +13,6 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.ErasureQueue;
-import org.blindrelay.store.PartUses;
 import org.blindrelay.store.Purge;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;

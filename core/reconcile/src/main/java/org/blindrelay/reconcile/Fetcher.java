@@ -1,6 +1,5 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.store.ColdParts.PackKey;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +22,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Verified;
+import org.blindrelay.store.ColdParts.PackKey;
 import org.blindrelay.store.LogOrder;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Frame;

@@ -1,11 +1,11 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.store.ColdParts.PackKey;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Verified;
+import org.blindrelay.store.ColdParts.PackKey;
 import org.jspecify.annotations.Nullable;
 
 /** What differs between those who pull: a replica, a device from the cluster, one from a peer. */

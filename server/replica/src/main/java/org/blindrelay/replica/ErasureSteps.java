@@ -1,13 +1,13 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.access.ErasureIndex;
-import org.blindrelay.store.ColdParts;
-import java.util.Objects;
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Eraser;
+import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.PartUses;
 
 /** Runs one replica's {@link Eraser} in short steps, with pauses for the shard's other work. */
@@ -60,9 +60,14 @@ final class ErasureSteps implements Eraser.Owner {
   private void condemnPacks(Hash space, Hash item, List<Hash> parts) {
     ColdParts cold = new ColdParts(replica.verifiedStore.store(), space);
     Set<Hash> headers = new TreeSet<>(List.of(item));
-    parts.stream().map(cold::packOf).filter(Objects::nonNull).forEach(pack -> headers.add(pack.header()));
+    parts.stream()
+        .map(cold::packOf)
+        .filter(Objects::nonNull)
+        .forEach(pack -> headers.add(pack.header()));
     ErasureIndex erasures = replica.verifiedStore.access(space).erasures();
-    headers.stream().filter(header -> erasures.tombstone(space, header) != null).forEach(cold::condemn);
+    headers.stream()
+        .filter(header -> erasures.tombstone(space, header) != null)
+        .forEach(cold::condemn);
   }
 
   private void schedule(int millis) {

@@ -1,6 +1,5 @@
 package org.blindrelay.replica;
 
-import org.blindrelay.store.ColdParts.PackKey;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.blindrelay.format.Hash;
@@ -11,6 +10,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.replica.cold.ColdTier;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.ColdParts;
+import org.blindrelay.store.ColdParts.PackKey;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,5 @@
 package org.blindrelay.simulation;
 
-import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.Tag;
-import org.blindrelay.store.ColdParts;
-import org.blindrelay.wire.Frame;
-import org.blindrelay.store.Batch;
-import org.blindrelay.client.internal.Core;
-import org.blindrelay.format.ChangeContext;
-import java.util.function.BiPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -19,10 +11,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
@@ -32,11 +26,16 @@ import org.blindrelay.simulation.machine.ObjectStore;
 import org.blindrelay.simulation.machine.ObjectStore.Fault;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogTails;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.Store;
+import org.blindrelay.wire.Frame;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -325,14 +324,17 @@ class ColdStoriesTest {
     Reader.open(quay.anna.run(), new Edits.Place(space, "copy")).edit(edit -> edit.set("/a", 1));
     AttachmentHeader first = headers().get(0);
     core.run(
-        () -> core.outbox().publish(
-            AttachmentHeader.sign(
-                core.keyring().writeContext(space),
-                core.signer(),
-                core.documents().topicOf(core, space, "copy"),
-                false,
-                first.contentBytes(),
-                first.parts()), new Batch()));
+        () ->
+            core.outbox()
+                .publish(
+                    AttachmentHeader.sign(
+                        core.keyring().writeContext(space),
+                        core.signer(),
+                        core.documents().topicOf(core, space, "copy"),
+                        false,
+                        first.contentBytes(),
+                        first.parts()),
+                    new Batch()));
     quay.upToDate(quay.anna);
     awaitCold();
     quay.upToDate(quay.admin);

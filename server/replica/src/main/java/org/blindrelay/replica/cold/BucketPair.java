@@ -1,6 +1,5 @@
 package org.blindrelay.replica.cold;
 
-import org.blindrelay.store.ColdParts.Prefix;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.ColdParts.PackKey;
+import org.blindrelay.store.ColdParts.Prefix;
 
 /** What is done to a pack in both buckets. It runs on the tier's loop. */
 final class BucketPair {

@@ -1,7 +1,6 @@
 package org.blindrelay.replica.cold;
 
 import java.util.List;
-import org.blindrelay.store.ColdParts.Prefix;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -11,6 +10,7 @@ import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.ColdParts.PackKey;
+import org.blindrelay.store.ColdParts.Prefix;
 
 /**
  * One bucket, as the tier's loop uses it. What it returns is checked, off that loop, and whatever

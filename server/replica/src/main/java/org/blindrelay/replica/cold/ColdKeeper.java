@@ -1,6 +1,5 @@
 package org.blindrelay.replica.cold;
 
-import org.blindrelay.store.ColdParts.Prefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import org.blindrelay.replica.cold.BucketPair.Secured;
 import org.blindrelay.replica.cold.Stretch.Group;
 import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.ColdParts.PackKey;
+import org.blindrelay.store.ColdParts.Prefix;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -186,7 +186,8 @@ public final class ColdKeeper {
     Prefix prefix = ColdParts.condemnedAfter(store, lastCondemned);
     lastCondemned = prefix;
     if (prefix != null) {
-      new PackDeletion(tier, store, owner, this::backHere, prefix, all -> deleted(prefix, all)).start();
+      new PackDeletion(tier, store, owner, this::backHere, prefix, all -> deleted(prefix, all))
+          .start();
     }
     return prefix != null;
   }

@@ -1,13 +1,12 @@
 package org.blindrelay.replica.cold;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.blindrelay.store.ColdParts.Prefix;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
@@ -15,6 +14,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
 import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.ColdParts.PackKey;
+import org.blindrelay.store.ColdParts.Prefix;
 import org.jspecify.annotations.Nullable;
 
 /** One object in a bucket: some parts, each after its length. Its name vouches for every byte. */

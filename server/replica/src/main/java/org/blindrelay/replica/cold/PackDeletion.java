@@ -1,12 +1,12 @@
 package org.blindrelay.replica.cold;
 
-import java.util.function.IntConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
 import org.blindrelay.store.ColdParts;
@@ -34,7 +34,13 @@ final class PackDeletion {
    * @param shard runs a task on the replica's loop, unless the replica has stopped
    * @param done is told there whether nothing is left to try again
    */
-  PackDeletion(ColdTier tier, Store store, ColdKeeper.Owner owner, Executor shard, Prefix prefix, Consumer<Boolean> done) {
+  PackDeletion(
+      ColdTier tier,
+      Store store,
+      ColdKeeper.Owner owner,
+      Executor shard,
+      Prefix prefix,
+      Consumer<Boolean> done) {
     this.tier = tier;
     this.store = store;
     this.cold = new ColdParts(store, prefix.space());
@@ -54,16 +60,18 @@ final class PackDeletion {
   }
 
   private void list() {
-    paced(ended ->
-        tier.buckets.list(
-            prefix,
-            (packs, byBoth) -> {
-              ended.accept(0);
-              shard.execute(() -> {
-                left.addAll(packs);
-                goOn(byBoth);
-              });
-            }));
+    paced(
+        ended ->
+            tier.buckets.list(
+                prefix,
+                (packs, byBoth) -> {
+                  ended.accept(0);
+                  shard.execute(
+                      () -> {
+                        left.addAll(packs);
+                        goOn(byBoth);
+                      });
+                }));
   }
 
   private void goOn(boolean succeeded) {
@@ -74,13 +82,14 @@ final class PackDeletion {
       done.accept(!hasFailed && keptParts.stream().allMatch(part -> cold.packOf(part) != null));
       return;
     }
-    paced(ended ->
-        tier.buckets.readIfThere(
-            key,
-            copy -> {
-              ended.accept(copy.pack() == null ? 0 : copy.pack().bytes());
-              shard.execute(() -> spareAndDelete(key, copy));
-            }));
+    paced(
+        ended ->
+            tier.buckets.readIfThere(
+                key,
+                copy -> {
+                  ended.accept(copy.pack() == null ? 0 : copy.pack().bytes());
+                  shard.execute(() -> spareAndDelete(key, copy));
+                }));
   }
 
   /** A pack stays if other items need all of it. If they need some, that comes back to the disk. */
@@ -100,6 +109,8 @@ final class PackDeletion {
       return;
     }
     owner.whenDurable(
-        () -> tier.loop.execute(() -> tier.buckets.delete(key, both -> shard.execute(() -> goOn(both)))));
+        () ->
+            tier.loop.execute(
+                () -> tier.buckets.delete(key, both -> shard.execute(() -> goOn(both)))));
   }
 }

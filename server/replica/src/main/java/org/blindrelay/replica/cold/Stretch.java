@@ -55,7 +55,8 @@ record Stretch(long through, List<Stretch.Group> groups) {
       byPack.forEach((pack, parts) -> groups.add(new Group(pack, parts, true)));
       if (anyIsHot) {
         // The whole pack is the one that the other replicas make, check and mend.
-        groups.add(new Group(new PackKey(space, header.id(), ColdParts.packId(members)), members, false));
+        groups.add(
+            new Group(new PackKey(space, header.id(), ColdParts.packId(members)), members, false));
       }
     }
     return groups;

@@ -1,9 +1,8 @@
 package org.blindrelay.store.s3;
 
-import software.amazon.awssdk.services.s3.model.S3Object;
-import java.util.List;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +25,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * A bucket behind the AWS SDK. Requests block only threads of its own, so a store that hangs holds
@@ -87,7 +87,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
   public CompletableFuture<List<String>> list(String prefix) {
     return call(
         s3 ->
-            s3.listObjectsV2Paginator(request -> request.bucket(address.bucket()).prefix(prefix))
+            s3
+                .listObjectsV2Paginator(request -> request.bucket(address.bucket()).prefix(prefix))
                 .stream()
                 .limit(MAX_PAGES)
                 .flatMap(page -> page.contents().stream())

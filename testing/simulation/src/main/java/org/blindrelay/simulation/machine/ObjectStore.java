@@ -119,7 +119,8 @@ public final class ObjectStore implements Bucket {
 
   @Override
   public CompletableFuture<List<String>> list(String prefix) {
-    return request(false, () -> objects.keySet().stream().filter(key -> key.startsWith(prefix)).toList());
+    return request(
+        false, () -> objects.keySet().stream().filter(key -> key.startsWith(prefix)).toList());
   }
 
   @Override
