@@ -42,6 +42,11 @@ public final class Proc {
     return kibibytes("/proc/" + pid + "/status", "VmHWM") * 1024;
   }
 
+  /** What a living process has resident now. */
+  public static long residentBytes(long pid) {
+    return kibibytes("/proc/" + pid + "/status", "VmRSS") * 1024;
+  }
+
   /** The cores that this process may use. */
   public static List<Integer> allowedCores() {
     List<Integer> cores = new ArrayList<>();

@@ -60,6 +60,7 @@ public record WorkerRecord(
    * One server's use.
    *
    * @param cpuMillis from time 0 until every change was on three servers
+   * @param memoryByMinute the most bytes that it had resident in each minute from time 0
    * @param idle its work just before time 0, if there was time to measure that
    * @param timed its work over the same time as the CPU
    */
@@ -67,6 +68,7 @@ public record WorkerRecord(
       int server,
       long cpuMillis,
       long peakMemoryBytes,
+      List<Long> memoryByMinute,
       long peakDiskBytes,
       List<Start> starts,
       Work idle,

@@ -104,10 +104,14 @@ final class ServerResults {
       JsonObject json = new JsonObject();
       json.addProperty("server", server.server());
       json.addProperty("cpu_ms", server.cpuMillis());
-      for (String measure : List.of("links_accepted", "frames_received", "answer")) {
+      for (String measure :
+          List.of("links_accepted", "links_refused", "frames_received", "answer")) {
         json.addProperty(measure, server.timed().amounts().getOrDefault(measure, 0L));
       }
       json.addProperty("peak_memory_mb", Samples.rounded(server.peakMemoryBytes() / BYTES_PER_MB));
+      JsonArray memory = new JsonArray();
+      server.memoryByMinute().forEach(bytes -> memory.add(Math.round(bytes / BYTES_PER_MB)));
+      json.add("memory_mb_by_minute", memory);
       json.addProperty("peak_disk_mb", Samples.rounded(server.peakDiskBytes() / BYTES_PER_MB));
       JsonArray starts = new JsonArray();
       server.starts().forEach(start -> starts.add(describe(start)));

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Cores;
 import org.blindrelay.fleet.host.Folders;
+import org.blindrelay.fleet.host.Proc;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.record.WorkerRecord;
 import org.blindrelay.fleet.record.WorkerRecord.Start;
@@ -32,6 +33,7 @@ public final class Servers implements AutoCloseable {
   /** One server. Guarded by its own lock. */
   private static final class State {
     final List<Start> starts = new ArrayList<>();
+    final List<Long> memoryByMinute = new ArrayList<>();
     final WorkMeter meter;
     Work idle = Work.UNMEASURED;
     Work timed = Work.UNMEASURED;
@@ -207,6 +209,20 @@ public final class Servers implements AutoCloseable {
     return total;
   }
 
+  /** Takes a reading of memory for a minute, counted from time 0. */
+  void sampleMemory(int minute) {
+    states.forEach(
+        (node, state) -> {
+          synchronized (state) {
+            long resident = cluster.isRunning(node) ? Proc.residentBytes(cluster.pid(node)) : 0;
+            while (state.memoryByMinute.size() <= minute) {
+              state.memoryByMinute.add(0L);
+            }
+            state.memoryByMinute.set(minute, Math.max(resident, state.memoryByMinute.get(minute)));
+          }
+        });
+  }
+
   /** What each server had used at the last {@link #sample}, and all its starts. */
   List<WorkerRecord.Server> records() {
     List<WorkerRecord.Server> records = new ArrayList<>();
@@ -219,6 +235,7 @@ public final class Servers implements AutoCloseable {
                     node,
                     state.cpuMillis,
                     memory,
+                    List.copyOf(state.memoryByMinute),
                     state.peakDiskBytes,
                     List.copyOf(state.starts),
                     state.idle,
@@ -233,6 +250,7 @@ public final class Servers implements AutoCloseable {
       State state = state(server.server());
       state.cpuMillis = server.cpuMillis();
       state.earlierPeakMemoryBytes = server.peakMemoryBytes();
+      state.memoryByMinute.addAll(server.memoryByMinute());
       state.peakDiskBytes = server.peakDiskBytes();
       state.starts.addAll(server.starts());
       state.idle = server.idle();

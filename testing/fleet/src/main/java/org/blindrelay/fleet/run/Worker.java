@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Cores;
@@ -247,7 +248,7 @@ public final class Worker {
       }
       try (Tasks sampler = Tasks.unbounded();
           Tasks phase = Tasks.unbounded()) {
-        sampler.start(() -> keepSampling(servers, faults));
+        sampler.start(() -> keepSampling(servers, faults, zero));
         sampler.start(() -> keepReadingCounters(servers));
         phase.start(() -> storm.run(zero));
         phase.start(() -> faults.run(workload.faults(), zero, from, restarts));
@@ -261,9 +262,10 @@ public final class Worker {
     }
   }
 
-  private void keepSampling(Servers servers, Faults faults) {
+  private void keepSampling(Servers servers, Faults faults, long zero) {
     while (true) {
       servers.sample();
+      servers.sampleMemory((int) TimeUnit.NANOSECONDS.toMinutes(Clock.now() - zero));
       if (job.isResumable()) {
         new Checkpoint(servers.records(), faults.happened()).save(job.dir);
       }
