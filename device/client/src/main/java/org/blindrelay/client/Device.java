@@ -18,6 +18,7 @@ import org.blindrelay.client.names.Names;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.SnapshotWorker;
+import org.blindrelay.client.salvage.Salvage;
 import org.blindrelay.client.storage.DeviceHome;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.client.sync.TimeLimit;
@@ -146,7 +147,8 @@ public final class Device implements AutoCloseable {
    * it changes nothing.
    */
   public static SalvageReport salvage(Path home, Unlock unlock, DeviceOptions options) {
-    return DeviceHome.salvage(home, unlock.lock, mode(options, false), new SecureRandom());
+    return DeviceHome.salvage(
+        home, unlock.lock, mode(options, false), new SecureRandom(), Salvage::run);
   }
 
   private static DeviceHome.Mode mode(DeviceOptions options, boolean create) {

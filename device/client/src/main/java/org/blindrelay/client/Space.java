@@ -20,7 +20,6 @@ import org.blindrelay.client.coverage.AttachmentPolicies;
 import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.lines.Exporter;
 import org.blindrelay.client.lines.Importer;
-import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.client.query.NameList;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
@@ -294,7 +293,7 @@ public final class Space implements Searchable {
    * work, this device's or a shipmate's, that no complete sync has covered.
    */
   public void freeStorage() {
-    core.run(() -> new SpaceEviction(core.workspace(), id).run());
+    core.run(() -> core.workspace().eviction(id).run());
   }
 
   public AttachmentPolicy attachmentPolicy() {

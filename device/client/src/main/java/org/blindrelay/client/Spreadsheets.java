@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.util.List;
 import org.blindrelay.client.csv.CsvExport;
 import org.blindrelay.client.csv.CsvImport;
+import org.blindrelay.client.csv.Sheet;
 import org.blindrelay.client.runtime.Core;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * exported text can run as a formula. No call closes its stream.
  */
 public final class Spreadsheets {
-  public static final int MAX_BYTES = 4 << 20;
+  public static final int MAX_BYTES = Sheet.MAX_BYTES;
 
   private final Core core;
   private final Space space;

@@ -18,7 +18,6 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.lines.Importer;
-import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Wire;
@@ -126,7 +125,7 @@ class BehindStoriesTest {
     Runnable restore = quay.backUp();
     quay.edit(own ? quay.anna : quay.ben, space, 1);
     List.of(quay.ben, quay.anna, quay.admin).forEach(quay::upToDate);
-    anna.run(new SpaceEviction(anna.workspace(), space)::run);
+    anna.run(anna.workspace().eviction(space)::run);
     assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
     restore.run();
 
@@ -148,7 +147,7 @@ class BehindStoriesTest {
     spaces.forEach(one -> quay.edit(quay.anna, one, 1));
     quay.scheduler.sleep(3 * SECOND);
     quay.upToDate(quay.anna);
-    spaces.forEach(one -> anna.run(new SpaceEviction(anna.workspace(), one)::run));
+    spaces.forEach(one -> anna.run(anna.workspace().eviction(one)::run));
     quay.upToDate(quay.anna);
     Line up = new Line(quay.scheduler, 64, SECOND);
     quay.throttle(quay.anna, up, new Line(quay.scheduler, 64, SECOND));
@@ -166,7 +165,7 @@ class BehindStoriesTest {
     SyncResult result = quay.upToDate(quay.anna);
     assertThat(result.changesSent()).isEqualTo(1);
     assertThat(result.bytesReceived()).isLessThan(100_000);
-    anna.run(new SpaceEviction(anna.workspace(), space)::run);
+    anna.run(anna.workspace().eviction(space)::run);
   }
 
   @ParameterizedTest
@@ -329,7 +328,7 @@ class BehindStoriesTest {
 
   /** And follows it again. */
   private void free(Core device) {
-    device.run(() -> new SpaceEviction(device.workspace(), space).run());
+    device.run(() -> device.workspace().eviction(space).run());
     device.run(() -> device.keyring().setFollowed(space, true));
   }
 

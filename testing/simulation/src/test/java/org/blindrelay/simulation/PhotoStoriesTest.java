@@ -19,7 +19,6 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -161,9 +160,7 @@ class PhotoStoriesTest {
         .containsExactly(ON_DEVICE, ON_DEVICE);
     setBudget(quay.anna, 0);
     assertThatThrownBy(
-            () ->
-                core(quay.anna)
-                    .run(() -> new SpaceEviction(core(quay.anna).workspace(), space).run()))
+            () -> core(quay.anna).run(() -> core(quay.anna).workspace().eviction(space).run()))
         .hasMessageContaining("nothing was deleted");
     quay.upToDate(quay.ben);
     assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);

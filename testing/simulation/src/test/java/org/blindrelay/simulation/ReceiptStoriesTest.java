@@ -16,7 +16,6 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
-import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -327,7 +326,7 @@ class ReceiptStoriesTest {
     Runnable restore = quay.backUp();
     Hash report = write(1);
     List.of(author, reader, admin).forEach(quay::upToDate);
-    core(reader).run(() -> new SpaceEviction(core(reader).workspace(), space).run());
+    core(reader).run(() -> core(reader).workspace().eviction(space).run());
     restore.run();
     quay.edit(writer, space, 3);
     List.of(writer, admin).forEach(quay::upToDate);

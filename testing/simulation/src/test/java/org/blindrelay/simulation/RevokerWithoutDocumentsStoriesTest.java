@@ -10,7 +10,6 @@ import java.util.Map;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
-import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +39,7 @@ class RevokerWithoutDocumentsStoriesTest {
     quay.edit(other, space, 5);
     List.of(other, admin).forEach(quay::upToDate);
     revoke();
-    core(admin).run(new SpaceEviction(core(admin).workspace(), space)::run);
+    core(admin).run(core(admin).workspace().eviction(space)::run);
     follow(true);
     Hash late = editAtSea();
     quay.meet(admin, mate);

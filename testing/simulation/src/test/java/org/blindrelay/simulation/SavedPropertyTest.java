@@ -21,7 +21,6 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
@@ -193,8 +192,7 @@ class SavedPropertyTest {
       boolean allSaved =
           held(tablet).stream()
               .allMatch(report -> isSaved(tablet, report) && !holdsUnsavedPhoto(tablet, report));
-      if (succeeds(
-          () -> core.run(() -> new SpaceEviction(core.workspace(), space).run()), "freed")) {
+      if (succeeds(() -> core.run(() -> core.workspace().eviction(space).run()), "freed")) {
         assertThat(allSaved).as("freed").isTrue();
         core.run(() -> core.keyring().setFollowed(space, true));
         onceSaved.remove(tablet);

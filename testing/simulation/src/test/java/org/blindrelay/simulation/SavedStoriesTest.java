@@ -16,7 +16,6 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
-import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -311,6 +310,6 @@ class SavedStoriesTest {
   }
 
   private void free(Core device) {
-    device.run(() -> new SpaceEviction(device.workspace(), space).run());
+    device.run(() -> device.workspace().eviction(space).run());
   }
 }

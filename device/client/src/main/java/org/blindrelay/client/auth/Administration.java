@@ -20,7 +20,6 @@ import org.blindrelay.client.auth.identity.Invite;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.auth.keys.Grantee;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -29,12 +28,12 @@ import org.blindrelay.store.Batch;
 
 /** What administrators of the organization do: enrol and appoint devices. */
 public final class Administration {
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Directory directory;
 
-  public Administration(Workspace workspace) {
-    this.workspace = workspace;
-    this.directory = workspace.directory;
+  public Administration(AuthContext auth) {
+    this.auth = auth;
+    this.directory = auth.directory;
   }
 
   public boolean isAdministrator() {
@@ -59,22 +58,21 @@ public final class Administration {
         directory.put(new DirectoryEntry(request.name(), request.keys(), null, false), batch);
       }
     }
-    workspace.engine.write(batch);
-    String cluster = workspace.identity.clusterJson();
+    auth.engine.write(batch);
+    String cluster = auth.identity.clusterJson();
     List<String> invites = new ArrayList<>();
     for (EnrolmentRequest request : requests) {
       Credential credential = issue(own, request.keys().id(), false);
       invites.add(
-          new Invite(workspace.organization, credential, cluster)
-              .toJson(workspace.identity.signer()));
+          new Invite(auth.organization, credential, cluster).toJson(auth.identity.signer()));
     }
     return invites;
   }
 
   /** A revocation keeps the devices that its target entered, so each enroller enters its own. */
   private boolean isEnteredHere(PublicKey device, Set<PublicKey> entered) {
-    if (entered.add(workspace.identity.id())) {
-      directory.enteredBy(workspace.identity.id()).forEach(entry -> entered.add(entry.keys().id()));
+    if (entered.add(auth.identity.id())) {
+      directory.enteredBy(auth.identity.id()).forEach(entry -> entered.add(entry.keys().id()));
     }
     return entered.contains(device);
   }
@@ -105,11 +103,11 @@ public final class Administration {
     if (entry.appointment() == null) {
       Credential appointment = issue(own, entry.keys().id(), true);
       DirectoryEntry appointed = new DirectoryEntry(entry.name(), entry.keys(), appointment, false);
-      workspace.engine.write(directory.put(appointed, new Batch()));
+      auth.engine.write(directory.put(appointed, new Batch()));
     }
     List<Hash> spaces = administeredSpaces();
-    spaces.forEach(space -> workspace.membership(space).grant(List.of(entry.as(Role.ADMIN))));
-    workspace.membership(workspace.organization.directory()).grant(List.of(entry.as(Role.ADMIN)));
+    spaces.forEach(space -> auth.membership(space).grant(List.of(entry.as(Role.ADMIN))));
+    auth.membership(auth.organization.directory()).grant(List.of(entry.as(Role.ADMIN)));
     return spaces.size();
   }
 
@@ -118,21 +116,21 @@ public final class Administration {
    * directory is granted it again. One that was reinstated waits to be promoted.
    */
   void readmitAdministrators() {
-    Hash space = workspace.organization.directory();
-    SpaceAccess access = workspace.verifiedStore.access(space);
+    Hash space = auth.organization.directory();
+    SpaceAccess access = auth.verifiedStore.access(space);
     List<Grantee> out = directory.administrators();
     out.removeIf(
         each ->
             access.isMember(each.keys().id())
-                || workspace.trust.withholdsKeysFrom(each.keys().id())
-                || workspace.trust.list().wasReinstated(each.keys().id()));
-    workspace.membership(space).grant(out);
+                || auth.trust.withholdsKeysFrom(each.keys().id())
+                || auth.trust.list().wasReinstated(each.keys().id()));
+    auth.membership(space).grant(out);
   }
 
   /** Every enrolled device, in order of name. */
   public List<EnrolledDevice> devices() {
     directory.requireAdministrator();
-    Function<PublicKey, String> owners = workspace.staffing.owners();
+    Function<PublicKey, String> owners = auth.staffing.owners();
     return directory.all().stream()
         .map(entry -> entry.view(owners.apply(entry.keys().id())))
         .sorted(Comparator.comparing(EnrolledDevice::name))
@@ -142,7 +140,7 @@ public final class Administration {
   public EnrolledDevice device(String name) {
     directory.requireAdministrator();
     DirectoryEntry entry = active(name);
-    return entry.view(workspace.staffing.owners().apply(entry.keys().id()));
+    return entry.view(auth.staffing.owners().apply(entry.keys().id()));
   }
 
   /** That of the request by which a device was enrolled. */
@@ -153,23 +151,23 @@ public final class Administration {
   }
 
   public boolean holdsRecoveryKey() {
-    return workspace.identity.recoveryKey() != null;
+    return auth.identity.recoveryKey() != null;
   }
 
   /** The recovery file's text. */
   public String exportRecoveryKey() {
-    ContentKey key = workspace.identity.recoveryKey();
+    ContentKey key = auth.identity.recoveryKey();
     if (key == null) {
       throw new BlindrelayException(
           "The recovery key is not on this device. It is in the file that 'org create' or an earlier"
               + " 'recovery export' wrote.");
     }
-    return new RecoveryKit(key, workspace.organization, workspace.identity.clusterJson()).toJson();
+    return new RecoveryKit(key, auth.organization, auth.identity.clusterJson()).toJson();
   }
 
   public void forgetRecoveryKey() {
-    workspace.engine.write(Identity.putRecoveryKey(new Batch(), null));
-    workspace.engine.shrink(); // Until then the old page lies in the file beside its log.
+    auth.engine.write(Identity.putRecoveryKey(new Batch(), null));
+    auth.engine.shrink(); // Until then the old page lies in the file beside its log.
   }
 
   /** The enrolled device with that name. Throws if there is none, or if it is revoked. */
@@ -196,13 +194,13 @@ public final class Administration {
   }
 
   private Credential issue(Credential own, PublicKey device, boolean administrator) {
-    PublicKey root = workspace.organization.recovery().id();
-    return own.issue(workspace.identity.signer(), root, device, administrator);
+    PublicKey root = auth.organization.recovery().id();
+    return own.issue(auth.identity.signer(), root, device, administrator);
   }
 
   /** One sentence for each space here that this device cannot administer. */
   public List<String> spacesOutOfReach() {
-    return workspace.spaces.all().stream()
+    return auth.spaces.all().stream()
         .filter(state -> !isAdministered(state))
         .map(Administration::whyOutOfReach)
         .collect(toList());
@@ -226,7 +224,7 @@ public final class Administration {
   }
 
   List<Hash> administeredSpaces() {
-    return workspace.spaces.list().stream()
+    return auth.spaces.list().stream()
         .filter(Administration::isAdministered)
         .map(SpaceState::id)
         .collect(toList());

@@ -23,7 +23,6 @@ import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.client.auth.quarantine.Quarantine;
 import org.blindrelay.client.issue.Appointment;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
@@ -64,9 +63,9 @@ public final class Approvals {
   }
 
   /** Appoints a member, or withdraws that. It records nothing if that is so already. */
-  public static void set(Workspace workspace, Hash space, String name, boolean appointed) {
-    SpaceAccess access = workspace.verifiedStore.access(space);
-    DeviceKeyring keyring = workspace.keyring;
+  public static void set(AuthContext auth, Hash space, String name, boolean appointed) {
+    SpaceAccess access = auth.verifiedStore.access(space);
+    DeviceKeyring keyring = auth.keyring;
     Hash epoch = keyring.writeContext(space, Role.ADMIN).epoch();
     PublicKey device = keyring.findDevice(space, name, access::isMember);
     if (device == null || (appointed && Recorder.grantOf(access, device, Role.WRITER) == null)) {
@@ -81,18 +80,18 @@ public final class Approvals {
           "A withdrawal keeps only the sign-offs that are here, and the space " + behind);
     }
     List<Hash> kept =
-        appointed ? List.of() : new KeptBundles(workspace, space).headsOf(device, bundle -> true);
+        appointed ? List.of() : new KeptBundles(auth, space).headsOf(device, bundle -> true);
     byte[] salt = new byte[Hash.BYTES];
-    workspace.random.nextBytes(salt);
+    auth.random.nextBytes(salt);
     Appointment appointment =
         new Appointment(
             Hash.fromBytes(salt), device, signatory(keyring, space, device), !appointed, kept);
     ContentKey key = requireNonNull(keyring.key(space, epoch));
-    byte[] sealed = Sealed.APPOINTMENT.seal(key, appointment.padded(), workspace.random);
+    byte[] sealed = Sealed.APPOINTMENT.seal(key, appointment.padded(), auth.random);
     Action note =
         new Action.Note(
             List.of(epoch), new Encoder().id(appointment.commitment()).raw(sealed).toBytes());
-    workspace.recorder.record(space, note, Wrapping.NONE, new Batch());
+    auth.recorder.record(space, note, Wrapping.NONE, new Batch());
   }
 
   /** The name under which a device signs: its owner's, if that is known, with its own. */

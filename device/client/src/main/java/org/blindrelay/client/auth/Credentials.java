@@ -6,7 +6,6 @@ import java.util.Arrays;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.client.auth.identity.Identity;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.Batch;
@@ -18,18 +17,18 @@ import org.blindrelay.store.Batch;
 public final class Credentials {
   private static final byte[] SPARE = Rows.config("spare credential");
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final RevocationList list;
 
-  public Credentials(Workspace workspace) {
-    this.workspace = workspace;
-    this.list = workspace.revocations.list();
+  public Credentials(AuthContext auth) {
+    this.auth = auth;
+    this.list = auth.revocations.list();
   }
 
   /** Takes an invite's, though an appointment stays in use. Throws if it is known to be no good. */
   public void offer(Credential offered, Batch batch) {
     if (list.shutOutBy(offered) != null
-        || list.isRevoked(offered.issuer(workspace.organization.recovery().id()))) {
+        || list.isRevoked(offered.issuer(auth.organization.recovery().id()))) {
       throw new BlindrelayException(
           "That invite is of no use: this device, or the administrator who made it, was revoked.");
     }
@@ -43,9 +42,9 @@ public final class Credentials {
 
   /** Takes an appointment. Should that prove cut, the enrolment is still good. */
   void appoint(Credential appointment, Batch batch) {
-    Credential present = workspace.identity.credential();
+    Credential present = auth.identity.credential();
     if (present.isAdministrator()) {
-      Identity.putMembership(batch, workspace.organization, appointment);
+      Identity.putMembership(batch, auth.organization, appointment);
     } else {
       use(appointment, present, batch);
     }
@@ -53,16 +52,16 @@ public final class Credentials {
 
   /** The one in use, which the spare replaces once it is known to be cut. */
   public Credential best() {
-    Credential present = workspace.identity.credential();
-    byte[] spare = list.isCut(present) ? workspace.engine.get(PRIVATE, SPARE) : null;
+    Credential present = auth.identity.credential();
+    byte[] spare = list.isCut(present) ? auth.engine.get(PRIVATE, SPARE) : null;
     if (spare != null && !list.isCut(Credential.decode(spare))) {
-      workspace.engine.write(use(Credential.decode(spare), present, new Batch()));
+      auth.engine.write(use(Credential.decode(spare), present, new Batch()));
     }
-    return workspace.identity.credential();
+    return auth.identity.credential();
   }
 
   private Batch use(Credential credential, Credential spare, Batch batch) {
-    return Identity.putMembership(batch, workspace.organization, credential)
+    return Identity.putMembership(batch, auth.organization, credential)
         .put(PRIVATE, SPARE, spare.encode());
   }
 }

@@ -11,9 +11,9 @@ import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.Grantee;
+import org.blindrelay.client.auth.keys.Notes;
+import org.blindrelay.client.auth.quarantine.DemotionNotes;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.runtime.Workspace;
-import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
@@ -32,76 +32,52 @@ public final class Demotions {
    * Names the bundles of devices that were just demoted, since an upload, or one that mends a loss,
    * brings them after the grant.
    */
-  static void noteSeen(Workspace workspace, SpaceAccess access, List<PublicKey> demoted) {
+  static void noteSeen(AuthContext auth, SpaceAccess access, List<PublicKey> demoted) {
     Hash space = access.space();
-    if (demoted.isEmpty() || space.equals(workspace.organization.directory())) {
+    if (demoted.isEmpty() || space.equals(auth.organization.directory())) {
       return;
     }
-    new KeptBundles(workspace, space)
+    new KeptBundles(auth, space)
         .of(demoted)
         .forEach(
             (device, kept) -> {
               List<AccessRecord> grants = access.rights().allGrants(device);
               if (!kept.isEmpty()) {
                 Hash grant = grants.get(grants.size() - 1).id();
-                Notes.record(workspace, space, Notes.about(grant, device).ids(kept));
+                Notes.record(
+                    auth.recorder, auth.organization, space, Notes.about(grant, device).ids(kept));
               }
             });
   }
 
-  /** The bundles that the author of a demotion has named as seen. */
-  public static List<Hash> seen(SpaceAccess access, AccessRecord grant, PublicKey device) {
-    List<Hash> seen = new ArrayList<>();
-    Notes.read(
-            access,
-            note -> note.author().equals(grant.author()),
-            Notes.about(grant.id(), device),
-            Decoder::hashes)
-        .forEach(seen::addAll);
-    return seen;
-  }
-
   /** Call it before a device gets another role, so that its open demotions outlast that. */
-  static void carryOver(Workspace workspace, SpaceAccess access, PublicKey device) {
+  static void carryOver(AuthContext auth, SpaceAccess access, PublicKey device) {
     for (AccessRecord grant : access.rights().openDemotions(device)) {
-      Notes.record(workspace, access.space(), Notes.about(grant.id(), device).ids(List.of()));
+      Notes.record(
+          auth.recorder,
+          auth.organization,
+          access.space(),
+          Notes.about(grant.id(), device).ids(List.of()));
     }
   }
 
-  /**
-   * The superseded demotions that are still to be closed. Earlier releases dropped such a demotion
-   * and made no note, so the work that they have shown ever since stays.
-   */
-  public static List<AccessRecord> carriedOver(
-      SpaceAccess access, Rights rights, PublicKey device) {
-    List<AccessRecord> grants = rights.supersededDemotions(device);
-    grants.removeIf(
-        grant ->
-            Notes.read(
-                    access,
-                    note -> rights.stands(note.id()),
-                    Notes.about(grant.id(), device),
-                    Decoder::hashes)
-                .isEmpty());
-    return grants;
-  }
-
   /** Whether this device may have a demotion to close, or a role to grant again after a closing. */
-  static boolean mayBeDue(Workspace workspace, SpaceAccess access) {
-    return !dueHere(workspace, access).isEmpty()
+  static boolean mayBeDue(AuthContext auth, SpaceAccess access) {
+    return !dueHere(auth, access).isEmpty()
         || endingInAClosing(access).stream().anyMatch(access::isMember);
   }
 
   /** The devices with a demotion to close, be it open or carried over. */
-  static List<PublicKey> dueHere(Workspace workspace, SpaceAccess access) {
+  static List<PublicKey> dueHere(AuthContext auth, SpaceAccess access) {
     Rights rights = access.rights();
     List<PublicKey> due = new ArrayList<>();
     for (PublicKey device : rights.regranted()) {
       // Closing grants anew, which would uphold a stranger.
-      if (!(rights.openDemotions(device).isEmpty() && carriedOver(access, rights, device).isEmpty())
-          && !device.equals(workspace.identity.id())
-          && rights.role(workspace.identity.id()) == Role.ADMIN
-          && !workspace.trust.strangers(access).contains(device)) {
+      if (!(rights.openDemotions(device).isEmpty()
+              && DemotionNotes.carriedOver(access, rights, device).isEmpty())
+          && !device.equals(auth.identity.id())
+          && rights.role(auth.identity.id()) == Role.ADMIN
+          && !auth.trust.strangers(access).contains(device)) {
         due.add(device);
       }
     }
@@ -109,12 +85,12 @@ public final class Demotions {
   }
 
   /** Each of these devices that has an open demotion, with its lower role. */
-  static List<Grantee> lowered(Workspace workspace, SpaceAccess access, List<PublicKey> devices) {
+  static List<Grantee> lowered(AuthContext auth, SpaceAccess access, List<PublicKey> devices) {
     List<Grantee> lowered = new ArrayList<>();
     for (PublicKey device : devices) {
       List<AccessRecord> open = access.rights().openDemotions(device);
       if (!open.isEmpty()) {
-        lowered.add(grantee(workspace, access, open.get(0), device));
+        lowered.add(grantee(auth, access, open.get(0), device));
       }
     }
     return lowered;
@@ -127,10 +103,9 @@ public final class Demotions {
    *
    * @param closed the devices whose demotions this device has just closed
    */
-  static List<Grantee> toGrantAgain(
-      Workspace workspace, SpaceAccess access, List<PublicKey> closed) {
+  static List<Grantee> toGrantAgain(AuthContext auth, SpaceAccess access, List<PublicKey> closed) {
     Rights rights = access.rights();
-    PublicKey self = workspace.identity.id();
+    PublicKey self = auth.identity.id();
     List<Grantee> grantees = new ArrayList<>();
     for (PublicKey device : endingInAClosing(access)) {
       Role role = rights.role(device);
@@ -138,15 +113,15 @@ public final class Demotions {
           && !device.equals(self)
           && rights.role(self) == Role.ADMIN
           && rights.unclosedDemotions(device).isEmpty()
-          && !workspace.trust.strangers(access).contains(device)) {
+          && !auth.trust.strangers(access).contains(device)) {
         // Leaves out the grants that may have come late.
-        workspace.holds.cases(access).rights().currentGrants(device).stream()
+        auth.holds.cases(access).rights().currentGrants(device).stream()
             .filter(grant -> grant.roleOf(device) == role && rights.isLive(device, grant.id()))
             .filter(
                 grant ->
                     grant.author().equals(self) || (role != Role.ADMIN && closed.contains(device)))
             .findFirst()
-            .ifPresent(grant -> grantees.add(grantee(workspace, access, grant, device)));
+            .ifPresent(grant -> grantees.add(grantee(auth, access, grant, device)));
       }
     }
     return grantees;
@@ -167,9 +142,9 @@ public final class Demotions {
   }
 
   private static Grantee grantee(
-      Workspace workspace, SpaceAccess access, AccessRecord grant, PublicKey device) {
+      AuthContext auth, SpaceAccess access, AccessRecord grant, PublicKey device) {
     DeviceKeys keys = grant.grants().get(grant.indexOf(device)).device();
-    String name = Names.base(workspace.keyring.deviceName(access.space(), device));
+    String name = Names.base(auth.keyring.deviceName(access.space(), device));
     return new Grantee(name, keys, grant.roleOf(device));
   }
 }

@@ -21,7 +21,6 @@ import org.blindrelay.client.auth.keys.Grantee;
 import org.blindrelay.client.auth.keys.Sealed;
 import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
@@ -52,38 +51,38 @@ public final class Directory {
   /** With the longest names and credentials, a note stays under the size limit of an item. */
   private static final int MAX_NOTE_ENTRIES = 128;
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Engine engine;
   private final Hash space;
 
-  public Directory(Workspace workspace) {
-    this.workspace = workspace;
-    this.engine = workspace.engine;
-    this.space = workspace.organization.directory();
+  public Directory(AuthContext auth) {
+    this.auth = auth;
+    this.engine = auth.engine;
+    this.space = auth.organization.directory();
   }
 
   boolean isAdministrator() {
-    SpaceState state = workspace.spaces.current(space);
+    SpaceState state = auth.spaces.current(space);
     return state != null
         && state.role() == Role.ADMIN
-        && new Credentials(workspace).best().isAdministrator()
-        && !workspace.revoker().isShutOut();
+        && new Credentials(auth).best().isAdministrator()
+        && !auth.revoker().isShutOut();
   }
 
   /** Returns this device's credential, or throws unless it administers the organization. */
   Credential requireAdministrator() {
-    workspace.trust.requireWritable(space);
+    auth.trust.requireWritable(space);
     if (!isAdministrator()) {
       throw new BlindrelayException(
           "This device is not an administrator of the organization. Use one that is; or have one"
               + " run 'org promote' for this device and sync, then sync here.");
     }
-    return workspace.identity.credential();
+    return auth.identity.credential();
   }
 
   @Nullable DirectoryEntry get(PublicKey device) {
     DirectoryEntry entry = stored(device);
-    return entry == null ? null : entry.under(workspace.revocations.list());
+    return entry == null ? null : entry.under(auth.revocations.list());
   }
 
   private @Nullable DirectoryEntry stored(PublicKey device) {
@@ -111,7 +110,7 @@ public final class Directory {
 
   List<DirectoryEntry> all() {
     List<DirectoryEntry> all = new ArrayList<>(decode(Rows.DEVICE.values(engine)));
-    all.replaceAll(entry -> entry.under(workspace.revocations.list()));
+    all.replaceAll(entry -> entry.under(auth.revocations.list()));
     return all;
   }
 
@@ -120,7 +119,7 @@ public final class Directory {
     List<DirectoryEntry> entries = new ArrayList<>();
     for (AccessRecord record : notesBy(administrator)) {
       Action.Note note = (Action.Note) record.action();
-      ContentKey key = workspace.keys.key(space, note.epochs().get(0));
+      ContentKey key = auth.keys.key(space, note.epochs().get(0));
       entries.addAll(key == null ? List.of() : open(note, key));
     }
     return entries;
@@ -128,7 +127,7 @@ public final class Directory {
 
   /** An administrator's notes that count, be it only because it was reinstated. */
   List<AccessRecord> notesBy(PublicKey administrator) {
-    SpaceAccess access = workspace.verifiedStore.access(space);
+    SpaceAccess access = auth.verifiedStore.access(space);
     NoteJudge judge = judge(access);
     return access.records().stream()
         .filter(record -> record.author().equals(administrator))
@@ -139,7 +138,7 @@ public final class Directory {
   /** A revoked administrator's grants of the directory to devices whose appointments are cut. */
   List<Hash> cutPromotionsBy(PublicKey revoked) {
     List<Hash> cut = new ArrayList<>();
-    for (AccessRecord record : workspace.verifiedStore.access(space).records()) {
+    for (AccessRecord record : auth.verifiedStore.access(space).records()) {
       if (record.author().equals(revoked)
           && record.action() instanceof Action.Add add
           && add.grants().stream().noneMatch(grant -> isAppointed(grant.device().id()))) {
@@ -155,7 +154,7 @@ public final class Directory {
   }
 
   NoteJudge judge(SpaceAccess access) {
-    return new NoteJudge(access, workspace.revocations.list(), this::isAppointed);
+    return new NoteJudge(access, auth.revocations.list(), this::isAppointed);
   }
 
   /** The devices whose only enrolments are cut. */
@@ -205,7 +204,7 @@ public final class Directory {
   }
 
   public boolean canShare() {
-    return !workspace.verifiedStore.isAccessDamaged(space) && isAdministrator();
+    return !auth.verifiedStore.isAccessDamaged(space) && isAdministrator();
   }
 
   /** Publishes the entries made here since the last call. */
@@ -214,16 +213,15 @@ public final class Directory {
     if (unshared.isEmpty() || !canShare()) {
       return;
     }
-    Hash epoch = workspace.keyring.writeContext(space).epoch();
-    ContentKey key = requireNonNull(workspace.keys.key(space, epoch));
+    Hash epoch = auth.keyring.writeContext(space).epoch();
+    ContentKey key = requireNonNull(auth.keys.key(space, epoch));
     for (List<DirectoryEntry> entries : Chunks.of(unshared, MAX_NOTE_ENTRIES)) {
       Batch batch = new Batch();
       entries.forEach(entry -> batch.delete(PRIVATE, Rows.UNSHARED.key(entry.keys().id())));
       byte[] sealed =
           Sealed.DIRECTORY_ENTRIES.sealList(
-              key, entries, (out, entry) -> entry.encode(out), workspace.random);
-      workspace.recorder.record(
-          space, new Action.Note(List.of(epoch), sealed), Wrapping.NONE, batch);
+              key, entries, (out, entry) -> entry.encode(out), auth.random);
+      auth.recorder.record(space, new Action.Note(List.of(epoch), sealed), Wrapping.NONE, batch);
     }
   }
 
@@ -245,7 +243,7 @@ public final class Directory {
     for (int i = from; i < records.size(); i++) {
       AccessRecord record = records.get(i);
       if (record.action() instanceof Action.Note note) {
-        ContentKey key = workspace.keys.key(space, note.epochs().get(0));
+        ContentKey key = auth.keys.key(space, note.epochs().get(0));
         boolean stands = judge.stands(record);
         if (key == null && stands) {
           done = Math.min(done, i);
@@ -280,10 +278,10 @@ public final class Directory {
   }
 
   private void absorb(DirectoryEntry noted) {
-    DirectoryEntry entry = noted.withoutCutAppointment(workspace.revocations.list());
+    DirectoryEntry entry = noted.withoutCutAppointment(auth.revocations.list());
     Batch batch = new Batch();
     Credential appointment = entry.appointment();
-    if (appointment != null && entry.keys().id().equals(workspace.identity.id())) {
+    if (appointment != null && entry.keys().id().equals(auth.identity.id())) {
       adopt(appointment, batch);
     }
     merge(entry, batch);
@@ -291,12 +289,12 @@ public final class Directory {
   }
 
   private void adopt(Credential appointment, Batch batch) {
-    Organization organization = workspace.organization;
+    Organization organization = auth.organization;
     try {
       PublicKey holder =
-          organization.authenticate(appointment.encode(), workspace.verifiedStore.verifier());
-      if (holder.equals(workspace.identity.id()) && appointment.isAdministrator()) {
-        new Credentials(workspace).appoint(appointment, batch);
+          organization.authenticate(appointment.encode(), auth.verifiedStore.verifier());
+      if (holder.equals(auth.identity.id()) && appointment.isAdministrator()) {
+        new Credentials(auth).appoint(appointment, batch);
       }
     } catch (FormatException e) {
       // A forged appointment would lock this device out, so it keeps the credential that it has.
@@ -327,6 +325,6 @@ public final class Directory {
   }
 
   private Topic blind(String name) {
-    return workspace.identity.secrets().seed().blind("device " + name);
+    return auth.identity.secrets().seed().blind("device " + name);
   }
 }

@@ -18,7 +18,6 @@ import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.EpochKeys;
 import org.blindrelay.client.auth.keys.Sealed;
 import org.blindrelay.client.auth.keys.Wrapping;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
@@ -58,8 +57,8 @@ final class Facts {
     this.keys = keys;
   }
 
-  static void record(Workspace workspace, Hash space, Hash epoch, Map<Fact, String> values) {
-    ContentKey key = requireNonNull(workspace.keys.key(space, epoch));
+  static void record(AuthContext auth, Hash space, Hash epoch, Map<Fact, String> values) {
+    ContentKey key = requireNonNull(auth.keys.key(space, epoch));
     for (List<Map.Entry<Fact, String>> some :
         Chunks.of(new ArrayList<>(new TreeMap<>(values).entrySet()), MAX_PER_NOTE)) {
       byte[] sealed =
@@ -67,8 +66,8 @@ final class Facts {
               key,
               some,
               (out, each) -> each.getKey().encode(out).string(each.getValue()),
-              workspace.random);
-      workspace.recorder.record(
+              auth.random);
+      auth.recorder.record(
           space, new Action.Note(List.of(epoch), sealed), Wrapping.NONE, new Batch());
     }
   }

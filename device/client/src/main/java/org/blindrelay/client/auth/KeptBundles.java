@@ -23,7 +23,6 @@ import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.client.auth.quarantine.OpenCases;
 import org.blindrelay.client.auth.quarantine.Quarantine;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
@@ -45,19 +44,19 @@ final class KeptBundles {
   private static final int MAX_HEADS = CutoffProof.MAX_HEADS;
   private static final int MAX_LISTED = 2048;
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final SpaceStore store;
   private final Predicate<ChangeContext> among;
 
-  KeptBundles(Workspace workspace, Hash space) {
-    this(workspace, space, context -> true);
+  KeptBundles(AuthContext auth, Hash space) {
+    this(auth, space, context -> true);
   }
 
   /** Chooses only among the bundles that were written under some grants. */
-  KeptBundles(Workspace workspace, Hash space, Predicate<ChangeContext> among) {
+  KeptBundles(AuthContext auth, Hash space, Predicate<ChangeContext> among) {
     this.among = among;
-    this.workspace = workspace;
-    this.store = workspace.verifiedStore.store().space(space);
+    this.auth = auth;
+    this.store = auth.verifiedStore.store().space(space);
   }
 
   /**
@@ -65,8 +64,8 @@ final class KeptBundles {
    * space's bundles, or could not read it, the replicas' heads are named.
    */
   List<Hash> before(PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
-    if (!workspace.coverage.isBehind(store.id())
-        && workspace.verifiedStore.access(store.id()).isMember(workspace.identity.id())
+    if (!auth.coverage.isBehind(store.id())
+        && auth.verifiedStore.access(store.id()).isMember(auth.identity.id())
         && replicasHeads.stream().allMatch(store::knows)) {
       return requireNonNull(of(List.of(device), late, OpenCase.revoked(device)).get(device));
     }
@@ -79,8 +78,8 @@ final class KeptBundles {
   }
 
   Map<PublicKey, List<Hash>> of(Collection<PublicKey> devices) {
-    SpaceAccess access = workspace.verifiedStore.access(store.id());
-    Set<Hash> leftOut = new KeyGaps(workspace, access).hopelessBundles(devices);
+    SpaceAccess access = auth.verifiedStore.access(store.id());
+    Set<Hash> leftOut = new KeyGaps(auth, access).hopelessBundles(devices);
 
     devices.forEach(device -> leaveOutUndated(device, leftOut));
     return of(devices, leftOut, null);
@@ -88,10 +87,10 @@ final class KeptBundles {
 
   /** Confirming a removal that failed does not accept what may have come since. */
   private void leaveOutUndated(PublicKey device, Set<Hash> leftOut) {
-    SpaceAccess access = workspace.verifiedStore.access(store.id());
-    OpenCases<Attestation> cases = workspace.holds.cases(access);
+    SpaceAccess access = auth.verifiedStore.access(store.id());
+    OpenCases<Attestation> cases = auth.holds.cases(access);
     for (OpenCase open : cases.of(device)) {
-      long firstUndated = workspace.holds.late.of(store.id(), open).firstUndated();
+      long firstUndated = auth.holds.late.of(store.id(), open).firstUndated();
       if (open.kind() == OpenCase.Kind.SUSPENDED
           && firstUndated != LateBundles.NONE
           && !cases.verdict(open).isDated()) {
@@ -100,7 +99,7 @@ final class KeptBundles {
             firstUndated - 1,
             (id, header) -> {
               if (header.context().author().equals(device)
-                  && workspace.keyring.isUnsettled(id, header)) {
+                  && auth.keyring.isUnsettled(id, header)) {
                 leftOut.add(id);
               }
             });
@@ -110,10 +109,9 @@ final class KeptBundles {
 
   private Map<PublicKey, List<Hash>> of(
       Collection<PublicKey> devices, Collection<Hash> leftOut, @Nullable OpenCase dated) {
-    Quarantine.Doubts doubts =
-        workspace.holds.doubts(workspace.verifiedStore.access(store.id()), dated);
+    Quarantine.Doubts doubts = auth.holds.doubts(auth.verifiedStore.access(store.id()), dated);
     Map<PublicKey, Set<Hash>> heads = heads(devices, leftOut, doubts::covers);
-    BitSet unsaved = workspace.outbox.saved().unsavedPositions(store.id());
+    BitSet unsaved = auth.outbox.saved().unsavedPositions(store.id());
     List<Hash> damaged = damaged();
     Map<PublicKey, List<Hash>> kept = new TreeMap<>();
     heads.forEach(
@@ -159,7 +157,7 @@ final class KeptBundles {
   /** Any of these may be the device's, and naming another's does no harm. */
   private List<Hash> damaged() {
     List<Hash> damaged = new ArrayList<>();
-    for (Store.Damage each : workspace.verifiedStore.store().damage(MAX_HEADS)) {
+    for (Store.Damage each : auth.verifiedStore.store().damage(MAX_HEADS)) {
       if (each.space().equals(store.id()) && !each.isPart() && !store.isCache(each.id())) {
         damaged.add(each.id());
       }

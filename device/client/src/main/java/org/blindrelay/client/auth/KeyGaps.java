@@ -15,7 +15,6 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
@@ -29,15 +28,15 @@ public final class KeyGaps {
   /** The epoch that a change waits for, and the bundles that hold the change. */
   private record Wait(Hash epoch, Set<Hash> bundles) {}
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final SpaceAccess access;
   private final List<AccessRecord> epochs;
 
-  public KeyGaps(Workspace workspace, SpaceAccess access) {
-    this.workspace = workspace;
+  public KeyGaps(AuthContext auth, SpaceAccess access) {
+    this.auth = auth;
     this.access = access;
     this.epochs = new ArrayList<>(access.epochs());
-    epochs.removeIf(epoch -> workspace.keys.key(access.space(), epoch.id()) != null);
+    epochs.removeIf(epoch -> auth.keys.key(access.space(), epoch.id()) != null);
     Collections.reverse(epochs);
   }
 
@@ -54,7 +53,7 @@ public final class KeyGaps {
     Set<Hash> awaited = new HashSet<>();
     visitWaiting(
         (bundle, waitsFor) -> {
-          if (!workspace.keyring.isHeld(bundle.id(), bundle.header())) {
+          if (!auth.keyring.isHeld(bundle.id(), bundle.header())) {
             awaited.addAll(waitsFor);
           }
         });
@@ -72,7 +71,7 @@ public final class KeyGaps {
     Set<PublicKey> authors = new HashSet<>();
     visitWaiting(
         (bundle, waitsFor) -> {
-          if (!workspace.keyring.isHeld(bundle.id(), bundle.header())) {
+          if (!auth.keyring.isHeld(bundle.id(), bundle.header())) {
             authors.add(bundle.context().author());
           }
         });
@@ -86,7 +85,7 @@ public final class KeyGaps {
    */
   Set<Hash> hopelessBundles(Collection<PublicKey> removed) {
     Rights rights = access.rights();
-    List<AccessRecord> own = rights.currentGrants(workspace.identity.id());
+    List<AccessRecord> own = rights.currentGrants(auth.identity.id());
     Set<Hash> useless = new HashSet<>();
     for (AccessRecord epoch : epochs) {
       if ((removed.contains(epoch.author()) || !rights.isLive(epoch.author(), epoch.authority()))
@@ -114,7 +113,7 @@ public final class KeyGaps {
     if (epochs.isEmpty()) {
       return;
     }
-    SpaceStore store = workspace.verifiedStore.store().space(access.space());
+    SpaceStore store = auth.verifiedStore.store().space(access.space());
     Set<Hash> lacking = new HashSet<>(epochs());
     Map<Hash, Wait> waits = new HashMap<>();
     StoredBundles.forEachItem(

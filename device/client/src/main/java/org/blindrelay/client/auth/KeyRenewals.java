@@ -5,7 +5,6 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.Set;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -18,10 +17,10 @@ final class KeyRenewals {
   /** Wrapping to this many takes some 10 ms, which an edit can afford. */
   private static final int MAX_MEMBERS_LEFT_TO_WRITERS = 64;
 
-  private final Workspace workspace;
+  private final AuthContext auth;
 
-  KeyRenewals(Workspace workspace) {
-    this.workspace = workspace;
+  KeyRenewals(AuthContext auth) {
+    this.auth = auth;
   }
 
   /** Call it whenever the space's records or the revocation list have changed. */
@@ -32,25 +31,25 @@ final class KeyRenewals {
   }
 
   private boolean isDueHere(SpaceAccess access) {
-    return !workspace.trust.list().entries().isEmpty()
-        && access.rights().role(workspace.identity.id()) == Role.ADMIN
+    return !auth.trust.list().entries().isEmpty()
+        && access.rights().role(auth.identity.id()) == Role.ADMIN
         && access.rights().everGranted().size() > MAX_MEMBERS_LEFT_TO_WRITERS
-        && !workspace.trust.list().withholdsKeysFrom(workspace.identity.id())
-        && !workspace.trust.doubts(access.space());
+        && !auth.trust.list().withholdsKeysFrom(auth.identity.id())
+        && !auth.trust.doubts(access.space());
   }
 
   /** Takes the spaces that were just read from the cluster, where another's key would show. */
   void renew(Set<Hash> read) {
-    workspace.spaces.catchUp();
-    for (byte[] row : Rows.KEY_TO_CHECK.values(workspace.engine)) {
+    auth.spaces.catchUp();
+    for (byte[] row : Rows.KEY_TO_CHECK.values(auth.engine)) {
       Hash space = Hash.fromBytes(row);
-      if (read.contains(space) && !workspace.verifiedStore.isAccessDamaged(space)) {
-        workspace.engine.write(new Batch().delete(PRIVATE, Rows.KEY_TO_CHECK.key(space)));
-        SpaceAccess access = workspace.verifiedStore.access(space);
+      if (read.contains(space) && !auth.verifiedStore.isAccessDamaged(space)) {
+        auth.engine.write(new Batch().delete(PRIVATE, Rows.KEY_TO_CHECK.key(space)));
+        SpaceAccess access = auth.verifiedStore.access(space);
         if (isDueHere(access)
-            && workspace.keyring.currentEpoch(access) == null
-            && !workspace.recorder.safeEpochs.toHandOn(access).isEmpty()) {
-          workspace.recorder.rotate(space);
+            && auth.keyring.currentEpoch(access) == null
+            && !auth.recorder.safeEpochs.toHandOn(access).isEmpty()) {
+          auth.recorder.rotate(space);
         }
       }
     }

@@ -13,7 +13,6 @@ import org.blindrelay.access.Wraps;
 import org.blindrelay.client.auth.keys.Recorder;
 import org.blindrelay.client.auth.keys.SafeEpochs;
 import org.blindrelay.client.auth.keys.Wrapping;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
@@ -26,13 +25,13 @@ public final class KeyRepairs {
   /** An epoch that a record's devices have been sent. */
   private record Sent(Hash repaired, Hash epoch) {}
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final SpaceAccess access;
   private final Hash space;
   private final Set<Sent> sent = new HashSet<>();
 
-  public KeyRepairs(Workspace workspace, SpaceAccess access) {
-    this.workspace = workspace;
+  public KeyRepairs(AuthContext auth, SpaceAccess access) {
+    this.auth = auth;
     this.access = access;
     this.space = access.space();
     for (AccessRecord record : access.records()) {
@@ -44,7 +43,7 @@ public final class KeyRepairs {
 
   /** Publishes what this device, a member, can mend, and asks for what it lacks. */
   void run() {
-    SafeEpochs safeEpochs = workspace.recorder.safeEpochs;
+    SafeEpochs safeEpochs = auth.recorder.safeEpochs;
     List<Hash> newest = safeEpochs.allToHandOn(access);
     Set<Hash> asked = new HashSet<>();
     for (AccessRecord record : new ArrayList<>(access.records())) {
@@ -52,22 +51,22 @@ public final class KeyRepairs {
         mendGrant(record, newest);
       } else if (record.action() instanceof Action.Request request) {
         List<Hash> open = unsent(record, request.epochs());
-        if (record.author().equals(workspace.identity.id())) {
+        if (record.author().equals(auth.identity.id())) {
           asked.addAll(open);
         } else if (!open.isEmpty() && access.isMember(record.author())) {
           open.removeIf(
               epoch ->
-                  workspace.keys.key(space, epoch) == null
+                  auth.keys.key(space, epoch) == null
                       || !safeEpochs.mayHandOn(access, access.record(epoch)));
           send(record, open, List.of(new DeviceKeys(record.author(), request.encryptionKey())));
         }
       }
     }
-    List<Hash> wanted = new KeyGaps(workspace, access).epochs();
+    List<Hash> wanted = new KeyGaps(auth, access).epochs();
     wanted.removeAll(asked);
     for (List<Hash> epochs : Chunks.of(wanted, Action.MAX_EPOCHS)) {
-      Action request = new Action.Request(epochs, workspace.identity.keys().encryptionKey());
-      workspace.recorder.record(space, request, Wrapping.NONE, new Batch());
+      Action request = new Action.Request(epochs, auth.identity.keys().encryptionKey());
+      auth.recorder.record(space, request, Wrapping.NONE, new Batch());
     }
   }
 
@@ -76,13 +75,13 @@ public final class KeyRepairs {
    * it did.
    */
   public boolean sendToAll(Hash id) {
-    PublicKey self = workspace.identity.id();
-    if (workspace.verifiedStore.isAccessDamaged(space)
+    PublicKey self = auth.identity.id();
+    if (auth.verifiedStore.isAccessDamaged(space)
         || !access.has(id)
         || !(access.record(id).action() instanceof Action.StartsEpoch)
         || !access.isMember(self)
-        || workspace.keys.key(space, id) == null
-        || !workspace.recorder.safeEpochs.mayHandOn(access, access.record(id))) {
+        || auth.keys.key(space, id) == null
+        || !auth.recorder.safeEpochs.mayHandOn(access, access.record(id))) {
       return false;
     }
     for (AccessRecord record : access.records()) {
@@ -105,7 +104,7 @@ public final class KeyRepairs {
     if (!missed.isEmpty()) {
       List<PublicKey> devices = new ArrayList<>();
       grant.grants().forEach(each -> devices.add(each.device().id()));
-      devices.remove(workspace.identity.id());
+      devices.remove(auth.identity.id());
       Chunks.of(missed, Action.MAX_EPOCHS)
           .forEach(some -> send(grant, some, Recorder.currentKeys(access, devices)));
     }
@@ -119,12 +118,12 @@ public final class KeyRepairs {
 
   private boolean send(AccessRecord repaired, List<Hash> epochs, List<DeviceKeys> lacking) {
     List<DeviceKeys> to = new ArrayList<>(lacking);
-    to.removeIf(each -> workspace.trust.bars(access, each.id()));
+    to.removeIf(each -> auth.trust.bars(access, each.id()));
     if (epochs.isEmpty() || to.isEmpty()) {
       return false;
     }
-    Wraps wraps = workspace.recorder.wrap(space, workspace.keys.keys(space, epochs), to);
-    workspace.recorder.record(space, new Action.Repair(epochs, repaired.id()), wraps, new Batch());
+    Wraps wraps = auth.recorder.wrap(space, auth.keys.keys(space, epochs), to);
+    auth.recorder.record(space, new Action.Repair(epochs, repaired.id()), wraps, new Batch());
     return true;
   }
 }

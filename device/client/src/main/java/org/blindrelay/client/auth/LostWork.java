@@ -20,7 +20,6 @@ import org.blindrelay.client.auth.quarantine.LateBundles;
 import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.client.auth.quarantine.Quarantine;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Hash;
@@ -34,21 +33,21 @@ import org.jspecify.annotations.Nullable;
  * with receipts from before the restore publishes them, and an admin then admits what they prove.
  */
 public final class LostWork {
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Quarantine holds;
   private final Hash space;
   private final SpaceAccess access;
 
-  LostWork(Workspace workspace, Hash space) {
-    this.workspace = workspace;
-    this.holds = workspace.holds;
+  LostWork(AuthContext auth, Hash space) {
+    this.auth = auth;
+    this.holds = auth.holds;
     this.space = space;
-    this.access = workspace.verifiedStore.access(space);
+    this.access = auth.verifiedStore.access(space);
   }
 
   /** As {@link #mend()}, but loads no access records unless the cluster has ever been restored. */
-  public static boolean mend(Workspace workspace, Hash space) {
-    return workspace.holds.attestations.isRestored() && new LostWork(workspace, space).mend();
+  public static boolean mend(AuthContext auth, Hash space) {
+    return auth.holds.attestations.isRestored() && new LostWork(auth, space).mend();
   }
 
   /** For the overruled ids of a removal that settles this case, and with it the device's others. */
@@ -61,7 +60,7 @@ public final class LostWork {
   }
 
   private Hash mark(OpenCase open) {
-    return Domain.RESTORED.begin().id(open.decision(workspace.trust.list())).hash();
+    return Domain.RESTORED.begin().id(open.decision(auth.trust.list())).hash();
   }
 
   /** The cases that a removal has settled by the word of restored replicas, its own first. */
@@ -84,8 +83,8 @@ public final class LostWork {
 
   /** Proves what it can, and as an admin admits it. Returns whether it recorded anything. */
   private boolean mend() {
-    if (space.equals(workspace.organization.directory())
-        || workspace.verifiedStore.isAccessDamaged(space)
+    if (space.equals(auth.organization.directory())
+        || auth.verifiedStore.isAccessDamaged(space)
         || access.rights().removals().stream().allMatch(each -> settledBy(each).isEmpty())) {
       return false;
     }
@@ -108,20 +107,20 @@ public final class LostWork {
         (open, ids) -> {
           List<Hash> own = new ArrayList<>(ids);
           own.removeIf(id -> !open.device().equals(authorOf(id)));
-          new Proving(workspace, space).prove(open, own);
+          new Proving(auth, space).prove(open, own);
           Attestation attestation = holds.attestations.of(access, open);
           ids.stream()
               .filter(id -> !attestation.provesBefore(generation, id))
               .forEach(saved::remove);
         });
     if (!saved.isEmpty() && isUndisputedAdmin()) {
-      workspace.membership(space).recordAdmissions(saved);
+      auth.membership(space).recordAdmissions(saved);
     }
   }
 
   /** An admission that is itself discounted would be made again at every round. */
   private boolean isUndisputedAdmin() {
-    PublicKey self = workspace.identity.id();
+    PublicKey self = auth.identity.id();
     return access.rights().role(self) == Role.ADMIN
         && holds.cases(access).rights().role(self) == Role.ADMIN
         && holds.cases(access).of(self).isEmpty();
@@ -192,10 +191,10 @@ public final class LostWork {
   }
 
   private @Nullable PublicKey authorOf(Hash id) {
-    return LateBundles.authorOf(workspace.verifiedStore.item(space, store().position(id)));
+    return LateBundles.authorOf(auth.verifiedStore.item(space, store().position(id)));
   }
 
   private SpaceStore store() {
-    return workspace.verifiedStore.store().space(space);
+    return auth.verifiedStore.store().space(space);
   }
 }

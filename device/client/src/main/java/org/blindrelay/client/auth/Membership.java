@@ -27,15 +27,17 @@ import org.blindrelay.access.Wraps;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.auth.keys.Grantee;
+import org.blindrelay.client.auth.keys.Notes;
 import org.blindrelay.client.auth.keys.Recorder;
 import org.blindrelay.client.auth.keys.Wrapping;
+import org.blindrelay.client.auth.quarantine.DemotionNotes;
 import org.blindrelay.client.auth.quarantine.KeptDigest;
 import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.client.auth.quarantine.Quarantine;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
@@ -48,11 +50,11 @@ import org.jspecify.annotations.Nullable;
 public final class Membership {
   private static final int MAX_LISTED_IDS = 4096;
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Hash space;
 
-  public Membership(Workspace workspace, Hash space) {
-    this.workspace = workspace;
+  public Membership(AuthContext auth, Hash space) {
+    this.auth = auth;
     this.space = space;
   }
 
@@ -62,7 +64,7 @@ public final class Membership {
     List<Member> members = new ArrayList<>();
     for (PublicKey device : access.rights().everGranted()) {
       Role role = access.rights().role(device);
-      if (role != null && !isRecoveryKey(device) && !workspace.trust.list().isRevoked(device)) {
+      if (role != null && !isRecoveryKey(device) && !auth.trust.list().isRevoked(device)) {
         Hash grant = requireNonNull(Recorder.grantOf(access, device, role));
         members.add(
             new Member(
@@ -70,7 +72,7 @@ public final class Membership {
                 device,
                 role,
                 nameOf(access.record(grant).author()),
-                workspace.keyring.personOf(space, device)));
+                auth.keyring.personOf(space, device)));
       }
     }
     members.sort(Comparator.comparing(Member::name).thenComparing(Member::id));
@@ -79,7 +81,7 @@ public final class Membership {
 
   /** Gives each named device exactly that role. */
   public void add(Map<String, Role> roles) {
-    workspace.recorder.authority(access(), Role.ADMIN);
+    auth.recorder.authority(access(), Role.ADMIN);
     List<Grantee> grantees = new ArrayList<>();
     new TreeMap<>(roles).forEach((name, role) -> grantees.add(resolve(name, role)));
     grant(grantees);
@@ -89,7 +91,7 @@ public final class Membership {
   void grant(List<Grantee> wanted) {
     SpaceAccess access = access();
     List<Grantee> grantees = Grantee.sorted(wanted);
-    Set<PublicKey> inQuestion = new HashSet<>(workspace.trust.strangers(access));
+    Set<PublicKey> inQuestion = new HashSet<>(auth.trust.strangers(access));
     inQuestion.addAll(access.rights().ignoredRemovals().keySet());
     grantees.removeIf(
         each ->
@@ -103,11 +105,10 @@ public final class Membership {
       }
     }
     requireRemovable(demoted);
-    grantees.forEach(each -> Demotions.carryOver(workspace, access, each.keys().id()));
+    grantees.forEach(each -> Demotions.carryOver(auth, access, each.keys().id()));
     recordGrants(grantees);
-    workspace.staffing.name(
-        space, grantees.stream().map(each -> each.keys().id()).collect(toList()));
-    Demotions.noteSeen(workspace, access(), demoted);
+    auth.staffing.name(space, grantees.stream().map(each -> each.keys().id()).collect(toList()));
+    Demotions.noteSeen(auth, access(), demoted);
   }
 
   /**
@@ -116,22 +117,22 @@ public final class Membership {
    * Returns whether there were any.
    */
   public boolean closeDemotions() {
-    SpaceState state = workspace.spaces.current(space);
+    SpaceState state = auth.spaces.current(space);
     if (state == null
         || !state.closesDemotions()
-        || workspace.coverage.isBehind(space)
-        || workspace.verifiedStore.isAccessDamaged(space)
-        || !workspace.trust.unremoved(access()).isEmpty()
-        || !new KeyGaps(workspace, access()).needed().isEmpty()) {
+        || auth.coverage.isBehind(space)
+        || auth.verifiedStore.isAccessDamaged(space)
+        || !auth.trust.unremoved(access()).isEmpty()
+        || !new KeyGaps(auth, access()).needed().isEmpty()) {
       return false;
     }
-    List<PublicKey> due = Demotions.dueHere(workspace, access());
+    List<PublicKey> due = Demotions.dueHere(auth, access());
     if (due.isEmpty()) {
       return grantAgain(due);
     }
-    List<Grantee> demoted = Grantee.sorted(Demotions.lowered(workspace, access(), due));
+    List<Grantee> demoted = Grantee.sorted(Demotions.lowered(auth, access(), due));
     Map<PublicKey, Function<List<Hash>, Action.Remove>> closings = new TreeMap<>();
-    Quarantine.Doubts doubts = workspace.holds.doubts(access(), null);
+    Quarantine.Doubts doubts = auth.holds.doubts(access(), null);
     for (Grantee each : demoted) {
       PublicKey device = each.keys().id();
       closings.put(device, closer(device, access().rights().openDemotions(device).get(0), doubts));
@@ -141,12 +142,12 @@ public final class Membership {
         closings.keySet(), (device, kept) -> requireNonNull(closings.get(device)).apply(kept));
     recordGrants(demoted);
     grantAgain(due);
-    workspace.recorder.rotate(space);
+    auth.recorder.rotate(space);
     return true;
   }
 
   private boolean grantAgain(List<PublicKey> closed) {
-    List<Grantee> grantees = Grantee.sorted(Demotions.toGrantAgain(workspace, access(), closed));
+    List<Grantee> grantees = Grantee.sorted(Demotions.toGrantAgain(auth, access(), closed));
     recordGrants(grantees);
     return !grantees.isEmpty();
   }
@@ -160,7 +161,7 @@ public final class Membership {
       BiFunction<KeptBundles, Set<PublicKey>, Map<PublicKey, List<Hash>>> kept) {
     List<Map<PublicKey, AccessRecord>> turns = new ArrayList<>();
     for (PublicKey device : devices) {
-      List<AccessRecord> grants = Demotions.carriedOver(access(), access().rights(), device);
+      List<AccessRecord> grants = DemotionNotes.carriedOver(access(), access().rights(), device);
       for (int turn = 0; turn < grants.size(); turn++) {
         if (turn == turns.size()) {
           turns.add(new TreeMap<>());
@@ -171,12 +172,12 @@ public final class Membership {
     for (Map<PublicKey, AccessRecord> turn : turns) {
       KeptBundles earlier =
           new KeptBundles(
-              workspace,
+              auth,
               space,
               bundle ->
                   OpenCase.demoted(bundle.author(), requireNonNull(turn.get(bundle.author())))
                       .reaches(access(), bundle.grant()));
-      Quarantine.Doubts doubts = workspace.holds.doubts(access(), null);
+      Quarantine.Doubts doubts = auth.holds.doubts(access(), null);
       Map<PublicKey, Action.Remove> closings = new TreeMap<>();
       kept.apply(earlier, turn.keySet())
           .forEach(
@@ -187,7 +188,7 @@ public final class Membership {
           (device, closing) -> {
             // An earlier one may have closed it too, or have revived a removal of this very device.
             if (access().rights().supersededDemotions(device).contains(turn.get(device))
-                && access().rights().role(workspace.identity.id()) == Role.ADMIN) {
+                && access().rights().role(auth.identity.id()) == Role.ADMIN) {
               recordRemoval(closing);
             }
           });
@@ -199,7 +200,7 @@ public final class Membership {
       PublicKey device, AccessRecord grant, Quarantine.Doubts doubts) {
     List<Hash> late = new ArrayList<>(doubts.lateRecordsOf(device));
     OpenCase open = OpenCase.demoted(device, grant);
-    late.addAll(new LostWork(workspace, space).markFor(open));
+    late.addAll(new LostWork(auth, space).markFor(open));
     Action.Demotion demotion = new Action.Demotion(grant.id(), grant.roleOf(device));
     return kept ->
         Action.Remove.closing(
@@ -220,19 +221,19 @@ public final class Membership {
     if (grantees.isEmpty()) {
       return;
     }
-    List<Hash> epochs = workspace.recorder.epochsToHandOn(access());
-    List<ContentKey> keys = workspace.keys.keys(space, epochs);
+    List<Hash> epochs = auth.recorder.epochsToHandOn(access());
+    List<ContentKey> keys = auth.keys.keys(space, epochs);
     for (List<Grantee> some : Chunks.of(grantees, Action.MAX_GRANTS)) {
-      byte[] names = Grantee.sealNames(some, keys.get(0), workspace.random);
-      Wraps wraps = workspace.recorder.wrap(space, keys, Grantee.devices(some));
+      byte[] names = Grantee.sealNames(some, keys.get(0), auth.random);
+      Wraps wraps = auth.recorder.wrap(space, keys, Grantee.devices(some));
       Action add = new Action.Add(epochs, Grantee.grants(some), names);
-      workspace.recorder.record(space, add, wraps, new Batch());
+      auth.recorder.record(space, add, wraps, new Batch());
     }
   }
 
   /** Removes the named devices and starts one new epoch. */
   public void remove(Collection<String> names, boolean erase) {
-    workspace.recorder.authority(access(), Role.ADMIN);
+    auth.recorder.authority(access(), Role.ADMIN);
     Set<PublicKey> devices = new TreeSet<>();
     for (String name : names) {
       PublicKey device = toRemove(name, erase);
@@ -254,7 +255,7 @@ public final class Membership {
   private boolean isWorthRemoving(PublicKey device) {
     return isMemberOrSuspended(device)
         || Recorder.everHad(access(), device, Role.ADMIN)
-        || new KeyGaps(workspace, access()).waitingAuthors().contains(device);
+        || new KeyGaps(auth, access()).waitingAuthors().contains(device);
   }
 
   /** Without that, a second removal may be no more than two administrators doing the same. */
@@ -280,12 +281,12 @@ public final class Membership {
   }
 
   private @Nullable PublicKey toRemove(String reference, boolean erase) {
-    return workspace.keyring.findDevice(space, reference, each -> erase || isWorthRemoving(each));
+    return auth.keyring.findDevice(space, reference, each -> erase || isWorthRemoving(each));
   }
 
   /** The held bundles of one device. Throws if another ever had its name in the space. */
   public List<HeldEdits> heldBy(String reference) {
-    PublicKey device = workspace.keyring.findDevice(space, reference, each -> true);
+    PublicKey device = auth.keyring.findDevice(space, reference, each -> true);
     List<HeldEdits> held = held();
     held.removeIf(each -> !each.authorId().equals(device));
     return held;
@@ -298,7 +299,7 @@ public final class Membership {
   /** No removal that comes later from a device in {@code closed} will suspend anyone. */
   private void removeDevices(Collection<PublicKey> devices, Set<PublicKey> closed, boolean erase) {
     if (!devices.isEmpty()) {
-      workspace.recorder.epochsToHandOn(access());
+      auth.recorder.epochsToHandOn(access());
       requireRemovable(devices);
       closeCarriedOver(devices, KeptBundles::of);
       recordRemovals(
@@ -318,16 +319,16 @@ public final class Membership {
    */
   void settle(
       Hash authority, OpenCase open, Collection<Hash> late, Collection<Hash> replicasHeads) {
-    List<Hash> kept = new KeptBundles(workspace, space).before(open.device(), late, replicasHeads);
+    List<Hash> kept = new KeptBundles(auth, space).before(open.device(), late, replicasHeads);
     Action.Remove removal;
     if (open.kind() == OpenCase.Kind.DEMOTED) {
       AccessRecord grant = access().record(requireNonNull(open.record()));
-      removal = closer(open.device(), grant, workspace.holds.doubts(access(), null)).apply(kept);
+      removal = closer(open.device(), grant, auth.holds.doubts(access(), null)).apply(kept);
     } else {
-      List<Hash> marks = new LostWork(workspace, space).markFor(OpenCase.revoked(open.device()));
+      List<Hash> marks = new LostWork(auth, space).markFor(OpenCase.revoked(open.device()));
       removal = new Action.Remove(open.device(), withSeen(kept, open), marks, false);
     }
-    workspace.recorder.record(space, authority, removal, Wrapping.NONE, new Batch());
+    auth.recorder.record(space, authority, removal, Wrapping.NONE, new Batch());
   }
 
   /**
@@ -339,50 +340,50 @@ public final class Membership {
     closeCarriedOver(
         List.of(device),
         (bundles, one) -> Map.of(device, bundles.before(device, late, replicasHeads)));
-    List<Hash> kept = new KeptBundles(workspace, space).before(device, late, replicasHeads);
+    List<Hash> kept = new KeptBundles(auth, space).before(device, late, replicasHeads);
     Set<Hash> overruled = new LinkedHashSet<>(late);
     overruled.removeIf(id -> !access().has(id));
-    if (space.equals(workspace.organization.directory())) {
-      overruled.removeIf(id -> workspace.trust.list().keeps(device, id));
-      overruled.addAll(workspace.directory.cutPromotionsBy(device));
+    if (space.equals(auth.organization.directory())) {
+      overruled.removeIf(id -> auth.trust.list().keeps(device, id));
+      overruled.addAll(auth.directory.cutPromotionsBy(device));
     }
     overruled.addAll(disputedRecords(device));
-    overruled.addAll(new LostWork(workspace, space).markFor(OpenCase.revoked(device)));
+    overruled.addAll(new LostWork(auth, space).markFor(OpenCase.revoked(device)));
     List<Hash> listed = Chunks.last(new ArrayList<>(overruled), MAX_LISTED_IDS);
     List<Action> removals = new ArrayList<>();
     // Earlier releases can store this one, and so stop writing under a key that the device has.
     Action.Remove plain = new Action.Remove(device, kept, listed, false);
     removals.add(plain);
-    if (access().rights().role(workspace.identity.id()) == Role.ADMIN) {
-      KeptDigest.record(workspace, space, plain);
+    if (access().rights().role(auth.identity.id()) == Role.ADMIN) {
+      recordDigest(plain);
     }
     if (Recorder.everHad(access(), device, Role.ADMIN)) {
-      workspace.trust.list().revocationsOf(device).stream()
+      auth.trust.list().revocationsOf(device).stream()
           .filter(entry -> entry.encoded().length <= Action.Remove.MAX_REVOCATION_BYTES)
           .min(
               Comparator.comparing(
-                      (RevocationEntry entry) -> !entry.issuer().equals(workspace.identity.id()))
+                      (RevocationEntry entry) -> !entry.issuer().equals(auth.identity.id()))
                   .thenComparing(entry -> entry.encoded().length))
           .ifPresent(
               entry ->
                   removals.add(Action.Remove.ofRevoked(device, kept, listed, entry.encoded())));
     }
     removals.forEach(
-        each -> workspace.recorder.record(space, authority, each, Wrapping.NONE, new Batch()));
+        each -> auth.recorder.record(space, authority, each, Wrapping.NONE, new Batch()));
   }
 
   /** Overruling can revive a removal of this very device. The next writer then starts the epoch. */
   void rotateIfAble() {
-    if (Recorder.grantOf(access(), workspace.identity.id(), Role.WRITER) != null) {
-      workspace.recorder.rotate(space);
+    if (Recorder.grantOf(access(), auth.identity.id(), Role.WRITER) != null) {
+      auth.recorder.rotate(space);
     }
   }
 
   /** The bundles that are stored but without effect, in order of arrival. */
   public List<HeldEdits> held() {
     List<HeldEdits> held = new ArrayList<>();
-    for (Hash id : workspace.keyring.heldBundles(space)) {
-      byte[] body = workspace.verifiedStore.store().space(space).body(id);
+    for (Hash id : auth.keyring.heldBundles(space)) {
+      byte[] body = auth.verifiedStore.store().space(space).body(id);
       if (body != null) {
         BundleHeader header = BundleHeader.ofStored(space, body);
         PublicKey author = header.context().author();
@@ -393,8 +394,8 @@ public final class Membership {
   }
 
   public void admit(Collection<Hash> bundles) {
-    workspace.recorder.authority(access(), Role.ADMIN);
-    Set<Hash> held = new HashSet<>(workspace.keyring.heldBundles(space));
+    auth.recorder.authority(access(), Role.ADMIN);
+    Set<Hash> held = new HashSet<>(auth.keyring.heldBundles(space));
     for (Hash bundle : bundles) {
       if (!held.contains(bundle)) {
         throw new BlindrelayException(
@@ -406,38 +407,38 @@ public final class Membership {
 
   /** Gives effect to held bundles, or to records that a removal undercuts. */
   void recordAdmissions(Collection<Hash> items) {
-    Hash authority = workspace.recorder.authority(access(), Role.ADMIN);
+    Hash authority = auth.recorder.authority(access(), Role.ADMIN);
     for (List<Hash> some : Chunks.of(new ArrayList<>(new TreeSet<>(items)), MAX_LISTED_IDS)) {
       Hash admission =
-          workspace.recorder.record(
+          auth.recorder.record(
               space, authority, new Action.Admit(some), Wrapping.NONE, new Batch());
-      Recalls.publish(admission, some, access(), workspace);
+      Recalls.publish(admission, some, access(), auth);
     }
   }
 
   private void recordRemovals(
       Collection<PublicKey> devices, BiFunction<PublicKey, List<Hash>, Action.Remove> removal) {
     requireRemovable(devices);
-    new KeptBundles(workspace, space)
+    new KeptBundles(auth, space)
         .of(devices)
         .forEach((device, kept) -> recordRemoval(removal.apply(device, kept)));
   }
 
   private void recordRemoval(Action.Remove remove) {
-    KeptDigest.record(workspace, space, remove);
-    workspace.recorder.record(space, remove, Wrapping.NONE, new Batch());
+    recordDigest(remove);
+    auth.recorder.record(space, remove, Wrapping.NONE, new Batch());
   }
 
   private void requireRemovable(Collection<PublicKey> devices) {
     for (PublicKey device : devices) {
-      if (isRecoveryKey(device) || device.equals(workspace.identity.id())) {
+      if (isRecoveryKey(device) || device.equals(auth.identity.id())) {
         throw new BlindrelayException(
             isRecoveryKey(device)
                 ? "The recovery key administers every space, and cannot be removed."
                 : "A device cannot remove or demote itself. Ask another administrator.");
       }
     }
-    if (!devices.isEmpty() && workspace.coverage.isBehind(space)) {
+    if (!devices.isEmpty() && auth.coverage.isBehind(space)) {
       throw new BlindrelayException(
           "This device has not read all of that space, and a removal would hold every edit that it"
               + " lacks. Follow it and sync first.");
@@ -456,10 +457,10 @@ public final class Membership {
   }
 
   private Grantee resolve(String name, Role role) {
-    if (workspace.directory.isAdministrator()) {
-      return workspace.administration.active(name).as(role);
+    if (auth.directory.isAdministrator()) {
+      return auth.administration.active(name).as(role);
     }
-    PublicKey device = workspace.keyring.findDevice(space, name, this::isMemberOrSuspended);
+    PublicKey device = auth.keyring.findDevice(space, name, this::isMemberOrSuspended);
     List<DeviceKeys> keys = device == null ? List.of() : claimedKeys(device);
     if (keys.size() != 1) {
       throw new BlindrelayException(
@@ -481,14 +482,21 @@ public final class Membership {
   }
 
   private boolean isRecoveryKey(PublicKey device) {
-    return device.equals(workspace.organization.recovery().id());
+    return device.equals(auth.organization.recovery().id());
   }
 
   private String nameOf(PublicKey device) {
-    return workspace.keyring.deviceName(space, device);
+    return auth.keyring.deviceName(space, device);
   }
 
   private SpaceAccess access() {
-    return workspace.verifiedStore.access(space);
+    return auth.verifiedStore.access(space);
+  }
+
+  private void recordDigest(Action.Remove removal) {
+    Encoder note = KeptDigest.note(auth.verifiedStore.store(), space, removal);
+    if (note != null) {
+      Notes.record(auth.recorder, auth.organization, space, note);
+    }
   }
 }

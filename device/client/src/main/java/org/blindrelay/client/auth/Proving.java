@@ -15,7 +15,6 @@ import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.client.auth.quarantine.OpenCases;
 import org.blindrelay.client.auth.quarantine.Quarantine;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
@@ -27,18 +26,18 @@ import org.blindrelay.store.Batch;
  * hold although they were saved before it. Receipts decide nothing until a record has them.
  */
 final class Proving {
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Quarantine holds;
   private final Hash space;
   private final SpaceAccess access;
   private final PublicKey self;
 
-  Proving(Workspace workspace, Hash space) {
-    this.workspace = workspace;
-    this.holds = workspace.holds;
+  Proving(AuthContext auth, Hash space) {
+    this.auth = auth;
+    this.holds = auth.holds;
     this.space = space;
-    this.access = workspace.verifiedStore.access(space);
-    this.self = workspace.identity.id();
+    this.access = auth.verifiedStore.access(space);
+    this.self = auth.identity.id();
   }
 
   /** Proves what it can of the items that the replicas call late, and returns the rest. */
@@ -61,7 +60,7 @@ final class Proving {
         List<Hash> items = OpenCases.adminRecordsBy(access, open.device());
         for (Hash id : holds.held(space)) {
           ChangeContext context =
-              StoredBundles.contextOf(workspace.verifiedStore.store().space(space), id);
+              StoredBundles.contextOf(auth.verifiedStore.store().space(space), id);
           if (context != null && context.author().equals(open.device())) {
             items.add(id);
           }
@@ -78,7 +77,7 @@ final class Proving {
     Set<Hash> late = holds.late.of(space, open).late();
     List<Hash> heads =
         new ArrayList<>(
-            new KeptBundles(workspace, space).headsOf(open.device(), id -> !late.contains(id)));
+            new KeptBundles(auth, space).headsOf(open.device(), id -> !late.contains(id)));
     proofs(open, heads).forEach(proof -> heads.removeAll(proof.bundles()));
     return heads.isEmpty();
   }
@@ -94,29 +93,26 @@ final class Proving {
     for (Action.Proof proof : proofs(open, wanted)) {
       if (!isRecorded(proof)) {
         AccessRecord anyGrant = access.rights().allGrants(self).get(0);
-        workspace.recorder.record(space, anyGrant.id(), proof, Wrapping.NONE, new Batch());
+        auth.recorder.record(space, anyGrant.id(), proof, Wrapping.NONE, new Batch());
       }
     }
   }
 
   /** A former member can, since its own grant may be what looks late. */
   private boolean canPublish() {
-    return !space.equals(workspace.organization.directory())
-        && !workspace.verifiedStore.isAccessDamaged(space)
-        && !workspace.trust.list().isRevoked(self)
+    return !space.equals(auth.organization.directory())
+        && !auth.verifiedStore.isAccessDamaged(space)
+        && !auth.trust.list().isRevoked(self)
         && !access.rights().allGrants(self).isEmpty()
         && access.rights().suspension(self) == null;
   }
 
   private List<Action.Proof> proofs(OpenCase open, List<Hash> items) {
     ClusterMap map = holds.attestations.map();
-    Hash decision = open.decision(workspace.trust.list());
+    Hash decision = open.decision(auth.trust.list());
     return map == null || items.isEmpty()
         ? List.of()
-        : workspace
-            .outbox
-            .receipts()
-            .prove(space, open.device(), decision, open.record(), items, map);
+        : auth.outbox.receipts().prove(space, open.device(), decision, open.record(), items, map);
   }
 
   /** A proof may not count, and would then be recorded at every round. */

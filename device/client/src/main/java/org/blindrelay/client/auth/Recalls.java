@@ -10,7 +10,6 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
@@ -45,12 +44,12 @@ final class Recalls {
   }
 
   /** Tells the removed authors of admitted bundles, and those whose admitted grants stand again. */
-  static void publish(Hash admission, List<Hash> items, SpaceAccess access, Workspace workspace) {
+  static void publish(Hash admission, List<Hash> items, SpaceAccess access, AuthContext auth) {
     Set<PublicKey> authors = new TreeSet<>();
     Set<PublicKey> grantees = new TreeSet<>();
     for (Hash id : items) {
       ChangeContext context =
-          StoredBundles.contextOf(workspace.verifiedStore.store().space(access.space()), id);
+          StoredBundles.contextOf(auth.verifiedStore.store().space(access.space()), id);
       if (context != null) {
         authors.add(context.author());
       } else if (access.has(id)) {
@@ -61,7 +60,7 @@ final class Recalls {
     authors.removeIf(access::isMember);
     Stream.concat(authors.stream(), grantees.stream().filter(access::isMember))
         .map(device -> new Notice(device, access.space(), admission))
-        .forEach(notice -> workspace.outbox.publish(notice, new Batch()));
+        .forEach(notice -> auth.outbox.publish(notice, new Batch()));
   }
 
   /** Adds the devices whose grants rest on those of the given ones. */

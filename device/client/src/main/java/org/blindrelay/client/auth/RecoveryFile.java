@@ -11,7 +11,6 @@ import java.nio.file.Paths;
 import java.util.List;
 import java.util.Random;
 import org.blindrelay.client.auth.identity.RecoveryKit;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.client.storage.PrivateFiles;
 import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
@@ -61,13 +60,13 @@ public final class RecoveryFile implements RecoveryKit.Keeper {
   }
 
   /** What to tell the user for as long as the key is within this device's reach. */
-  public static List<String> notices(Workspace workspace) {
-    if (workspace.identity.recoveryKey() != null) {
+  public static List<String> notices(AuthContext auth) {
+    if (auth.identity.recoveryKey() != null) {
       return List.of(
           "This device holds the organization's recovery key, which no revocation can take from a"
               + " thief. Take it offline with 'recovery export FILE'.");
     }
-    byte[] row = workspace.engine.get(PRIVATE, PLACE);
+    byte[] row = auth.engine.get(PRIVATE, PLACE);
     String place = row == null ? null : new String(row, UTF_8);
     return place != null && Files.exists(Paths.get(place))
         ? List.of("The recovery key is still in " + place + ". Move that file offline.")
@@ -75,12 +74,11 @@ public final class RecoveryFile implements RecoveryKit.Keeper {
   }
 
   /** What revoking a device may leave open. Only the founder ever had the key. */
-  public static List<String> risks(Workspace workspace, String deviceName) {
-    Hash directory = workspace.organization.directory();
-    DirectoryEntry entry = workspace.directory.find(deviceName);
+  public static List<String> risks(AuthContext auth, String deviceName) {
+    Hash directory = auth.organization.directory();
+    DirectoryEntry entry = auth.directory.find(deviceName);
     if (entry == null
-        || !workspace
-            .verifiedStore
+        || !auth.verifiedStore
             .access(directory)
             .record(directory)
             .author()

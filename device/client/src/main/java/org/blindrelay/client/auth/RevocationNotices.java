@@ -10,7 +10,6 @@ import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.client.auth.keys.Trust;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Removals;
@@ -19,64 +18,63 @@ import org.blindrelay.sync.Removals;
 public final class RevocationNotices {
   private RevocationNotices() {}
 
-  public static void add(Workspace workspace, List<String> notices) {
-    RevocationList list = workspace.revocations.list();
-    PublicKey self = workspace.identity.id();
+  public static void add(AuthContext auth, List<String> notices) {
+    RevocationList list = auth.revocations.list();
+    PublicKey self = auth.identity.id();
     if (list.entries().isEmpty()) {
       return;
     } else if (list.isRevoked(self)) {
       notices.add(
           "This device was revoked. It keeps what it has until 'space erase', unless it was asked to"
               + " erase it, and can neither change nor sync anything.");
-      reportUnsentDecisions(workspace, notices);
+      reportUnsentDecisions(auth, notices);
       return;
-    } else if (workspace.revoker().isShutOut()) {
+    } else if (auth.revoker().isShutOut()) {
       notices.add(
           "The administrator who enrolled this device was revoked, so it cannot sync. Have another"
               + " enrol what 'device request' prints, then run 'device join'. Its work stays.");
     }
-    for (SpaceState space : workspace.spaces.list()) {
-      if (workspace.trust.doubts(space.id())) {
+    for (SpaceState space : auth.spaces.list()) {
+      if (auth.trust.doubts(space.id())) {
         notices.add(space.label() + " " + Trust.whyDoubted(space.id()));
       }
     }
-    for (Removals.Due due : workspace.revokedMembers.removals()) {
-      SpaceState space = workspace.spaces.stored(due.space());
+    for (Removals.Due due : auth.revokedMembers.removals()) {
+      SpaceState space = auth.spaces.stored(due.space());
       if (space != null && !space.name().isEmpty()) {
         notices.add(
-            (workspace.keyring.deviceName(due.space(), due.device())
-                    + " was revoked. The next sync")
+            (auth.keyring.deviceName(due.space(), due.device()) + " was revoked. The next sync")
                 + (" with the cluster removes it from " + space.name() + "."));
       }
     }
-    reportDoubtedDevices(workspace, list, notices);
-    new Suspects(workspace).report(notices);
+    reportDoubtedDevices(auth, list, notices);
+    new Suspects(auth).report(notices);
   }
 
   /** No server takes these now, so only this device's user can pass them on. */
-  private static void reportUnsentDecisions(Workspace workspace, List<String> notices) {
-    PublicKey self = workspace.identity.id();
+  private static void reportUnsentDecisions(AuthContext auth, List<String> notices) {
+    PublicKey self = auth.identity.id();
     Set<String> unsent = new TreeSet<>();
-    for (RevocationEntry entry : workspace.revocations.unacked()) {
+    for (RevocationEntry entry : auth.revocations.unacked()) {
       if (entry.issuer().equals(self) && entry.content() instanceof Revoke revoke) {
-        DirectoryEntry named = workspace.directory.get(revoke.device());
+        DirectoryEntry named = auth.directory.get(revoke.device());
         unsent.add("revocation of " + (named == null ? revoke.device() : named.name()));
       }
     }
     unsent.forEach(decision -> notices.add(neverSaved(decision)));
-    workspace.spaces.list().forEach(space -> notices.addAll(ofUnsavedRemovals(workspace, space)));
+    auth.spaces.list().forEach(space -> notices.addAll(ofUnsavedRemovals(auth, space)));
   }
 
   /** Names the removals that this device has made in a space, and that are not saved. */
-  public static Set<String> ofUnsavedRemovals(Workspace workspace, SpaceState space) {
+  public static Set<String> ofUnsavedRemovals(AuthContext auth, SpaceState space) {
     Set<String> notices = new TreeSet<>();
-    BitSet unsaved = workspace.outbox.saved().unsavedPositions(space.id());
-    SpaceStore store = workspace.verifiedStore.store().space(space.id());
-    for (AccessRecord removal : workspace.verifiedStore.access(space.id()).rights().removals()) {
-      if (removal.author().equals(workspace.identity.id())
+    BitSet unsaved = auth.outbox.saved().unsavedPositions(space.id());
+    SpaceStore store = auth.verifiedStore.store().space(space.id());
+    for (AccessRecord removal : auth.verifiedStore.access(space.id()).rights().removals()) {
+      if (removal.author().equals(auth.identity.id())
           && unsaved.get(Math.toIntExact(store.position(removal.id())))) {
         PublicKey removed = ((Action.Remove) removal.action()).device();
-        String name = workspace.keyring.deviceName(space.id(), removed);
+        String name = auth.keyring.deviceName(space.id(), removed);
         notices.add(neverSaved("removal of " + name + " from " + space.label()));
       }
     }
@@ -88,12 +86,12 @@ public final class RevocationNotices {
   }
 
   private static void reportDoubtedDevices(
-      Workspace workspace, RevocationList list, List<String> notices) {
+      AuthContext auth, RevocationList list, List<String> notices) {
     Set<String> names = new TreeSet<>();
     for (PublicKey device : list.doubts().keySet()) {
-      DirectoryEntry entry = workspace.directory.get(device);
-      if (entry != null || device.equals(workspace.identity.id())) {
-        names.add(entry == null ? workspace.identity.name() : entry.name());
+      DirectoryEntry entry = auth.directory.get(device);
+      if (entry != null || device.equals(auth.identity.id())) {
+        names.add(entry == null ? auth.identity.name() : entry.name());
       }
     }
     for (String name : names) {

@@ -25,7 +25,6 @@ import org.blindrelay.access.Suspension;
 import org.blindrelay.client.auth.keys.Recorder;
 import org.blindrelay.client.auth.quarantine.LateBundles;
 import org.blindrelay.client.auth.quarantine.OpenCase;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
@@ -45,13 +44,13 @@ public final class RevokedMembers implements Removals {
   /** What the replicas had of a device after a decision, and the heads of what they had before. */
   private record Cutoff(List<Hash> late, Collection<Hash> heads) {}
 
-  private final Workspace workspace;
+  private final AuthContext auth;
 
   /** Their answers on the other cases of a revoked device, until its removal in the same round. */
   private final Map<Due, Cutoff> cutoffs = new HashMap<>();
 
-  public RevokedMembers(Workspace workspace) {
-    this.workspace = workspace;
+  public RevokedMembers(AuthContext auth) {
+    this.auth = auth;
   }
 
   /** Call it whenever the space's records or the revocation list have changed. */
@@ -59,12 +58,12 @@ public final class RevokedMembers implements Removals {
     Set<PublicKey> due = dueIn(access);
     byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
     forgetVoidRevocations(access, batch);
-    new KeyRenewals(workspace).review(access, batch);
+    new KeyRenewals(auth).review(access, batch);
     if (!due.isEmpty()
-        || !workspace.trust.unremoved(access).isEmpty()
+        || !auth.trust.unremoved(access).isEmpty()
         || !OpenCase.in(access, access.rights()).isEmpty()
-        || (!workspace.revocations.list().entries().isEmpty()
-            && !new Suspects(workspace).in(access).isEmpty())) {
+        || (!auth.revocations.list().entries().isEmpty()
+            && !new Suspects(auth).in(access).isEmpty())) {
       batch.put(PRIVATE, key, new Encoder().id(access.space()).ids(due).toBytes());
     } else {
       batch.delete(PRIVATE, key);
@@ -72,7 +71,7 @@ public final class RevokedMembers implements Removals {
   }
 
   private void forgetVoidRevocations(SpaceAccess access, Batch batch) {
-    RevocationList list = workspace.revocations.list();
+    RevocationList list = auth.revocations.list();
     if (!list.entries().isEmpty()) {
       access.rights().everGranted().stream()
           .filter(device -> list.names(device) && !list.isRevoked(device))
@@ -82,12 +81,12 @@ public final class RevokedMembers implements Removals {
 
   /** Removing a device again settles any dispute that it is part of. */
   private Set<PublicKey> dueIn(SpaceAccess access) {
-    RevocationList list = workspace.revocations.list();
+    RevocationList list = auth.revocations.list();
     Rights rights = access.rights();
-    if (list.entries().isEmpty() || list.isRevoked(workspace.identity.id())) {
+    if (list.entries().isEmpty() || list.isRevoked(auth.identity.id())) {
       return Set.of();
     }
-    Set<PublicKey> unremoved = workspace.trust.unremoved(access);
+    Set<PublicKey> unremoved = auth.trust.unremoved(access);
     Set<PublicKey> due = new TreeSet<>(unremoved);
     for (AccessRecord removal : rights.removals()) {
       if (list.isRevoked(removal.author()) && rights.isInCycle(removal.id())) {
@@ -95,7 +94,7 @@ public final class RevokedMembers implements Removals {
       }
     }
     if (!due.isEmpty() && !removesIn(access)) {
-      boolean isMember = access.isMember(workspace.identity.id());
+      boolean isMember = access.isMember(auth.identity.id());
       due.removeIf(
           device ->
               !mayHaveOustedThis(access, device)
@@ -108,10 +107,10 @@ public final class RevokedMembers implements Removals {
 
   /** Whether this device revoked an admin of a space that it once administered too. */
   private boolean mayHaveOustedThis(SpaceAccess access, PublicKey device) {
-    PublicKey self = workspace.identity.id();
+    PublicKey self = auth.identity.id();
     return Recorder.everHad(access, self, Role.ADMIN)
         && Recorder.everHad(access, device, Role.ADMIN)
-        && workspace.trust.isRevokerIn(OpenCase.revoked(device));
+        && auth.trust.hasRevoked(device);
   }
 
   /** The grant that would make this device an admin, but for what those it revoked did too late. */
@@ -119,7 +118,7 @@ public final class RevokedMembers implements Removals {
     if (!mayHaveOustedThis(access, device)) {
       return null;
     }
-    PublicKey self = workspace.identity.id();
+    PublicKey self = auth.identity.id();
     Set<Hash> late = new HashSet<>();
     for (PublicKey each : dueIn(access)) {
       if (mayHaveOustedThis(access, each)) {
@@ -145,38 +144,38 @@ public final class RevokedMembers implements Removals {
 
   /** Whether this device is out only by late records, and has yet to remove this one for that. */
   private boolean isToOverrule(Due due) {
-    SpaceAccess access = workspace.verifiedStore.access(due.space());
+    SpaceAccess access = auth.verifiedStore.access(due.space());
     return due.record() == null
         && access.rights().removals().stream()
-            .filter(removal -> removal.author().equals(workspace.identity.id()))
+            .filter(removal -> removal.author().equals(auth.identity.id()))
             .map(removal -> (Action.Remove) removal.action())
             .noneMatch(remove -> remove.citesRevocation() && remove.device().equals(due.device()))
         && grantButFor(access, due.device()) != null;
   }
 
   private boolean removesIn(SpaceAccess access) {
-    return access.rights().role(workspace.identity.id()) == Role.ADMIN
-        && !workspace.recorder.safeEpochs.toHandOn(access).isEmpty();
+    return access.rights().role(auth.identity.id()) == Role.ADMIN
+        && !auth.recorder.safeEpochs.toHandOn(access).isEmpty();
   }
 
   @Override
   public boolean hasUnlisted() {
-    workspace.spaces.catchUp();
-    return !workspace.revoker().unlisted().isEmpty();
+    auth.spaces.catchUp();
+    return !auth.revoker().unlisted().isEmpty();
   }
 
   @Override
   public void matchDirectory() {
-    workspace.spaces.catchUp();
-    workspace.revoker().matchDirectory();
+    auth.spaces.catchUp();
+    auth.revoker().matchDirectory();
   }
 
   @Override
   public List<Due> due() {
     List<Due> due = unremoved();
     for (Hash space : spacesUnderReview()) {
-      if (workspace.verifiedStore.access(space).isMember(workspace.identity.id())) {
-        workspace.holds.cases(workspace.verifiedStore.access(space)).all().stream()
+      if (auth.verifiedStore.access(space).isMember(auth.identity.id())) {
+        auth.holds.cases(auth.verifiedStore.access(space)).all().stream()
             .filter(open -> open.record() != null)
             .forEach(open -> due.add(new Due(space, open.device(), open.record())));
       }
@@ -198,8 +197,8 @@ public final class RevokedMembers implements Removals {
 
   /** The demotions and suspensions that can hold a revoked device's bundles once it is removed. */
   private List<Due> otherCases(Due revoked) {
-    SpaceAccess access = workspace.verifiedStore.access(revoked.space());
-    Set<OpenCase> cases = new LinkedHashSet<>(workspace.holds.cases(access).all());
+    SpaceAccess access = auth.verifiedStore.access(revoked.space());
+    Set<OpenCase> cases = new LinkedHashSet<>(auth.holds.cases(access).all());
     Set<Hash> late = late().of(revoked.space(), caseOf(revoked)).late();
     cases.addAll(OpenCase.in(access, access.rightsWithout(late)));
     return cases.stream()
@@ -217,18 +216,18 @@ public final class RevokedMembers implements Removals {
   }
 
   private boolean isRemoval(Due due) {
-    return due.record() == null && removesIn(workspace.verifiedStore.access(due.space()));
+    return due.record() == null && removesIn(auth.verifiedStore.access(due.space()));
   }
 
   @Override
   public boolean isInQuestion(Hash space, PublicKey device) {
-    return workspace.keyring.hasOpenCase(space, device);
+    return auth.keyring.hasOpenCase(space, device);
   }
 
   @Override
   public boolean isRipe(Due due) {
-    BitSet unsaved = workspace.outbox.saved().unsavedPositions(due.space());
-    return !workspace.verifiedStore.isAccessDamaged(due.space())
+    BitSet unsaved = auth.outbox.saved().unsavedPositions(due.space());
+    return !auth.verifiedStore.isAccessDamaged(due.space())
         && (late().isRipe(due.space(), caseOf(due), unsaved)
             || (isRemoval(due) && !otherCases(due).isEmpty())
             || isToOverrule(due));
@@ -240,14 +239,13 @@ public final class RevokedMembers implements Removals {
       return OpenCase.revoked(due.device());
     }
     boolean fails =
-        workspace.verifiedStore.access(due.space()).record(record).action()
-            instanceof Action.Remove;
+        auth.verifiedStore.access(due.space()).record(record).action() instanceof Action.Remove;
     return new OpenCase(
         fails ? OpenCase.Kind.SUSPENDED : OpenCase.Kind.DEMOTED, due.device(), record);
   }
 
   private LateBundles late() {
-    return workspace.keyring.late();
+    return auth.keyring.late();
   }
 
   private List<Due> unremoved() {
@@ -269,18 +267,18 @@ public final class RevokedMembers implements Removals {
 
   private List<byte[]> rows() {
 
-    workspace.spaces.catchUp();
-    return Rows.REVOKED_MEMBERS.values(workspace.engine);
+    auth.spaces.catchUp();
+    return Rows.REVOKED_MEMBERS.values(auth.engine);
   }
 
   @Override
   public void complete(Due due, Collection<Hash> calledLate, Collection<Hash> heads) {
-    SpaceAccess access = workspace.verifiedStore.access(due.space());
-    if (workspace.verifiedStore.isAccessDamaged(due.space())) {
+    SpaceAccess access = auth.verifiedStore.access(due.space());
+    if (auth.verifiedStore.isAccessDamaged(due.space())) {
       return;
     }
-    List<Hash> late = new Proving(workspace, due.space()).unlessProved(caseOf(due), calledLate);
-    BitSet unsaved = workspace.outbox.saved().unsavedPositions(due.space());
+    List<Hash> late = new Proving(auth, due.space()).unlessProved(caseOf(due), calledLate);
+    BitSet unsaved = auth.outbox.saved().unsavedPositions(due.space());
     late().dated(due.space(), caseOf(due), late, unsaved);
     if (dueIn(access).contains(due.device())) {
       if (due.record() == null) {
@@ -289,7 +287,7 @@ public final class RevokedMembers implements Removals {
         cutoffs.put(due, new Cutoff(late, heads));
       }
     }
-    new Witnessing(workspace, due.space()).dated(caseOf(due));
+    new Witnessing(auth, due.space()).dated(caseOf(due));
   }
 
   /**
@@ -297,20 +295,20 @@ public final class RevokedMembers implements Removals {
    * is settled first, by a removal of its own.
    */
   private void removeIfAble(Due due, Cutoff cutoff) {
-    SpaceAccess access = workspace.verifiedStore.access(due.space());
+    SpaceAccess access = auth.verifiedStore.access(due.space());
     Map<Due, Cutoff> answered = new HashMap<>(cutoffs);
     List<Due> others = otherCases(due);
     cutoffs.keySet().removeIf(each -> due.equals(new Due(each.space(), each.device(), null)));
     Hash authority =
         removesIn(access)
-            ? workspace.recorder.authority(access, Role.ADMIN)
+            ? auth.recorder.authority(access, Role.ADMIN)
             : grantButFor(access, due.device());
     if (authority == null || !answered.keySet().containsAll(others)) {
       return;
     }
     // A removal is for good, so it must not leave out work that is merely unconfirmed here.
     late().dated(due.space(), caseOf(due), cutoff.late, new BitSet());
-    Membership membership = workspace.membership(due.space());
+    Membership membership = auth.membership(due.space());
     Set<Hash> leftOut = new HashSet<>(cutoff.late);
     for (Due other : others) {
       Cutoff earlier = requireNonNull(answered.get(other));
@@ -319,29 +317,29 @@ public final class RevokedMembers implements Removals {
       }
     }
     membership.removeRevoked(authority, due.device(), cutoff.late, cutoff.heads);
-    if (dueIn(workspace.verifiedStore.access(due.space())).isEmpty()) {
+    if (dueIn(auth.verifiedStore.access(due.space())).isEmpty()) {
       membership.rotateIfAble();
     }
   }
 
   @Override
   public boolean lacksProof(Due due) {
-    return new Witnessing(workspace, due.space()).lacksProof(caseOf(due));
+    return new Witnessing(auth, due.space()).lacksProof(caseOf(due));
   }
 
   @Override
   public void proved(Due due, Action.Dating dating) {
-    new Witnessing(workspace, due.space()).proved(caseOf(due), dating);
+    new Witnessing(auth, due.space()).proved(caseOf(due), dating);
   }
 
   /** The item reaches the replicas anew, so they must be asked about it again. */
   @Override
   public void lost(Hash space, Hash id) {
-    if (workspace.engine.get(PRIVATE, Rows.REVOKED_MEMBERS.key(space)) != null) {
-      long position = workspace.verifiedStore.store().space(space).position(id);
-      Item item = position == 0 ? null : workspace.verifiedStore.item(space, position);
+    if (auth.engine.get(PRIVATE, Rows.REVOKED_MEMBERS.key(space)) != null) {
+      long position = auth.verifiedStore.store().space(space).position(id);
+      Item item = position == 0 ? null : auth.verifiedStore.item(space, position);
       if (item != null) {
-        workspace.holds.arrived(item);
+        auth.holds.arrived(item);
       }
     }
   }
@@ -351,11 +349,11 @@ public final class RevokedMembers implements Removals {
     if (!(item instanceof Bundle bundle)) {
       return false;
     }
-    SpaceAccess access = workspace.verifiedStore.access(item.space());
+    SpaceAccess access = auth.verifiedStore.access(item.space());
     boolean recorded = doubt(item.space(), bundle.context().author(), item.id());
     if (access.has(bundle.context().grant())) {
       for (AccessRecord grant : access.lineOf(bundle.context().grant())) {
-        if (!grant.founds() && workspace.trust.isRevokedOther(grant.author())) {
+        if (!grant.founds() && auth.trust.isRevokedOther(grant.author())) {
           recorded |= doubt(item.space(), grant.author(), grant.id());
         }
       }
@@ -364,23 +362,23 @@ public final class RevokedMembers implements Removals {
   }
 
   private boolean doubt(Hash space, PublicKey author, Hash item) {
-    return isInQuestion(space, author) && new Witnessing(workspace, space).doubt(author, item);
+    return isInQuestion(space, author) && new Witnessing(auth, space).doubt(author, item);
   }
 
   @Override
   public List<Hash> bearWitness() {
     List<Hash> spaces = spacesUnderReview();
-    spaces.removeIf(space -> !new Witnessing(workspace, space).testify());
+    spaces.removeIf(space -> !new Witnessing(auth, space).testify());
     return spaces;
   }
 
   @Override
   public void answerWitnesses() {
-    spacesUnderReview().forEach(space -> new Witnessing(workspace, space).answer());
+    spacesUnderReview().forEach(space -> new Witnessing(auth, space).answer());
   }
 
   @Override
   public void renewKeys(Set<Hash> read) {
-    new KeyRenewals(workspace).renew(read);
+    new KeyRenewals(auth).renew(read);
   }
 }

@@ -19,7 +19,6 @@ import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.Grantee;
 import org.blindrelay.client.auth.keys.Recorder;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -29,21 +28,21 @@ public final class Revoker {
   /** With the longest credential, a removal can still cite a revocation that keeps this many. */
   private static final int MAX_KEPT_IN_CITED = 64;
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Directory directory;
   private final PublicKey root;
 
-  public Revoker(Workspace workspace) {
-    this.workspace = workspace;
-    this.directory = workspace.directory;
-    this.root = workspace.organization.recovery().id();
+  public Revoker(AuthContext auth) {
+    this.auth = auth;
+    this.directory = auth.directory;
+    this.root = auth.organization.recovery().id();
   }
 
   /** Returns the names of the spaces that this device will remove it from, once it has synced. */
   public List<String> revoke(String name, Erase erase) {
     directory.requireAdministrator();
     PublicKey device = meant(name);
-    if (device.equals(workspace.identity.id())) {
+    if (device.equals(auth.identity.id())) {
       throw new BlindrelayException("A device cannot revoke itself. Ask another administrator.");
     }
     if (list().revocationsOf(device).stream().noneMatch(each -> isOwn(each, erase))) {
@@ -54,9 +53,9 @@ public final class Revoker {
       }
       publish(parts);
     }
-    return workspace.revokedMembers.removals().stream()
+    return auth.revokedMembers.removals().stream()
         .filter(due -> due.device().equals(device))
-        .map(due -> workspace.spaces.stored(due.space()))
+        .map(due -> auth.spaces.stored(due.space()))
         .map(state -> state == null ? "" : state.name())
         .filter(label -> !label.isEmpty())
         .sorted()
@@ -65,7 +64,7 @@ public final class Revoker {
 
   /** The only device that has this name, revoked or not: a replacement may have the same. */
   private PublicKey meant(String reference) {
-    List<PublicKey> namesakes = new Suspects(workspace).named(Names.base(reference));
+    List<PublicKey> namesakes = new Suspects(auth).named(Names.base(reference));
     directory.named(Names.base(reference)).forEach(entry -> namesakes.add(entry.keys().id()));
     PublicKey device = Names.pick(reference, namesakes);
     if (device == null) {
@@ -75,11 +74,11 @@ public final class Revoker {
   }
 
   public boolean isShutOut() {
-    return list().shutOutBy(new Credentials(workspace).best()) != null;
+    return list().shutOutBy(new Credentials(auth).best()) != null;
   }
 
   private boolean isOwn(RevocationEntry revocation, Erase erase) {
-    return revocation.issuer().equals(workspace.identity.id())
+    return revocation.issuer().equals(auth.identity.id())
         && ((Revoke) revocation.content()).erase().compareTo(erase) >= 0;
   }
 
@@ -88,8 +87,8 @@ public final class Revoker {
     DirectoryEntry entry = directory.find(name);
     return entry != null
         && (entry.appointment() != null
-            || workspace.spaces.all().stream()
-                .map(state -> workspace.verifiedStore.access(state.id()))
+            || auth.spaces.all().stream()
+                .map(state -> auth.verifiedStore.access(state.id()))
                 .anyMatch(access -> Recorder.everHad(access, entry.keys().id(), Role.ADMIN)));
   }
 
@@ -103,7 +102,7 @@ public final class Revoker {
       Credential appointment = entry == null ? null : entry.appointment();
       if (appointment != null
           && appointment.issuer(root).equals(device)
-          && !each.keys().id().equals(workspace.identity.id())) {
+          && !each.keys().id().equals(auth.identity.id())) {
         names.add(each.name());
       }
     }
@@ -114,18 +113,17 @@ public final class Revoker {
   Set<PublicKey> unlisted() {
     Set<PublicKey> unlisted = new TreeSet<>(directory.revoked());
     unlisted.removeIf(
-        device ->
-            list().names(device) || device.equals(workspace.identity.id()) || device.equals(root));
+        device -> list().names(device) || device.equals(auth.identity.id()) || device.equals(root));
     return unlisted;
   }
 
   /** Lists those, judges the {@link Suspects}, and lets rightful administrators back in. */
   void matchDirectory() {
-    SpaceState state = workspace.spaces.current(workspace.organization.directory());
+    SpaceState state = auth.spaces.current(auth.organization.directory());
     if (directory.isAdministrator()
         && state != null
         && !state.lacksKeys()
-        && !workspace.verifiedStore.isAccessDamaged(state.id())) {
+        && !auth.verifiedStore.isAccessDamaged(state.id())) {
       List<Revoke> unlisted = new ArrayList<>();
       for (PublicKey device : unlisted()) {
         Set<Hash> made = madeBy(device, !wasRemovedAnywhere(device));
@@ -133,8 +131,8 @@ public final class Revoker {
       }
       publish(unlisted);
       if (directory.isAdministrator()) {
-        publish(new Suspects(workspace).verdicts());
-        workspace.administration.readmitAdministrators();
+        publish(new Suspects(auth).verdicts());
+        auth.administration.readmitAdministrators();
       }
     }
   }
@@ -144,18 +142,17 @@ public final class Revoker {
    * is of version 0.2.0, and has overtaken an entry that keeps the device's spaces.
    */
   private boolean wasRemovedAnywhere(PublicKey device) {
-    return workspace.spaces.all().stream()
+    return auth.spaces.all().stream()
         .filter(SpaceState::hasRemovals)
-        .map(state -> workspace.verifiedStore.access(state.id()))
+        .map(state -> auth.verifiedStore.access(state.id()))
         .anyMatch(
             access -> !access.rights().allGrants(device).isEmpty() && !access.isMember(device));
   }
 
   /** Such a device can no longer read the removal that asks it to erase. */
   private Erase erasureAsked(PublicKey device) {
-    return workspace.spaces.all().stream()
-            .anyMatch(
-                state -> state.hasRemovals() && workspace.erasure().isOrdered(state.id(), device))
+    return auth.spaces.all().stream()
+            .anyMatch(state -> state.hasRemovals() && auth.trust.isAskedToErase(state.id(), device))
         ? Erase.UNLESS_UNSENT
         : Erase.NO;
   }
@@ -168,8 +165,8 @@ public final class Revoker {
    *     which are those that it was never removed from.
    */
   private Set<Hash> madeBy(PublicKey device, boolean now) {
-    Set<Hash> made = new HashSet<>(workspace.identity.credential().signedBy(device, root));
-    SpaceAccess notes = workspace.verifiedStore.access(workspace.organization.directory());
+    Set<Hash> made = new HashSet<>(auth.identity.credential().signedBy(device, root));
+    SpaceAccess notes = auth.verifiedStore.access(auth.organization.directory());
     if (notes.rights().allGrants(device).isEmpty()) {
       return made;
     }
@@ -181,10 +178,9 @@ public final class Revoker {
         made.addAll(entry.appointment().signedBy(device, root));
       }
     }
-    for (SpaceState state : workspace.spaces.all()) {
-      SpaceAccess access = workspace.verifiedStore.access(state.id());
-      if (workspace.trust.sponsors(state.id()).contains(device)
-          && (now || !access.isMember(device))) {
+    for (SpaceState state : auth.spaces.all()) {
+      SpaceAccess access = auth.verifiedStore.access(state.id());
+      if (auth.trust.sponsors(state.id()).contains(device) && (now || !access.isMember(device))) {
         made.add(state.id());
       }
       standingRecords(access, device)
@@ -204,7 +200,7 @@ public final class Revoker {
   /** Annuls a device's revocations. It must then be granted its roles again. */
   public void reinstate(String name) {
     directory.requireAdministrator();
-    if (!workspace.identity.id().equals(root)) {
+    if (!auth.identity.id().equals(root)) {
       throw new BlindrelayException(
           "Only the recovery key can reinstate a device. Run this where 'recovery use' was run.");
     }
@@ -233,8 +229,7 @@ public final class Revoker {
   /** Dismisses the late revocations of a device, so that it is given keys again. */
   public void vouchForDevice(String name) {
     directory.requireAdministrator();
-    List<RevocationEntry> late =
-        list().doubts().get(workspace.administration.active(name).keys().id());
+    List<RevocationEntry> late = list().doubts().get(auth.administration.active(name).keys().id());
     if (late == null) {
       throw new BlindrelayException(name + " is in good standing, and needs no vouching for.");
     }
@@ -257,19 +252,19 @@ public final class Revoker {
     for (RevocationEntry.Content content : contents) {
       entries.add(
           RevocationEntry.sign(
-              workspace.organization,
-              workspace.identity.signer(),
-              workspace.identity.credential(),
+              auth.organization,
+              auth.identity.signer(),
+              auth.identity.credential(),
               list().entries().size(),
               content));
     }
     if (!entries.isEmpty()) {
-      workspace.revocations.queue(entries);
-      workspace.spaces.catchUp();
+      auth.revocations.queue(entries);
+      auth.spaces.catchUp();
     }
   }
 
   private RevocationList list() {
-    return workspace.revocations.list();
+    return auth.revocations.list();
   }
 }

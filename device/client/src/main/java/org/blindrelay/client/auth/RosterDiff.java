@@ -17,7 +17,6 @@ import org.blindrelay.client.RosterPlan.Kind;
 import org.blindrelay.client.RosterPlan.Step;
 import org.blindrelay.client.auth.identity.EnrolmentRequest;
 import org.blindrelay.client.auth.keys.Grantee;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -36,21 +35,21 @@ final class RosterDiff {
   final Map<Fact, String> changedFacts = new TreeMap<>();
   final List<SpaceWork> work = new ArrayList<>();
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Entitlements entitlements;
   private final Map<String, String> spaceNames = new HashMap<>();
   private final List<Step> steps = new ArrayList<>();
   private Hash digest = Hash.ZERO;
 
-  RosterDiff(Workspace workspace, Roster roster, Map<Fact, String> present) {
-    this.workspace = workspace;
-    List<SpaceState> spaces = workspace.spaces.all();
-    wanted = new WantedPosition(roster, present, workspace.directory.all(), spaces);
-    wanted.warnings.addAll(workspace.administration.spacesOutOfReach());
+  RosterDiff(AuthContext auth, Roster roster, Map<Fact, String> present) {
+    this.auth = auth;
+    List<SpaceState> spaces = auth.spaces.all();
+    wanted = new WantedPosition(roster, present, auth.directory.all(), spaces);
+    wanted.warnings.addAll(auth.administration.spacesOutOfReach());
     entitlements = new Entitlements(wanted.facts);
     spaces.forEach(space -> spaceNames.put(space.id().toString(), space.label()));
     for (EnrolmentRequest request : wanted.requests.values()) {
-      if (workspace.administration.isNew(request)) {
+      if (auth.administration.isNew(request)) {
         add(Kind.ENROL, request.keys().id(), "", null, null);
       }
     }
@@ -104,18 +103,18 @@ final class RosterDiff {
   }
 
   private void compareMembers(SpaceState space) {
-    if (workspace.trust.doubts(space.id())) {
+    if (auth.trust.doubts(space.id())) {
       wanted.warnings.add(
           space.label() + " was founded by a revoked administrator, and is left as it is.");
       return;
-    } else if (workspace.verifiedStore.isAccessDamaged(space.id())) {
+    } else if (auth.verifiedStore.isAccessDamaged(space.id())) {
       throw new BlindrelayException(
           "An access record of "
               + space.label()
               + " is damaged on this device. Sync to fetch it again.");
     }
-    Rights rights = workspace.verifiedStore.access(space.id()).rights();
-    Facts named = workspace.keyring.people(space.id());
+    Rights rights = auth.verifiedStore.access(space.id()).rights();
+    Facts named = auth.keyring.people(space.id());
     Map<PublicKey, Role> roles = entitlements.in(space.id().toString());
     Set<PublicKey> concerned = new TreeSet<>(roles.keySet());
     concerned.addAll(rights.everGranted());

@@ -15,7 +15,6 @@ import org.blindrelay.client.Roster;
 import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.auth.keys.Sealed;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
@@ -43,18 +42,18 @@ public final class Spaces {
 
   private static final int FEED_PAGE_ENTRIES = 256;
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Engine engine;
 
-  public Spaces(Workspace workspace) {
-    this.workspace = workspace;
-    this.engine = workspace.engine;
+  public Spaces(AuthContext auth) {
+    this.auth = auth;
+    this.engine = auth.engine;
   }
 
   /** Founds a space, with its default members. */
   public SpaceState create(String proposed) {
     Hash space = found(proposed).id();
-    workspace.staffing.addDefaultMembers(space);
+    auth.staffing.addDefaultMembers(space);
     return requireNonNull(current(space));
   }
 
@@ -64,22 +63,22 @@ public final class Spaces {
     if (name.equals(Roster.EVERY_SPACE)) {
       throw new BlindrelayException("The name * stands for every space. Choose another.");
     }
-    Credential credential = workspace.directory.requireAdministrator();
+    Credential credential = auth.directory.requireAdministrator();
     catchUp();
     Hash namesake = named(name);
-    if (namesake != null && !workspace.trust.doubts(namesake)) {
+    if (namesake != null && !auth.trust.doubts(namesake)) {
       throw new BlindrelayException("There already is a space called " + name + ".");
     }
     Founding founding =
         Founding.of(
             name,
-            workspace.identity,
+            auth.identity,
             credential,
-            workspace.organization.recovery(),
-            workspace.directory.administrators(),
-            workspace.trust::withholdsKeysFrom,
-            workspace.random);
-    Hash space = workspace.recorder.publish(founding.record(), founding.wraps(), new Batch());
+            auth.organization.recovery(),
+            auth.directory.administrators(),
+            auth.trust::withholdsKeysFrom,
+            auth.random);
+    Hash space = auth.recorder.publish(founding.record(), founding.wraps(), new Batch());
     return requireNonNull(current(space));
   }
 
@@ -116,7 +115,7 @@ public final class Spaces {
 
   /** Whether {@link #list} has it. */
   public boolean isListed(Hash space) {
-    SpaceState state = space.equals(workspace.organization.directory()) ? null : current(space);
+    SpaceState state = space.equals(auth.organization.directory()) ? null : current(space);
     return state != null && isListed(state);
   }
 
@@ -132,7 +131,7 @@ public final class Spaces {
     catchUp();
     List<SpaceState> states = new ArrayList<>();
     Rows.SPACE.values(engine).forEach(row -> states.add(SpaceState.decode(row)));
-    states.removeIf(state -> state.id().equals(workspace.organization.directory()));
+    states.removeIf(state -> state.id().equals(auth.organization.directory()));
     states.sort(Comparator.comparing(SpaceState::label));
     return states;
   }
@@ -158,7 +157,7 @@ public final class Spaces {
    */
   public void catchUp() {
     byte[] seen = engine.get(PRIVATE, REVOCATIONS_SEEN);
-    byte[] now = new Encoder().id(workspace.revocations.list().hash()).u8(RULES_VERSION).toBytes();
+    byte[] now = new Encoder().id(auth.revocations.list().hash()).u8(RULES_VERSION).toBytes();
     if (!Arrays.equals(seen, now)) {
       Batch batch = new Batch().put(PRIVATE, REVOCATIONS_SEEN, now);
       for (byte[] row : Rows.SPACE.values(engine)) {
@@ -169,7 +168,7 @@ public final class Spaces {
     }
     byte[] row = engine.get(PRIVATE, FEED_POSITION);
     long position = row == null ? 0 : new Decoder(row).varint();
-    Store store = workspace.verifiedStore.store();
+    Store store = auth.verifiedStore.store();
     while (position < store.feedEnd()) {
       long end = store.feedEnd();
       List<Store.FeedEntry> grown = store.feed(position, FEED_PAGE_ENTRIES);
@@ -185,10 +184,9 @@ public final class Spaces {
     SpaceState state = stored(space);
     boolean stale =
         state == null
-            ? workspace.verifiedStore.store().space(space).holds(space)
-                && !workspace.erasure().hides(space)
+            ? auth.verifiedStore.store().space(space).holds(space) && !isErased(space)
             : hasNewRecords(state);
-    return stale && !workspace.verifiedStore.isAccessDamaged(space)
+    return stale && !auth.verifiedStore.isAccessDamaged(space)
         ? examine(space, state == null ? "" : state.name())
         : state;
   }
@@ -200,7 +198,7 @@ public final class Spaces {
   }
 
   private boolean hasNewRecords(SpaceState state) {
-    SpaceStore store = workspace.verifiedStore.store().space(state.id());
+    SpaceStore store = auth.verifiedStore.store().space(state.id());
     return !store.positions(Topic.ACCESS, state.examined(), 1).isEmpty();
   }
 
@@ -215,35 +213,35 @@ public final class Spaces {
   }
 
   private SpaceState examine(Hash space, String knownName) {
-    SpaceAccess access = workspace.verifiedStore.access(space);
-    Role role = access.rights().role(workspace.identity.id());
+    SpaceAccess access = auth.verifiedStore.access(space);
+    Role role = access.rights().role(auth.identity.id());
     if (role != null) {
-      new KeyRepairs(workspace, access).run();
+      new KeyRepairs(auth, access).run();
     } else {
       // A former member catches up with nothing, and may alone have the receipts for its grant.
-      LostWork.mend(workspace, space);
+      LostWork.mend(auth, space);
     }
     if (role == Role.ADMIN) {
-      Recalls.publish(access, workspace.outbox);
+      Recalls.publish(access, auth.outbox);
     }
     Batch batch = new Batch();
     String name = knownName;
-    if (space.equals(workspace.organization.directory())) {
-      workspace.directory.absorb(access);
+    if (space.equals(auth.organization.directory())) {
+      auth.directory.absorb(access);
     } else if (name.isEmpty()) {
       name = claimName(access, batch);
     }
     name = takeNameFromImpostor(space, name, batch);
-    workspace.revokedMembers.review(access, batch);
+    auth.revokedMembers.review(access, batch);
     SpaceState state =
         new SpaceState(
             space,
-            workspace.verifiedStore.store().space(space).end().position(),
+            auth.verifiedStore.store().space(space).end().position(),
             name,
             role,
-            role != null && !new KeyGaps(workspace, access).epochs().isEmpty(),
+            role != null && !new KeyGaps(auth, access).epochs().isEmpty(),
             !access.rights().removals().isEmpty(),
-            role == Role.ADMIN && Demotions.mayBeDue(workspace, access),
+            role == Role.ADMIN && Demotions.mayBeDue(auth, access),
             role != null && Upgrades.isDue(access));
     engine.write(batch.put(PRIVATE, Rows.SPACE.key(space), state.encode()));
     return state;
@@ -251,7 +249,7 @@ public final class Spaces {
 
   private String claimName(SpaceAccess access, Batch batch) {
     Hash space = access.space();
-    ContentKey key = workspace.keys.key(space, space);
+    ContentKey key = auth.keys.key(space, space);
     if (key == null) {
       return "";
     }
@@ -269,8 +267,8 @@ public final class Spaces {
   private String takeNameFromImpostor(Hash space, String name, Batch batch) {
     String plain = Names.base(name);
     Hash holder = plain.equals(name) ? null : named(plain);
-    SpaceState impostor = holder != null && workspace.trust.doubts(holder) ? stored(holder) : null;
-    if (impostor == null || workspace.trust.doubts(space)) {
+    SpaceState impostor = holder != null && auth.trust.doubts(holder) ? stored(holder) : null;
+    if (impostor == null || auth.trust.doubts(space)) {
       return name;
     }
     SpaceState renamed = impostor.named(Names.qualified(plain, impostor.id()));
@@ -286,6 +284,15 @@ public final class Spaces {
   }
 
   private byte[] nameKey(String name) {
-    return Rows.SPACE_NAME.key(workspace.identity.secrets().seed().blind("space " + name));
+    return Rows.SPACE_NAME.key(auth.identity.secrets().seed().blind("space " + name));
+  }
+
+  /** Whether the space was erased here, and this device has not become a member again. */
+  private boolean isErased(Hash space) {
+    byte[] row = engine.get(PRIVATE, Rows.ERASED.key(space));
+    return row != null
+        && !(new Decoder(row)
+                .hashes().stream().allMatch(auth.verifiedStore.store().space(space)::holds)
+            && auth.verifiedStore.access(space).isMember(auth.identity.id()));
   }
 }

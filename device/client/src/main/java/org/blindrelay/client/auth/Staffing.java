@@ -24,7 +24,6 @@ import org.blindrelay.client.RosterPlan;
 import org.blindrelay.client.auth.identity.EnrolmentRequest;
 import org.blindrelay.client.auth.keys.Grantee;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -38,31 +37,31 @@ import org.jspecify.annotations.Nullable;
 public final class Staffing {
   private record Expanded(Object version, Entitlements entitlements) {}
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Hash directory;
   private Facts facts;
   private @Nullable Expanded expanded;
 
-  public Staffing(Workspace workspace) {
-    this.workspace = workspace;
-    this.directory = workspace.organization.directory();
-    this.facts = new Facts(workspace.keys);
+  public Staffing(AuthContext auth) {
+    this.auth = auth;
+    this.directory = auth.organization.directory();
+    this.facts = new Facts(auth.keys);
   }
 
   public void reload() {
-    facts = new Facts(workspace.keys);
+    facts = new Facts(auth.keys);
   }
 
   private Facts known() {
-    workspace.spaces.current(directory);
-    SpaceAccess access = workspace.verifiedStore.access(directory);
-    NoteJudge judge = workspace.directory.judge(access);
+    auth.spaces.current(directory);
+    SpaceAccess access = auth.verifiedStore.access(directory);
+    NoteJudge judge = auth.directory.judge(access);
     return facts.catchUp(access, judge.grounds(), judge::isTrusted);
   }
 
   private Map<Fact, String> whole() {
-    workspace.directory.requireAdministrator();
-    if (workspace.verifiedStore.isAccessDamaged(directory) || !known().isWhole()) {
+    auth.directory.requireAdministrator();
+    if (auth.verifiedStore.isAccessDamaged(directory) || !known().isWhole()) {
       throw new BlindrelayException(
           "This device cannot read all of the directory. Sync, let another administrator sync, and sync again.");
     }
@@ -80,7 +79,7 @@ public final class Staffing {
         .forEach(
             (fact, value) -> {
               if (fact.kind() == Fact.Kind.OWNER) {
-                DirectoryEntry entry = workspace.directory.get(fact.device());
+                DirectoryEntry entry = auth.directory.get(fact.device());
                 if (entry != null && !entry.revoked()) {
                   named.apply(value).devices().add(entry.name());
                 }
@@ -113,7 +112,7 @@ public final class Staffing {
   private void putRole(Fact fact, String value, Map<String, Role> roles) {
     String space = fact.object();
     SpaceState state =
-        space.equals(Roster.EVERY_SPACE) ? null : workspace.spaces.stored(Hash.fromHex(space));
+        space.equals(Roster.EVERY_SPACE) ? null : auth.spaces.stored(Hash.fromHex(space));
     roles.put(state == null ? space : state.label(), requireNonNull(Fact.role(value)));
   }
 
@@ -124,23 +123,23 @@ public final class Staffing {
   }
 
   public RosterPlan plan(Roster roster) {
-    return new RosterDiff(workspace, roster, whole()).plan();
+    return new RosterDiff(auth, roster, whole()).plan();
   }
 
   public Applied apply(Roster roster, String code) {
-    RosterDiff diff = new RosterDiff(workspace, roster, whole());
+    RosterDiff diff = new RosterDiff(auth, roster, whole());
     RosterPlan plan = diff.plan();
     if (!plan.code().equals(code) && !plan.steps().isEmpty()) {
       throw new BlindrelayException(
           "That is not the code of what this roster would do now. Nothing was changed. Plan it again, and read the difference.");
     }
     List<EnrolmentRequest> requests = new ArrayList<>(diff.wanted.requests.values());
-    Iterator<String> made = workspace.administration.enroll(requests).iterator();
+    Iterator<String> made = auth.administration.enroll(requests).iterator();
     Map<String, String> invites = new LinkedHashMap<>();
     requests.forEach(request -> invites.put(request.name(), made.next()));
     if (!diff.wanted.newSpaces.isEmpty()) {
-      diff.wanted.newSpaces.forEach(workspace.spaces::found);
-      diff = new RosterDiff(workspace, roster, whole()); // They have ids now.
+      diff.wanted.newSpaces.forEach(auth.spaces::found);
+      diff = new RosterDiff(auth, roster, whole()); // They have ids now.
     }
     state(diff.changedFacts);
     diff.work.forEach(this::carryOut);
@@ -150,8 +149,8 @@ public final class Staffing {
   private void carryOut(RosterDiff.SpaceWork work) {
     Hash space = work.space().id();
     try {
-      workspace.membership(space).removeDevices(work.removals(), false);
-      workspace.membership(space).grant(work.grants());
+      auth.membership(space).removeDevices(work.removals(), false);
+      auth.membership(space).grant(work.grants());
       name(space, work.unnamed());
     } catch (StoreException e) {
       throw e;
@@ -170,10 +169,10 @@ public final class Staffing {
         continue;
       }
       changes.put(fact.unlisted(), Fact.YES);
-      DirectoryEntry entry = workspace.directory.get(fact.device());
+      DirectoryEntry entry = auth.directory.get(fact.device());
       if (entry != null) {
-        workspace.revoker().revoke(entry.name() + "~" + fact.subject(), erase);
-        revoked.add(entry.under(workspace.revocations.list()).view(Names.normalized(name)));
+        auth.revoker().revoke(entry.name() + "~" + fact.subject(), erase);
+        revoked.add(entry.under(auth.revocations.list()).view(Names.normalized(name)));
       }
     }
     state(changes);
@@ -201,10 +200,10 @@ public final class Staffing {
               }
             });
     state(changes);
-    for (Hash space : workspace.administration.administeredSpaces()) {
+    for (Hash space : auth.administration.administeredSpaces()) {
       List<PublicKey> granted = new ArrayList<>(devices);
       granted.removeIf(
-          device -> workspace.verifiedStore.access(space).rights().allGrants(device).isEmpty());
+          device -> auth.verifiedStore.access(space).rights().allGrants(device).isEmpty());
       name(space, granted);
     }
   }
@@ -231,8 +230,7 @@ public final class Staffing {
 
   private void state(Map<Fact, String> changes) {
     if (!changes.isEmpty()) {
-      Facts.record(
-          workspace, directory, workspace.keyring.writeContext(directory).epoch(), changes);
+      Facts.record(auth, directory, auth.keyring.writeContext(directory).epoch(), changes);
     }
   }
 
@@ -248,22 +246,22 @@ public final class Staffing {
         .in(Roster.EVERY_SPACE)
         .forEach(
             (device, role) -> {
-              DirectoryEntry entry = workspace.directory.get(device);
+              DirectoryEntry entry = auth.directory.get(device);
               if (entry != null && entry.followsRoster()) {
                 grantees.add(entry.as(role));
               }
             });
-    workspace.membership(space).grant(grantees);
-    name(space, new ArrayList<>(workspace.verifiedStore.access(space).rights().everGranted()));
+    auth.membership(space).grant(grantees);
+    name(space, new ArrayList<>(auth.verifiedStore.access(space).rights().everGranted()));
   }
 
   /** Tells a space whose these devices are, since its members cannot read the directory. */
   void name(Hash space, List<PublicKey> devices) {
-    if (devices.isEmpty() || space.equals(directory) || !workspace.directory.isAdministrator()) {
+    if (devices.isEmpty() || space.equals(directory) || !auth.directory.isAdministrator()) {
       return;
     }
     Facts now = known();
-    Facts there = workspace.keyring.people(space);
+    Facts there = auth.keyring.people(space);
     Map<Fact, String> news = new HashMap<>();
     for (PublicKey device : devices) {
       Fact owner = Fact.owner(device);
@@ -273,8 +271,8 @@ public final class Staffing {
       }
     }
     if (!news.isEmpty()) {
-      Hash epoch = workspace.recorder.epochsToHandOn(workspace.verifiedStore.access(space)).get(0);
-      Facts.record(workspace, space, epoch, news);
+      Hash epoch = auth.recorder.epochsToHandOn(auth.verifiedStore.access(space)).get(0);
+      Facts.record(auth, space, epoch, news);
     }
   }
 }

@@ -14,7 +14,6 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
@@ -24,22 +23,22 @@ import org.blindrelay.format.PublicKey;
  * so the organization's administrators say that in the revocation list.
  */
 final class Suspects {
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Directory directory;
 
-  Suspects(Workspace workspace) {
-    this.workspace = workspace;
-    this.directory = workspace.directory;
+  Suspects(AuthContext auth) {
+    this.auth = auth;
+    this.directory = auth.directory;
   }
 
   /** None in a space that is itself in doubt, since nothing is written there. */
   Set<PublicKey> in(SpaceAccess access) {
-    if (workspace.trust.doubts(access.space())) {
+    if (auth.trust.doubts(access.space())) {
       return Set.of();
     }
     Set<PublicKey> suspects = new TreeSet<>(directory.shutOut());
     suspects.addAll(list().reports().keySet());
-    suspects.addAll(workspace.trust.strangers(access));
+    suspects.addAll(auth.trust.strangers(access));
     suspects.removeIf(device -> list().isRevoked(device) || !access.isMember(device));
     return suspects;
   }
@@ -64,14 +63,14 @@ final class Suspects {
     List<RevocationEntry.Content> verdicts = new ArrayList<>();
     cleared.forEach(subject -> verdicts.add(new RevocationEntry.Vouch(subject)));
     reported.forEach(device -> verdicts.add(RevocationEntry.Revoke.report(device)));
-    verdicts.addAll(list().toRepeat(workspace.identity.id()));
+    verdicts.addAll(list().toRepeat(auth.identity.id()));
     return verdicts;
   }
 
   /** One word for a whole record keeps the list short. */
   private void clear(SpaceAccess access, Set<Hash> subjects) {
     Map<Hash, Boolean> allListed = new HashMap<>();
-    for (PublicKey device : workspace.trust.strangers(access)) {
+    for (PublicKey device : auth.trust.strangers(access)) {
       if (isListed(device)) {
         AccessRecord grant = access.rights().currentGrants(device).get(0);
         boolean whole =
@@ -93,7 +92,7 @@ final class Suspects {
     for (SpaceAccess access : spaces()) {
       for (PublicKey device : in(access)) {
         if (!isListed(device)
-            && Names.base(workspace.keyring.deviceName(access.space(), device)).equals(name)) {
+            && Names.base(auth.keyring.deviceName(access.space(), device)).equals(name)) {
           named.add(device);
         }
       }
@@ -103,12 +102,12 @@ final class Suspects {
 
   void report(List<String> notices) {
     for (SpaceAccess access : spaces()) {
-      SpaceState space = workspace.spaces.stored(access.space());
+      SpaceState space = auth.spaces.stored(access.space());
       for (PublicKey device : in(access)) {
         if (space != null
             && !space.name().isEmpty()
             && !isListed(device)
-            && (space.role() == Role.ADMIN || device.equals(workspace.identity.id()))) {
+            && (space.role() == Role.ADMIN || device.equals(auth.identity.id()))) {
           notices.add(notice(space, device));
         }
       }
@@ -116,7 +115,7 @@ final class Suspects {
   }
 
   private String notice(SpaceState space, PublicKey device) {
-    String name = workspace.keyring.deviceName(space.id(), device);
+    String name = auth.keyring.deviceName(space.id(), device);
     return ("In " + space.name() + ", " + name + " was enrolled or added only on the word of an")
         + " administrator who is revoked, and gets no new keys. "
         + (directory.isAdministrator()
@@ -126,13 +125,13 @@ final class Suspects {
   }
 
   private List<SpaceAccess> spaces() {
-    return workspace.revokedMembers.spacesUnderReview().stream()
-        .filter(space -> !workspace.verifiedStore.isAccessDamaged(space))
-        .map(workspace.verifiedStore::access)
+    return auth.revokedMembers.spacesUnderReview().stream()
+        .filter(space -> !auth.verifiedStore.isAccessDamaged(space))
+        .map(auth.verifiedStore::access)
         .collect(toList());
   }
 
   private RevocationList list() {
-    return workspace.revocations.list();
+    return auth.revocations.list();
   }
 }

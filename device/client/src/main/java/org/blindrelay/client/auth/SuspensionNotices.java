@@ -7,24 +7,23 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.Suspension;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.PublicKey;
 
 /** Tells a space's administrators of each device that an undone removal names. */
 public final class SuspensionNotices {
   private SuspensionNotices() {}
 
-  public static void add(Workspace workspace, SpaceState space, List<String> notices) {
-    Rights rights = workspace.verifiedStore.access(space.id()).rights();
+  public static void add(AuthContext auth, SpaceState space, List<String> notices) {
+    Rights rights = auth.verifiedStore.access(space.id()).rights();
     if (space.role() != Role.ADMIN) {
       return;
     }
     for (PublicKey device : rights.suspended()) {
       Suspension suspension = requireNonNull(rights.suspension(device));
       PublicKey target = ((Action.Remove) suspension.removal().action()).device();
-      String remover = workspace.keyring.deviceName(space.id(), suspension.removal().author());
-      String removed = workspace.keyring.deviceName(space.id(), target);
-      String name = workspace.keyring.deviceName(space.id(), device);
+      String remover = auth.keyring.deviceName(space.id(), suspension.removal().author());
+      String removed = auth.keyring.deviceName(space.id(), target);
+      String name = auth.keyring.deviceName(space.id(), device);
       notices.add(
           ("In " + space.label() + ", " + remover + " removed " + removed + ", which was undone")
               + (" when " + remover + " lost its role. " + name)
@@ -38,8 +37,8 @@ public final class SuspensionNotices {
         .ignoredRemovals()
         .forEach(
             (device, removal) -> {
-              String remover = workspace.keyring.deviceName(space.id(), removal.author());
-              String name = workspace.keyring.deviceName(space.id(), device);
+              String remover = auth.keyring.deviceName(space.id(), removal.author());
+              String name = auth.keyring.deviceName(space.id(), device);
               notices.add(
                   ("In " + space.label() + ", a removal of " + name + " by " + remover)
                       + " came too late to count. If it was honest, 'space remove' the device. If"

@@ -4,7 +4,6 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.Wrapping;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -33,12 +32,12 @@ public final class Upgrades {
    * Returns whether it published anything. Call it only when the space has just been read from the
    * cluster, so that a large space does not get a record from every member.
    */
-  public static boolean publishIfDue(Workspace workspace, Hash space) {
-    SpaceState state = workspace.spaces.current(space);
-    if (state == null || !state.awaitsUpgrade() || workspace.verifiedStore.isAccessDamaged(space)) {
+  public static boolean publishIfDue(AuthContext auth, Hash space) {
+    SpaceState state = auth.spaces.current(space);
+    if (state == null || !state.awaitsUpgrade() || auth.verifiedStore.isAccessDamaged(space)) {
       return false;
     }
-    workspace.recorder.record(
+    auth.recorder.record(
         space, new Action.Upgrade(FormatVersion.CURRENT), Wrapping.NONE, new Batch());
     return true;
   }

@@ -13,7 +13,6 @@ import org.blindrelay.client.auth.quarantine.Attestation;
 import org.blindrelay.client.auth.quarantine.LateBundles.Belief;
 import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.client.auth.quarantine.OpenCases;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.CutoffProof;
@@ -25,14 +24,14 @@ import org.blindrelay.store.Batch;
  * restore.
  */
 final class Witnessing {
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final Hash space;
   private final PublicKey self;
 
-  Witnessing(Workspace workspace, Hash space) {
-    this.workspace = workspace;
+  Witnessing(AuthContext auth, Hash space) {
+    this.auth = auth;
     this.space = space;
-    this.self = workspace.identity.id();
+    this.self = auth.identity.id();
   }
 
   /** A device asks once at most, since it may never get all that the answer names. */
@@ -43,14 +42,12 @@ final class Witnessing {
     }
     Attestation attestation = cases().verdict(open);
     boolean anyLate =
-        workspace.holds.late.of(space, open).late().stream()
+        auth.holds.late.of(space, open).late().stream()
             .anyMatch(id -> access.has(id) || open.concernsBundles(access));
-    return (anyLate
-            || attestation.hasMembersWord()
-            || workspace.holds.late.hasUnproved(space, open))
+    return (anyLate || attestation.hasMembersWord() || auth.holds.late.hasUnproved(space, open))
         && !attestation.isDated()
         && !attestation.hasProofBy(self)
-        && !(attestation.hasProof() && workspace.coverage.isBehind(space));
+        && !(attestation.hasProof() && auth.coverage.isBehind(space));
   }
 
   /** Call it once the replicas have answered. An admin's closing will itself name the work. */
@@ -61,15 +58,15 @@ final class Witnessing {
         && cases().all().contains(open)
         && open.concernsBundles(access())
         && !cases().verdict(open).hasProof()
-        && !workspace.holds.late.hasUnproved(space, open)
-        && !new Proving(workspace, space).canProveAllEarlyWork(open)) {
-      workspace.holds.late.noteUnproved(space, open);
+        && !auth.holds.late.hasUnproved(space, open)
+        && !new Proving(auth, space).canProveAllEarlyWork(open)) {
+      auth.holds.late.noteUnproved(space, open);
     }
   }
 
   void proved(OpenCase open, Action.Dating dating) {
     if (lacksProof(open)) {
-      workspace.recorder.record(space, dating, Wrapping.NONE, new Batch());
+      auth.recorder.record(space, dating, Wrapping.NONE, new Batch());
     }
   }
 
@@ -83,13 +80,13 @@ final class Witnessing {
             cases().all(),
             open ->
                 cases().verdict(open).isInForce() ? holdsSureWork(open) : belief(open).hasDoubts());
-    return new Proving(workspace, space).proveHeldWork() || spoke;
+    return new Proving(auth, space).proveHeldWork() || spoke;
   }
 
   /** Only keeps what it is sure of from others' holds. */
   void answer() {
     testify(cases().all(), open -> cases().verdict(open).isInForce() && holdsSureWork(open));
-    new Proving(workspace, space).proveHeldWork();
+    new Proving(auth, space).proveHeldWork();
   }
 
   /** Only begins to hold, before anybody can read an item of that device's that has just come. */
@@ -112,14 +109,14 @@ final class Witnessing {
   private boolean mayTestify(OpenCase open) {
     return cases().all().contains(open)
         && !cases().verdict(open).isDated()
-        && workspace.holds.attestations.mayWitness(access(), open, self, false);
+        && auth.holds.attestations.mayWitness(access(), open, self, false);
   }
 
   private boolean holdsSureWork(OpenCase open) {
     Predicate<Hash> isSure = sureIn(open);
     Attestation attestation = cases().verdict(open);
     List<Hash> items = OpenCases.adminRecordsBy(access(), open.device());
-    workspace.membership(space).held().stream()
+    auth.membership(space).held().stream()
         .filter(held -> held.authorId().equals(open.device()))
         .forEach(held -> items.add(held.bundle()));
     return items.stream().anyMatch(id -> attestation.mayBeLate(id) && isSure.test(id));
@@ -128,7 +125,7 @@ final class Witnessing {
   /** What may be a thief's removal takes away nothing that was here before it, saved or not. */
   private Predicate<Hash> sureIn(OpenCase open) {
     Belief belief = belief(open);
-    return workspace.holds.attestations.mayBeThiefs(access(), open)
+    return auth.holds.attestations.mayBeThiefs(access(), open)
         ? id -> !belief.mayBeLate(id)
         : belief::isSure;
   }
@@ -140,13 +137,13 @@ final class Witnessing {
     Action word =
         new Action.Witness(
             open.device(),
-            workspace.holds.attestations.groundsOf(open).get(0),
-            new KeptBundles(workspace, space).headsOf(open.device(), isSure),
+            auth.holds.attestations.groundsOf(open).get(0),
+            new KeptBundles(auth, space).headsOf(open.device(), isSure),
             Chunks.last(access().newestOf(records), CutoffProof.MAX_HEADS),
             false);
-    Hash grant = workspace.holds.attestations.grantOfWitness(access(), self);
+    Hash grant = auth.holds.attestations.grantOfWitness(access(), self);
     if (grant != null && !hasGiven(open, word)) {
-      workspace.recorder.record(space, grant, word, Wrapping.NONE, new Batch());
+      auth.recorder.record(space, grant, word, Wrapping.NONE, new Batch());
     }
   }
 
@@ -158,20 +155,20 @@ final class Witnessing {
 
   /** The directory has no bundles to hold. */
   private boolean canRecord() {
-    return !space.equals(workspace.organization.directory())
-        && !workspace.trust.list().isRevoked(self)
-        && !workspace.verifiedStore.isAccessDamaged(space);
+    return !space.equals(auth.organization.directory())
+        && !auth.trust.list().isRevoked(self)
+        && !auth.verifiedStore.isAccessDamaged(space);
   }
 
   private Belief belief(OpenCase open) {
-    return workspace.holds.late.belief(space, open);
+    return auth.holds.late.belief(space, open);
   }
 
   private OpenCases<Attestation> cases() {
-    return workspace.holds.cases(access());
+    return auth.holds.cases(access());
   }
 
   private SpaceAccess access() {
-    return workspace.verifiedStore.access(space);
+    return auth.verifiedStore.access(space);
   }
 }

@@ -25,7 +25,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
-import org.blindrelay.client.Space;
+import org.blindrelay.client.Searchable;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Pointer;
 
@@ -60,7 +60,7 @@ public final class CsvExport {
         out);
   }
 
-  public static List<String> query(Space space, Query query, OutputStream out) {
+  public static List<String> query(Searchable space, Query query, OutputStream out) {
     Set<String> warnings = new LinkedHashSet<>();
     Rows rows =
         action -> {

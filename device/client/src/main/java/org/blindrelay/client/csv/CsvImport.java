@@ -12,10 +12,10 @@ import java.util.Map;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.CsvResult;
 import org.blindrelay.client.Form;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.Pieces;
 import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.documents.WholeDocument;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -23,18 +23,18 @@ import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a file's rows into a table, or into documents. */
-public record CsvImport(Core core, Hash space, InputStream in, CsvOptions options) {
+public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOptions options) {
   private static final int AMBIGUOUS = -1;
 
   /** All good rows are written as one edit. */
   public CsvResult intoTable(String name, String pointer) {
-    WholeDocument document = new WholeDocument(core, space, name);
+    WholeDocument document = new WholeDocument(host, space, name);
     JsonObject value = document.value();
     if (value == null) {
       throw new BlindrelayException("this device has no document '" + name + "'; create it first");
     }
     Table table =
-        Table.at(value, pointer, new StoredForms(core.documents(), core, space).of(value));
+        Table.at(value, pointer, new StoredForms(host.documents(), host, space).of(value));
     RowImport file = new RowImport(in, options.key(), table.columns());
     JsonArray rows = table.rows();
     Map<String, Integer> places = new HashMap<>();
@@ -78,9 +78,9 @@ public record CsvImport(Core core, Hash space, InputStream in, CsvOptions option
       blank.addProperty(Form.KEY, form.id());
     }
     file.forEach(
-        core::run,
+        host::run,
         (name, cells) -> {
-          WholeDocument document = new WholeDocument(core, space, name);
+          WholeDocument document = new WholeDocument(host, space, name);
           JsonObject before = document.value();
           check(
               before != null || !document.wasWritten(),
@@ -99,7 +99,7 @@ public record CsvImport(Core core, Hash space, InputStream in, CsvOptions option
     Json.checkStructure(value);
     if (!options.checkOnly()) {
       var edits = Pieces.of(value, Json.print(value).getBytes(UTF_8).length, document);
-      core.run(() -> document.write(edits));
+      host.run(() -> document.write(edits));
     }
   }
 }

@@ -19,7 +19,6 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.io.IOUtils;
-import org.blindrelay.client.Spreadsheets;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 
@@ -30,6 +29,8 @@ import org.blindrelay.format.FormatException;
  * @param firstLine the number of the body's first line in the file
  */
 public record Sheet(List<String> header, char separator, String body, long firstLine) {
+  public static final int MAX_BYTES = 4 << 20;
+
   private static final int MAX_LINES_BEFORE_HEADER = 50;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
@@ -37,8 +38,8 @@ public record Sheet(List<String> header, char separator, String body, long first
     try {
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
       FormatException.check(
-          IOUtils.copyLarge(in, bytes, 0, Spreadsheets.MAX_BYTES + 1L) <= Spreadsheets.MAX_BYTES,
-          "the file is over " + (Spreadsheets.MAX_BYTES >> 20) + " MiB; split it");
+          IOUtils.copyLarge(in, bytes, 0, MAX_BYTES + 1L) <= MAX_BYTES,
+          "the file is over " + (MAX_BYTES >> 20) + " MiB; split it");
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.toByteArray())).toString();
     } catch (CharacterCodingException e) {
       throw new FormatException("the file is not UTF-8 text; save it as \"CSV UTF-8\"", e);

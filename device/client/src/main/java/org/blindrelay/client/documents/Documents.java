@@ -18,7 +18,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.auth.Keyring;
-import org.blindrelay.client.documents.attachments.AttachmentStore;
 import org.blindrelay.client.documents.attachments.Uploads;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.AuthorClock;

@@ -12,7 +12,6 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.documents.attachments.Attachment;
-import org.blindrelay.client.documents.attachments.AttachmentStore;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.issue.Content;
 import org.blindrelay.client.issue.Evidence;

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentNames;
 import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Hash;
 
 /**
@@ -30,7 +31,7 @@ public final class Spellings {
   }
 
   public static String composed(String text) {
-    return Normalizer.normalize(text, Normalizer.Form.NFC);
+    return Names.normalized(text);
   }
 
   /** The spelling that a new document gets. */

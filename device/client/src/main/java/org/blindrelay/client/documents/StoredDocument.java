@@ -38,8 +38,6 @@ import org.blindrelay.client.Version;
 import org.blindrelay.client.coverage.AttachmentPolicies;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.attachments.AttachmentStatuses;
-import org.blindrelay.client.documents.attachments.AttachmentStore;
-import org.blindrelay.client.documents.attachments.Upload;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.Blob;
 import org.blindrelay.client.documents.changes.DocumentNames;

@@ -15,11 +15,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.blindrelay.client.documents.attachments.Attachment;
-import org.blindrelay.client.documents.attachments.AttachmentStore;
 import org.blindrelay.client.documents.attachments.FileComparison;
-import org.blindrelay.client.documents.attachments.Upload;
 import org.blindrelay.client.documents.changes.DocumentNames;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -48,7 +45,7 @@ public final class WholeDocument implements AutoCloseable {
 
   private record Uploaded(Upload upload, String name, Attachment attachment) {}
 
-  private final Core core;
+  private final DocumentHost host;
   private final Hash space;
   private final StoredDocument document;
   private final AttachmentStore chunks;
@@ -57,13 +54,13 @@ public final class WholeDocument implements AutoCloseable {
   private final List<Uploaded> uploads = new ArrayList<>();
 
   /** Reads the document, which need not exist. */
-  public WholeDocument(Core core, Hash space, String name) {
-    this.core = core;
+  public WholeDocument(DocumentHost host, Hash space, String name) {
+    this.host = host;
     this.space = space;
-    document = new StoredDocument(core.documents(), core, space, name);
-    chunks = new AttachmentStore(core.documents(), core, space);
+    document = new StoredDocument(host.documents(), host, space, name);
+    chunks = new AttachmentStore(host.documents(), host, space);
     version =
-        core.transact(
+        host.transact(
             () -> {
               List<Hash> heads = document.heads();
               return document.viewWhole(
@@ -101,7 +98,7 @@ public final class WholeDocument implements AutoCloseable {
   /** Throws {@link FormatException} if it was only fetched, and so cannot be written. */
   public void checkHasHistory() {
     FormatException.check(
-        !core.transact(document::isPreview),
+        !host.transact(document::isPreview),
         "document '" + document.name() + "' was fetched ahead of its history; sync first");
   }
 
@@ -148,7 +145,7 @@ public final class WholeDocument implements AutoCloseable {
 
   /** Stores an attachment's chunks, for {@link #write} to attach. Call it without the lock. */
   public void upload(String name, InputStream content) {
-    Upload upload = new Upload(core.documents(), core, space);
+    Upload upload = new Upload(host.documents(), host, space);
     begun.add(upload);
     uploads.add(new Uploaded(upload, name, upload.encrypt(name, content)));
     upload.storeRest();
@@ -161,7 +158,7 @@ public final class WholeDocument implements AutoCloseable {
     if (!document.heads().equals(version.heads)) {
       throw new Untouched("document '" + document.name() + "' was edited meanwhile; try again");
     }
-    core.documents().committer.together(space, () -> commit(edits));
+    host.documents().committer.together(space, () -> commit(edits));
     if (isNew()) {
       // Imported by the thousand, they would push out what is in use, and burden the collector.
       document.unload();
@@ -174,7 +171,7 @@ public final class WholeDocument implements AutoCloseable {
     uploads.forEach(one -> requests.add(document.attaching(one.name, one.attachment)));
     Iterator<Supplier<Hash>> writes;
     try {
-      writes = core.documents().committer.prepare(requests).iterator();
+      writes = host.documents().committer.prepare(requests).iterator();
     } catch (StoreException e) {
       throw e;
     } catch (BlindrelayException e) {

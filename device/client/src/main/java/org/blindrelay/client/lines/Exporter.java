@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.client.ExportResult;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.WholeDocument;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 
@@ -21,7 +21,7 @@ import org.blindrelay.format.Hash;
  * left out whole, and named. Nothing is written under the device's lock.
  */
 public final class Exporter {
-  private final Core core;
+  private final DocumentHost host;
   private final Hash space;
   private final LineWriter out;
   private final List<String> problems = new ArrayList<>();
@@ -29,8 +29,8 @@ public final class Exporter {
   private long documents;
   private long attachments;
 
-  public Exporter(Core core, Hash space, OutputStream out) {
-    this.core = core;
+  public Exporter(DocumentHost host, Hash space, OutputStream out) {
+    this.host = host;
     this.space = space;
     this.out = new LineWriter(out);
   }
@@ -54,7 +54,7 @@ public final class Exporter {
   private void export(String name) throws IOException {
     WholeDocument document;
     try {
-      document = new WholeDocument(core, space, name);
+      document = new WholeDocument(host, space, name);
     } catch (BlindrelayException e) {
       problems.add("document '" + name + "' is left out: " + e.getMessage());
       return;

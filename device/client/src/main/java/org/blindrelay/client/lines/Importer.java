@@ -13,10 +13,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.Pieces;
 import org.blindrelay.client.documents.Spellings;
 import org.blindrelay.client.documents.WholeDocument;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -42,7 +42,7 @@ public final class Importer {
 
   private record Target(WholeDocument document, boolean isRenamed) {}
 
-  private final Core core;
+  private final DocumentHost host;
   private final Hash space;
   private final ImportOptions options;
   private final LineReader lines;
@@ -63,15 +63,15 @@ public final class Importer {
   /** Set after a bad line, whose remaining attachment lines are no further problems. */
   private boolean skipsData;
 
-  public Importer(Core core, Hash space, InputStream in, ImportOptions options) {
-    this.core = core;
+  public Importer(DocumentHost host, Hash space, InputStream in, ImportOptions options) {
+    this.host = host;
     this.space = space;
     this.options = options;
     this.lines = new LineReader(in);
   }
 
   public ImportResult run() {
-    core.run(this::requireAllDocuments);
+    host.run(this::requireAllDocuments);
     try (names;
         targets) {
       while (takeDocument()) {
@@ -98,11 +98,11 @@ public final class Importer {
 
   /** Otherwise a document that is not here would pass for new, and be merged with itself. */
   private void requireAllDocuments() {
-    String behind = core.keyring().whyBehind(space);
+    String behind = host.keyring().whyBehind(space);
     if (behind != null) {
       throw new BlindrelayException("An import needs all documents, and the space " + behind + ".");
     }
-    core.keyring().writeContext(space);
+    host.keyring().writeContext(space);
   }
 
   /** Returns false at the end of the input. */
@@ -174,7 +174,7 @@ public final class Importer {
 
   /** Names that differ only in spelling may mean one document. The later one gets a number. */
   private Target targetFor(String name, long line) throws IOException {
-    WholeDocument document = new WholeDocument(core, space, name);
+    WholeDocument document = new WholeDocument(host, space, name);
     long taker = targets.putIfAbsent(document.spelling(), line);
     FormatException.check(
         taker >= 0,
@@ -182,7 +182,7 @@ public final class Importer {
             + "'; rename that line");
     int number = 1;
     while (taker != 0) {
-      document = new WholeDocument(core, space, numbered(name, ++number));
+      document = new WholeDocument(host, space, numbered(name, ++number));
       taker = targets.putIfAbsent(document.spelling(), -line);
     }
     return new Target(document, number > 1);
@@ -261,7 +261,7 @@ public final class Importer {
   private void commit() {
     Iterator<Ready> rest = batch.iterator();
     while (rest.hasNext()) {
-      core.run(() -> writeWhileThereIsRoom(rest));
+      host.run(() -> writeWhileThereIsRoom(rest));
     }
     closeBatch();
   }
@@ -271,7 +271,7 @@ public final class Importer {
     requireAllDocuments();
     do {
       write(rest.next());
-    } while (rest.hasNext() && core.verifiedStore().store().engine().hasRoom());
+    } while (rest.hasNext() && host.verifiedStore().store().engine().hasRoom());
   }
 
   private void closeBatch() {

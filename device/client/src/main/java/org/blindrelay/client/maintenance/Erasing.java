@@ -1,7 +1,8 @@
 package org.blindrelay.client.maintenance;
 
 import java.util.Set;
-import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.client.auth.AuthContext;
+import org.blindrelay.client.documents.Documents;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
@@ -13,21 +14,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out on this device the erasures that it has stored. */
 public final class Erasing implements Eraser.Owner {
-  private final Workspace workspace;
+  private final AuthContext auth;
+  private final Documents documents;
   private final Engine engine;
   private boolean hasRun;
 
-  public Erasing(Workspace workspace) {
-    this.workspace = workspace;
-    this.engine = workspace.engine;
-    workspace.verifiedStore.eraser().setOwner(this);
+  public Erasing(AuthContext auth, Documents documents) {
+    this.auth = auth;
+    this.documents = documents;
+    this.engine = auth.engine;
+    auth.verifiedStore.eraser().setOwner(this);
   }
 
   /** It reads nothing if there is no work, but at its first call. */
   public void run() {
     boolean mayHaveDeleted = !hasRun;
     hasRun = false;
-    while (workspace.verifiedStore.eraser().step() == Eraser.Left.WORK) {
+    while (auth.verifiedStore.eraser().step() == Eraser.Left.WORK) {
       mayHaveDeleted = true;
       if (!engine.hasRoom()) {
         engine.sync(); // Deleting overwrites, and so needs room until it is committed.
@@ -41,13 +44,13 @@ public final class Erasing implements Eraser.Owner {
   }
 
   @Override
-  public void erasing(Hash space, Set<Topic> documents) {
-    workspace.documents.erased().forget(space, documents);
+  public void erasing(Hash space, Set<Topic> erased) {
+    documents.erased().forget(space, erased);
   }
 
   @Override
   public void replacing(@Nullable Item was, Item now, Batch batch) {
-    workspace.outbox.attachments().erase(was, now, batch);
-    workspace.outbox.saved().recount(now.space());
+    auth.outbox.attachments().erase(was, now, batch);
+    auth.outbox.saved().recount(now.space());
   }
 }

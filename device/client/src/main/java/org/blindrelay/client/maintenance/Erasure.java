@@ -8,25 +8,21 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
-import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
-import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
-import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.RevocationNotices;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.auth.quarantine.LateBundles;
 import org.blindrelay.client.documents.BacklogSalvage;
+import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -36,20 +32,22 @@ import org.blindrelay.store.Engine;
  * space stays hidden when the cluster sends the evidence again, and returns with a new grant.
  */
 public final class Erasure {
-  private final Workspace workspace;
+  private final AuthContext auth;
+  private final Documents documents;
   private final Engine engine;
 
-  public Erasure(Workspace workspace) {
-    this.workspace = workspace;
-    this.engine = workspace.engine;
+  public Erasure(AuthContext auth, Documents documents) {
+    this.auth = auth;
+    this.documents = documents;
+    this.engine = auth.engine;
   }
 
   /** Erases a space. Unless forced, refuses if that would lose work that is saved nowhere else. */
   public void erase(Hash space, boolean force) {
-    SpaceState state = workspace.spaces.current(space);
+    SpaceState state = auth.spaces.current(space);
     if (state == null) {
       return;
-    } else if (!wasRemoved(state) && !workspace.trust.list().isRevoked(workspace.identity.id())) {
+    } else if (!wasRemoved(state) && !auth.trust.list().isRevoked(auth.identity.id())) {
       throw new BlindrelayException(
           "This device has not been removed from "
               + state.label()
@@ -65,12 +63,7 @@ public final class Erasure {
               + " 'space held --show'; 'space erase --force' destroys them.");
     }
     List<Hash> removals = new ArrayList<>();
-    workspace
-        .verifiedStore
-        .access(space)
-        .rights()
-        .removals()
-        .forEach(each -> removals.add(each.id()));
+    auth.verifiedStore.access(space).rights().removals().forEach(each -> removals.add(each.id()));
     Batch batch = new Batch();
     batch.put(PRIVATE, Rows.ERASED.key(space), new Encoder().ids(removals).toBytes());
     for (Rows rows :
@@ -78,15 +71,15 @@ public final class Erasure {
             Rows.KEY, Rows.KEPT, Rows.HELD, Rows.LATE, Rows.REVOKED_MEMBERS, Rows.KEY_TO_CHECK)) {
       rows.deleteAll(engine, batch, space);
     }
-    workspace.coverage.forget(batch, space);
-    workspace.outbox.cache().forget(space, batch);
-    workspace.spaces.forget(state, batch);
+    auth.coverage.forget(batch, space);
+    auth.outbox.cache().forget(space, batch);
+    auth.spaces.forget(state, batch);
     batch.delete(PRIVATE, SpaceReader.indexesKey().id(space).toBytes());
-    workspace.documents.erase(space);
-    workspace.outbox.erase(space);
-    workspace.outbox.receipts().erase(space, batch);
-    workspace.verifiedStore.store().erase(space, batch);
-    workspace.reload();
+    documents.erase(space);
+    auth.outbox.erase(space);
+    auth.outbox.receipts().erase(space, batch);
+    auth.verifiedStore.store().erase(space, batch);
+    auth.reload();
     engine.shrink(); // Until then the old pages lie in the file beside its log.
   }
 
@@ -94,12 +87,12 @@ public final class Erasure {
   public List<String> obeyRemovals() {
     List<String> warnings = new ArrayList<>();
     Erase asked = askedByRevocation();
-    for (SpaceState state : workspace.spaces.all()) {
+    for (SpaceState state : auth.spaces.all()) {
       boolean ordered =
           asked != Erase.NO
-              || (wasRemoved(state) && isOrdered(state.id(), workspace.identity.id()));
+              || (wasRemoved(state) && auth.trust.isAskedToErase(state.id(), auth.identity.id()));
       if (ordered && (asked == Erase.ALWAYS || isAllSent(state.id(), asked != Erase.NO))) {
-        warnings.addAll(RevocationNotices.ofUnsavedRemovals(workspace, state));
+        warnings.addAll(RevocationNotices.ofUnsavedRemovals(auth, state));
         String unsaved = ofUnsavedChanges(state);
         erase(state.id(), true);
         warnings.add(
@@ -116,36 +109,21 @@ public final class Erasure {
       return "";
     }
     Set<String> authors = new TreeSet<>();
-    workspace.outbox.saved().unsavedPositions(state.id()).stream()
-        .mapToObj(
-            position -> LateBundles.authorOf(workspace.verifiedStore.item(state.id(), position)))
+    auth.outbox.saved().unsavedPositions(state.id()).stream()
+        .mapToObj(position -> LateBundles.authorOf(auth.verifiedStore.item(state.id(), position)))
         .filter(Objects::nonNull)
-        .forEach(author -> authors.add(workspace.keyring.deviceName(state.id(), author)));
+        .forEach(author -> authors.add(auth.keyring.deviceName(state.id(), author)));
     if (changesOutsideBundles(state.id()) > 0) {
-      authors.add(workspace.identity.name());
+      authors.add(auth.identity.name());
     }
     return (" It held changes that may be unsaved (" + changes + "), by ")
         + (String.join(", ", authors) + ".");
   }
 
-  /** Whether the space was erased here, and this device has not become a member again. */
-  public boolean hides(Hash space) {
-    byte[] row = engine.get(PRIVATE, Rows.ERASED.key(space));
-    return row != null
-        && !(new Decoder(row)
-                .hashes().stream().allMatch(workspace.verifiedStore.store().space(space)::holds)
-            && workspace.verifiedStore.access(space).isMember(workspace.identity.id()));
-  }
-
   private boolean wasRemoved(SpaceState state) {
     return state.role() == null
         && state.hasRemovals()
-        && !workspace
-            .verifiedStore
-            .access(state.id())
-            .rights()
-            .allGrants(workspace.identity.id())
-            .isEmpty();
+        && !auth.verifiedStore.access(state.id()).rights().allGrants(auth.identity.id()).isEmpty();
   }
 
   /**
@@ -154,29 +132,15 @@ public final class Erasure {
    */
   private Erase askedByRevocation() {
     Erase asked = Erase.NO;
-    for (RevocationEntry entry : workspace.trust.list().revocationsOf(workspace.identity.id())) {
+    for (RevocationEntry entry : auth.trust.list().revocationsOf(auth.identity.id())) {
       Erase erase = ((RevocationEntry.Revoke) entry.content()).erase();
       if (erase.compareTo(asked) > 0
-          && !workspace.revocations.unacked().contains(entry)
-          && !workspace.trust.list().judged(entry).isLate()) {
+          && !auth.revocations.unacked().contains(entry)
+          && !auth.trust.list().judged(entry).isLate()) {
         asked = erase;
       }
     }
     return asked;
-  }
-
-  /** Whether a removal asks the device to erase the space, and its author is trusted. */
-  public boolean isOrdered(Hash space, PublicKey device) {
-    SpaceAccess access = workspace.verifiedStore.access(space);
-    Rights rights = access.rights();
-    List<AccessRecord> grants = rights.allGrants(device);
-    return !grants.isEmpty()
-        && rights.endings(device, grants.get(grants.size() - 1).id()).stream()
-            .anyMatch(
-                each ->
-                    ((Action.Remove) each.action()).erase()
-                        && !rights.isInCycle(each.id())
-                        && !workspace.trust.distrusts(access, each.author()));
   }
 
   /**
@@ -186,21 +150,20 @@ public final class Erasure {
   private boolean isAllSent(Hash space, boolean revoked) {
     return revoked
         ? changesOutsideBundles(space) == 0
-            && !(workspace.outbox.holdsUnacked(space) && hasOwnUnsaved(space))
+            && !(auth.outbox.holdsUnacked(space) && hasOwnUnsaved(space))
         : isAllSaved(space);
   }
 
   private boolean hasOwnUnsaved(Hash space) {
-    return workspace.outbox.saved().unsavedPositions(space).stream()
-        .mapToObj(position -> workspace.verifiedStore.item(space, position))
+    return auth.outbox.saved().unsavedPositions(space).stream()
+        .mapToObj(position -> auth.verifiedStore.item(space, position))
         .filter(
             item ->
-                workspace
-                    .identity
+                auth.identity
                     .id()
                     .equals(
                         item instanceof AttachmentHeader header
-                                && !workspace.outbox.attachments().lacksParts(header)
+                                && !auth.outbox.attachments().lacksParts(header)
                             ? header.author()
                             : LateBundles.authorOf(item)))
         .anyMatch(
@@ -210,15 +173,14 @@ public final class Erasure {
   }
 
   private boolean isAllSaved(Hash space) {
-    return workspace.outbox.saved().unsaved(space).items() == 0 && unsavedChanges(space) == 0;
+    return auth.outbox.saved().unsaved(space).items() == 0 && unsavedChanges(space) == 0;
   }
 
   private long unsavedChanges(Hash space) {
-    return workspace.outbox.saved().unsaved(space).changes() + changesOutsideBundles(space);
+    return auth.outbox.saved().unsaved(space).changes() + changesOutsideBundles(space);
   }
 
   private long changesOutsideBundles(Hash space) {
-    return workspace.documents.unsealedChanges(space)
-        + (BacklogSalvage.keepsWork(engine, space) ? 1 : 0);
+    return documents.unsealedChanges(space) + (BacklogSalvage.keepsWork(engine, space) ? 1 : 0);
   }
 }

@@ -20,11 +20,12 @@ import org.blindrelay.access.Chunks;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.ErasurePlan;
+import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.auth.keys.Wrapping;
+import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.documents.ErasedDocuments;
 import org.blindrelay.client.documents.ErasureSurvey;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -39,14 +40,14 @@ public final class ErasureOrders {
   private static final int IDS_PER_RECORD = 2048;
   private static final int CODE_DIGITS = 16;
 
-  private final Workspace workspace;
+  private final AuthContext auth;
   private final ErasedDocuments erased;
   private final Hash space;
   private final Map<Topic, String> givenNames = new HashMap<>();
 
-  public ErasureOrders(Workspace workspace, Hash space) {
-    this.workspace = workspace;
-    this.erased = workspace.documents.erased();
+  public ErasureOrders(AuthContext auth, Documents documents, Hash space) {
+    this.auth = auth;
+    this.erased = documents.erased();
     this.space = space;
   }
 
@@ -71,21 +72,21 @@ public final class ErasureOrders {
   }
 
   private void record(Action action) {
-    workspace.recorder.record(space, action, Wrapping.NONE, new Batch());
+    auth.recorder.record(space, action, Wrapping.NONE, new Batch());
   }
 
   public ErasurePlan plan(Collection<String> names) {
     return describe(survey(names));
   }
 
-  /** Signs with an unlocked kit. {@link Workspace#carryOutErasures} then deletes the bytes. */
+  /** Signs with an unlocked kit. {@link AuthContext#carryOutErasures} then deletes the bytes. */
   public ErasurePlan confirm(Collection<String> names, String code, String recoveryJson) {
     Signer recovery = new DeviceSecrets(RecoveryKit.fromJson(recoveryJson).key()).signer();
-    if (!recovery.publicKey().equals(workspace.organization.recovery().id())) {
+    if (!recovery.publicKey().equals(auth.organization.recovery().id())) {
       throw new BlindrelayException(
           "That is another organization's recovery key. Nothing was erased.");
     }
-    workspace.recorder.authority(access(), Role.ADMIN);
+    auth.recorder.authority(access(), Role.ADMIN);
     List<ErasureSurvey> surveys = survey(names);
     ErasurePlan plan = describe(surveys);
     if (!plan.code().equals(code)) {
@@ -104,7 +105,7 @@ public final class ErasureOrders {
         Action erase =
             new Action.Erase(
                 documents, requests.hasNext() ? requests.next() : List.of(), take(items));
-        workspace.outbox.publish(
+        auth.outbox.publish(
             AccessRecord.sign(space, recovery, space, List.of(), erase, Wrapping.NONE),
             new Batch());
       }
@@ -132,10 +133,10 @@ public final class ErasureOrders {
   }
 
   private List<ErasureSurvey> survey(Collection<String> names) {
-    String behind = workspace.coverage.whyBehind(space);
+    String behind = auth.coverage.whyBehind(space);
     if (behind != null) {
       throw new BlindrelayException("An erasure needs the whole space, which " + behind + ".");
-    } else if (workspace.verifiedStore.isAccessDamaged(space)) {
+    } else if (auth.verifiedStore.isAccessDamaged(space)) {
       throw new BlindrelayException("An access record of that space is damaged here. Sync first.");
     }
     List<ErasureSurvey> surveys = new ArrayList<>();
@@ -176,7 +177,7 @@ public final class ErasureOrders {
 
   private List<String> authorsOf(List<Hash> records) {
     return records.stream()
-        .map(id -> workspace.keyring.deviceName(space, access().record(id).author()))
+        .map(id -> auth.keyring.deviceName(space, access().record(id).author()))
         .distinct()
         .sorted()
         .collect(toList());
@@ -210,6 +211,6 @@ public final class ErasureOrders {
   }
 
   private SpaceAccess access() {
-    return workspace.verifiedStore.access(space);
+    return auth.verifiedStore.access(space);
   }
 }

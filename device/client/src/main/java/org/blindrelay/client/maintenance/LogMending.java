@@ -3,8 +3,9 @@ package org.blindrelay.client.maintenance;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.List;
+import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.SpaceState;
-import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -20,24 +21,26 @@ public final class LogMending {
   /** Versions up to 0.2.0 noted no holes, so all their logs are read once. */
   private static final String ALL_READ = "logs read for holes";
 
-  private final Workspace workspace;
+  private final AuthContext auth;
+  private final Documents documents;
   private final Store store;
   private final LogOrder order;
 
-  public LogMending(Workspace workspace) {
-    this.workspace = workspace;
-    this.store = workspace.verifiedStore.store();
+  public LogMending(AuthContext auth, Documents documents) {
+    this.auth = auth;
+    this.documents = documents;
+    this.store = auth.verifiedStore.store();
     this.order = new LogOrder(store);
   }
 
   /** A round of a sync that is under way goes for nothing if any item moves. */
   public void run() {
-    if (!workspace.engine.hasRoom()) {
+    if (!auth.engine.hasRoom()) {
       return;
     }
     if (store.meta(ALL_READ) == null) {
       store.spaces().forEach(this::mend);
-      workspace.engine.write(store.putMeta(Batch.recomputable(), ALL_READ, new byte[0]));
+      auth.engine.write(store.putMeta(Batch.recomputable(), ALL_READ, new byte[0]));
     }
     order.outOfOrder().forEach(this::mend);
   }
@@ -46,35 +49,35 @@ public final class LogMending {
   public void startOver(Hash space) {
     forgetPositions(space);
     mend(space);
-    workspace.reload();
+    auth.reload();
   }
 
   private void mend(Hash space) {
     if (order.mend(space, position -> needs(space, position), () -> forgetPositions(space))) {
 
-      workspace.reload();
+      auth.reload();
     }
     store.tidy();
   }
 
   /** Also notes a bundle whose attachments are not all here, so that a sync fetches the rest. */
   private @Nullable List<Hash> needs(Hash space, long position) {
-    Item item = workspace.verifiedStore.item(space, position);
-    if (item instanceof Bundle && !workspace.verifiedStore.missingParts(item).isEmpty()) {
+    Item item = auth.verifiedStore.item(space, position);
+    if (item instanceof Bundle && !auth.verifiedStore.missingParts(item).isEmpty()) {
       Coverage.Bare bare = new Coverage.Bare(space, item.id());
-      workspace.engine.write(workspace.coverage.putBare(new Batch(), bare));
+      auth.engine.write(auth.coverage.putBare(new Batch(), bare));
     }
     return item == null ? null : item.needs();
   }
 
   private void forgetPositions(Hash space) {
-    workspace.documents.forgetPositions(space);
-    workspace.outbox.saved().listPositions(space);
+    documents.forgetPositions(space);
+    auth.outbox.saved().listPositions(space);
     Batch batch = new Batch();
-    SpaceState state = workspace.spaces.stored(space);
+    SpaceState state = auth.spaces.stored(space);
     if (state != null) {
       batch.put(PRIVATE, Rows.SPACE.key(space), state.unexamined().encode());
     }
-    workspace.engine.write(batch.delete(PRIVATE, Rows.HELD.key(space)));
+    auth.engine.write(batch.delete(PRIVATE, Rows.HELD.key(space)));
   }
 }

@@ -6,9 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.access.Chunks;
+import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.documents.BacklogSalvage;
-import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -40,28 +41,30 @@ public final class SpaceEviction {
   /** Deleting overwrites, so a step needs as much room as it frees: about 8 MB. */
   private static final int PARTS_PER_STEP = 128;
 
-  private final Workspace workspace;
+  private final AuthContext auth;
+  private final Documents documents;
   private final Engine engine;
   private final Coverage coverage;
   private final Hash space;
   private int partsDropped;
 
-  public SpaceEviction(Workspace workspace, Hash space) {
-    this.workspace = workspace;
-    this.engine = workspace.engine;
-    this.coverage = workspace.coverage;
+  public SpaceEviction(AuthContext auth, Documents documents, Hash space) {
+    this.auth = auth;
+    this.documents = documents;
+    this.engine = auth.engine;
+    this.coverage = auth.coverage;
     this.space = space;
   }
 
   public void run() {
-    SpaceState state = workspace.spaces.current(space);
+    SpaceState state = auth.spaces.current(space);
     if (state == null || state.role() == null) {
       throw new BlindrelayException(
           "This device is no member of that space, and could not fetch it again. 'space erase'"
               + " deletes it for good.");
-    } else if (workspace.documents.unsealedChanges(space) > 0
+    } else if (documents.unsealedChanges(space) > 0
         || awaitsCluster()
-        || workspace.verifiedStore.isAccessDamaged(space)) {
+        || auth.verifiedStore.isAccessDamaged(space)) {
       throw new BlindrelayException(
           state.label()
               + " holds work that no complete sync has covered, so nothing was deleted. Sync with"
@@ -70,22 +73,22 @@ public final class SpaceEviction {
       throw new BlindrelayException(
           state.label() + " holds files that a salvage has kept. Salvage again to attach them.");
     }
-    workspace.keyring.setFollowed(space, false);
+    auth.keyring.setFollowed(space, false);
     coverage.outdateRunningSyncs();
-    Hash own = workspace.documents.lastOwnBundle(space);
+    Hash own = documents.lastOwnBundle(space);
     if (own != null && coverage.freedOwnBundle(stored()) == null) {
       coverage.putFreedOwnBundle(space, own);
     }
     rememberHeads(own);
     dropAttachments();
     keepOnlyAccessRecords(state);
-    workspace.verifiedStore.store().sweep();
+    auth.verifiedStore.store().sweep();
     engine.shrink();
   }
 
   /** No sync covers the bundles of a space that is not followed, so there acks will do. */
   private boolean awaitsCluster() {
-    Saved saved = workspace.outbox.saved();
+    Saved saved = auth.outbox.saved();
     return coverage.isFollowed(space)
         ? saved.awaitsCluster(space)
         : saved.unsaved(space).items() > 0;
@@ -93,7 +96,7 @@ public final class SpaceEviction {
 
   /** The device's own last bundle is always among them, since it has that one's receipts. */
   private void rememberHeads(@Nullable Hash own) {
-    Set<Hash> heads = Heads.of(workspace.verifiedStore, space, coverage.freedHeads(space));
+    Set<Hash> heads = Heads.of(auth.verifiedStore, space, coverage.freedHeads(space));
     if (own != null) {
       heads.remove(own);
       heads.add(own);
@@ -102,17 +105,17 @@ public final class SpaceEviction {
   }
 
   private SpaceStore stored() {
-    return workspace.verifiedStore.store().space(space);
+    return auth.verifiedStore.store().space(space);
   }
 
   /** They are most of the bytes, and go in small steps, which a nearly full disk has room for. */
   private void dropAttachments() {
-    workspace.outbox.cache().evictAll(space);
+    auth.outbox.cache().evictAll(space);
     for (long after = 0; after < stored().end().position(); after += PAGE_ENTRIES) {
       for (LogEntry entry : stored().log(after, PAGE_ENTRIES)) {
         if (entry.partCount() > 0
-            && workspace.verifiedStore.item(space, entry.position()) instanceof Bundle bundle) {
-          Chunks.of(workspace.verifiedStore.reachableParts(bundle), PARTS_PER_STEP)
+            && auth.verifiedStore.item(space, entry.position()) instanceof Bundle bundle) {
+          Chunks.of(auth.verifiedStore.reachableParts(bundle), PARTS_PER_STEP)
               .forEach(parts -> drop(bundle, parts));
         }
       }
@@ -122,7 +125,7 @@ public final class SpaceEviction {
 
   private void drop(Bundle bundle, List<Hash> parts) {
     engine.write(coverage.putBare(new Batch(), new Coverage.Bare(space, bundle.id())));
-    parts.forEach(new PartUses(workspace.verifiedStore.store(), space)::drop);
+    parts.forEach(new PartUses(auth.verifiedStore.store(), space)::drop);
     partsDropped += parts.size();
     if (partsDropped >= PARTS_PER_STEP) {
       engine.sync();
@@ -131,14 +134,14 @@ public final class SpaceEviction {
   }
 
   private void keepOnlyAccessRecords(SpaceState state) {
-    int damageBefore = workspace.verifiedStore.store().damageCount();
+    int damageBefore = auth.verifiedStore.store().damageCount();
     List<Verified> records = new ArrayList<>();
     List<Part> sheets = new ArrayList<>();
     for (long position : stored().positions(Topic.ACCESS, 0, Integer.MAX_VALUE)) {
-      Item record = workspace.verifiedStore.item(space, position);
+      Item record = auth.verifiedStore.item(space, position);
       if (record != null) {
-        records.add(workspace.verifiedStore.verifier().verify(record));
-        for (Hash id : workspace.verifiedStore.reachableParts(record)) {
+        records.add(auth.verifiedStore.verifier().verify(record));
+        for (Hash id : auth.verifiedStore.reachableParts(record)) {
           byte[] sheet = stored().part(id);
           if (sheet != null) {
             sheets.add(Part.decode(sheet));
@@ -146,21 +149,21 @@ public final class SpaceEviction {
         }
       }
     }
-    if (workspace.verifiedStore.store().damageCount() > damageBefore) {
+    if (auth.verifiedStore.store().damageCount() > damageBefore) {
       throw new BlindrelayException(
           "An access record of " + state.label() + " could not be read. Sync, and free it again.");
     }
-    workspace.documents.free(space);
-    workspace.outbox.erase(space);
+    documents.free(space);
+    auth.outbox.erase(space);
     Batch batch = new Batch().put(PRIVATE, Rows.SPACE.key(space), state.unexamined().encode());
     Rows.KEPT.deleteAll(engine, batch, space);
     Rows.HELD.deleteAll(engine, batch, space);
     coverage.dropBare(batch, space);
-    workspace.outbox.attachments().forget(space, batch);
-    workspace.verifiedStore.store().forget(space, batch);
+    auth.outbox.attachments().forget(space, batch);
+    auth.verifiedStore.store().forget(space, batch);
     sheets.forEach(stored()::addPart);
     records.forEach(record -> stored().add(record, new Batch()));
-    workspace.outbox.saved().vouchForAll(space);
-    workspace.reload();
+    auth.outbox.saved().vouchForAll(space);
+    auth.reload();
   }
 }

@@ -15,8 +15,8 @@ import org.blindrelay.client.Group;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Json;
@@ -30,14 +30,14 @@ final class Answers {
 
   private static final int MAX_WARNINGS_OF_SPACES = 20;
 
-  private final Core core;
+  private final DocumentHost host;
   private final Hash scope;
   private final Indexer indexer;
   private final Catalog catalog;
   private final Map<Hash, String> spaceNames = new HashMap<>();
 
-  Answers(Core core, Hash scope, Indexer indexer) {
-    this.core = core;
+  Answers(DocumentHost host, Hash scope, Indexer indexer) {
+    this.host = host;
     this.scope = scope;
     this.indexer = indexer;
     this.catalog = indexer.catalog;
@@ -193,10 +193,10 @@ final class Answers {
   }
 
   private String spaceName(Entry entry) {
-    return spaceNames.computeIfAbsent(catalog.spaceOf(entry), core::describe);
+    return spaceNames.computeIfAbsent(catalog.spaceOf(entry), host::describe);
   }
 
   private SpaceReader reader(Hash space) {
-    return new SpaceReader(core.documents(), space);
+    return new SpaceReader(host.documents(), space);
   }
 }

@@ -12,8 +12,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.blindrelay.client.IndexProgress;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.storage.SizedCache;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
@@ -30,7 +30,7 @@ final class Catalogs {
   private static final int MAX_OPEN = 64;
   private static final long MAX_PAGE_BYTES = Math.min(32 << 20, Footprint.LIMIT / 4);
 
-  private final Core core;
+  private final DocumentHost host;
   private final Map<Hash, Indexer> open = new LruMap<>(MAX_OPEN);
   private final SizedCache<Tree.PageId, Page> pages = new SizedCache<>(MAX_PAGE_BYTES);
 
@@ -47,10 +47,10 @@ final class Catalogs {
 
   private long reloads;
 
-  Catalogs(Core core) {
-    this.core = core;
-    writes = new SpaceWrites(core);
-    core.observeWrites(batch -> right.clear());
+  Catalogs(DocumentHost host) {
+    this.host = host;
+    writes = new SpaceWrites(host);
+    host.observeWrites(batch -> right.clear());
   }
 
   <T> T answer(Hash space, Function<Answers, T> question) {
@@ -84,7 +84,7 @@ final class Catalogs {
     while (!stopped.get()) {
       try {
         Optional<T> answer =
-            core.transact(
+            host.transact(
                 () -> {
                   stopped.set(stop.getAsBoolean());
                   return stopped.get() ? Optional.empty() : rightCatalog(space).map(question);
@@ -98,7 +98,7 @@ final class Catalogs {
               "This device's disk does not keep what is written to it. Check the disk.", e);
         }
         remade = true;
-        core.run(
+        host.run(
             () -> {
               forget();
               SpaceReader.dropCatalog(space, engine());
@@ -109,11 +109,11 @@ final class Catalogs {
   }
 
   Schema schema(Hash space) {
-    return core.transact(() -> Schema.load(engine(), space));
+    return host.transact(() -> Schema.load(engine(), space));
   }
 
   void changeSchema(Hash space, UnaryOperator<Schema> change) {
-    core.run(
+    host.run(
         () -> {
           Schema schema = Schema.load(engine(), space);
           Schema changed = change.apply(schema);
@@ -124,20 +124,20 @@ final class Catalogs {
   }
 
   List<Hash> indexedSpaces() {
-    return core.transact(() -> Schema.spaces(engine()));
+    return host.transact(() -> Schema.spaces(engine()));
   }
 
   /** Whether a space may show anything new since a moment of {@link #writes}. */
   boolean changedSince(Hash space, long moment) {
     return space.equals(Queries.ALL_SPACES)
-        || core.transact(() -> writes.changedSince(space, moment));
+        || host.transact(() -> writes.changedSince(space, moment));
   }
 
   /** Advances the catalog if need be, and returns its answers if it is then right. */
   private Optional<Answers> rightCatalog(Hash space) {
-    core.documents().checkNotEditing();
-    if (reloads != core.documents().reloads()) {
-      reloads = core.documents().reloads();
+    host.documents().checkNotEditing();
+    if (reloads != host.documents().reloads()) {
+      reloads = host.documents().reloads();
       forget();
     }
     boolean spent = true;
@@ -146,12 +146,12 @@ final class Catalogs {
       boolean done = right.contains(space) || indexer.advance();
       spent = false;
       if (!done) {
-        String name = space.equals(Queries.ALL_SPACES) ? "all spaces" : core.describe(space);
+        String name = space.equals(Queries.ALL_SPACES) ? "all spaces" : host.describe(space);
         underWay.put(Thread.currentThread(), new IndexProgress(name, indexer.percentDone()));
         return Optional.empty();
       }
       right.add(space);
-      return Optional.of(new Answers(core, space, indexer));
+      return Optional.of(new Answers(host, space, indexer));
     } finally {
       if (spent) {
         forget();
@@ -161,9 +161,9 @@ final class Catalogs {
 
   private Indexer open(Hash space) {
     if (!space.equals(Queries.ALL_SPACES)) {
-      return open.computeIfAbsent(space, unused -> new Indexer(core, space, writes, pages));
+      return open.computeIfAbsent(space, unused -> new Indexer(host, space, writes, pages));
     } else if (ofAllSpaces == null) {
-      ofAllSpaces = new Indexer(core, space, writes, pages);
+      ofAllSpaces = new Indexer(host, space, writes, pages);
     }
     return ofAllSpaces;
   }
@@ -176,6 +176,6 @@ final class Catalogs {
   }
 
   private Engine engine() {
-    return core.verifiedStore().store().engine();
+    return host.verifiedStore().store().engine();
   }
 }

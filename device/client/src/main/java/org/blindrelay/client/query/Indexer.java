@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.storage.SizedCache;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
@@ -25,7 +25,7 @@ final class Indexer {
   private static final long WORK_OF_A_SPACE = 1L << 41;
 
   final Catalog catalog;
-  private final Core core;
+  private final DocumentHost host;
   private final Hash scope;
   private final SpaceWrites writes;
   private final NavigableSet<Hash> due = new TreeSet<>();
@@ -41,11 +41,11 @@ final class Indexer {
   /** How many spaces the present catching up has finished. */
   private int spacesDone;
 
-  Indexer(Core core, Hash scope, SpaceWrites writes, SizedCache<Tree.PageId, Page> pages) {
-    this.core = core;
+  Indexer(DocumentHost host, Hash scope, SpaceWrites writes, SizedCache<Tree.PageId, Page> pages) {
+    this.host = host;
     this.scope = scope;
     this.writes = writes;
-    catalog = new Catalog(engine(), scope, pages, core.random());
+    catalog = new Catalog(engine(), scope, pages, host.random());
   }
 
   /**
@@ -76,8 +76,8 @@ final class Indexer {
     if (!catalog.isOfAllSpaces()) {
       due.add(scope);
     } else if (writes.allChangedSince(listedAt) || !earlier.equals(catalog.schema())) {
-      core.workspace().spaces().list().forEach(space -> due.add(space.id()));
-      core.verifiedStore().store().spaces().forEach(writes::watch); // A key may list any other.
+      host.spaces().list().forEach(space -> due.add(space.id()));
+      host.verifiedStore().store().spaces().forEach(writes::watch); // A key may list any other.
       listedAt = writes.now();
     } else {
       // Examining one space's new records can rename another.
@@ -85,7 +85,7 @@ final class Indexer {
           !written.isEmpty();
           written = writes.writtenSince(listedAt)) {
         listedAt = writes.now();
-        written.stream().filter(core.workspace().spaces()::isListed).forEach(due::add);
+        written.stream().filter(host.spaces()::isListed).forEach(due::add);
       }
     }
     if (pass != null) {
@@ -99,8 +99,8 @@ final class Indexer {
       return true;
     }
     SpacePass present =
-        pass != null ? pass : new SpacePass(core, catalog, writes, requireNonNull(due.pollFirst()));
-    SpaceReader reader = new SpaceReader(core.documents(), present.space);
+        pass != null ? pass : new SpacePass(host, catalog, writes, requireNonNull(due.pollFirst()));
+    SpaceReader reader = new SpaceReader(host.documents(), present.space);
     int documents = present.step(reader);
     unsyncedDocuments += documents;
     pass = present.isDone() ? null : present;
@@ -127,7 +127,7 @@ final class Indexer {
     if (catalog.isOfAllSpaces()) {
       List<String> own = reader.warnings(catalog.view());
       own.addAll(HiddenEdits.held(catalog, reader));
-      own.replaceAll(warning -> "in " + core.describe(space) + ": " + warning);
+      own.replaceAll(warning -> "in " + host.describe(space) + ": " + warning);
       warnings.compute(space, (same, earlier) -> own.isEmpty() ? null : own);
     }
   }
@@ -153,6 +153,6 @@ final class Indexer {
   }
 
   private Engine engine() {
-    return core.verifiedStore().store().engine();
+    return host.verifiedStore().store().engine();
   }
 }

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.blindrelay.client.Listener;
 import org.blindrelay.client.Watch;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -67,13 +67,13 @@ final class Notifier {
   /** Set while the worker asks. Its own writes are no news, and after a failure would spin it. */
   private volatile @Nullable Thread asking;
 
-  Notifier(Core core, Catalogs catalogs) {
+  Notifier(DocumentHost host, Catalogs catalogs) {
     this.catalogs = catalogs;
-    this.syncs = core.syncActivity();
+    this.syncs = host.syncActivity();
     worker.setKeepAliveTime(1, TimeUnit.SECONDS);
     worker.allowCoreThreadTimeOut(true);
     worker.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    core.observeWrites(this::written);
+    host.observeWrites(this::written);
     syncs.observeEnds(
         moved -> {
           tellSoon();

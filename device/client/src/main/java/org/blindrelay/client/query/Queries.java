@@ -13,8 +13,8 @@ import org.blindrelay.client.Listener;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Watch;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +31,9 @@ public final class Queries implements AutoCloseable {
   private final Notifier notifier;
 
   /** Make only one for a core. It reads nothing, and starts no thread, until it is used. */
-  public Queries(Core core) {
-    catalogs = new Catalogs(core);
-    notifier = new Notifier(core, catalogs);
+  public Queries(DocumentHost host) {
+    catalogs = new Catalogs(host);
+    notifier = new Notifier(host, catalogs);
   }
 
   public void declare(Hash space, Index index) {

@@ -4,12 +4,12 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.documents.SpaceReader.Reading;
 import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.client.documents.changes.LogView;
 import org.blindrelay.client.query.Catalog.Examined;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
@@ -29,7 +29,7 @@ final class SpacePass {
   private static final int FILTER_BITS = 1 << 20;
 
   final Hash space;
-  private final Core core;
+  private final DocumentHost host;
   private final Catalog catalog;
   private final SpaceWrites writes;
   private final SpaceProgress progress;
@@ -47,8 +47,8 @@ final class SpacePass {
   private long observedAt;
   private long mostLeft;
 
-  SpacePass(Core core, Catalog catalog, SpaceWrites writes, Hash space) {
-    this.core = core;
+  SpacePass(DocumentHost host, Catalog catalog, SpaceWrites writes, Hash space) {
+    this.host = host;
     this.catalog = catalog;
     this.writes = writes;
     this.space = space;
@@ -98,7 +98,7 @@ final class SpacePass {
   private void observe(SpaceReader reader) {
     LogView now = reader.view();
     if (catalog.isOfAllSpaces()) {
-      spaceTerms = Schema.termsOfSpace(space, core.describe(space));
+      spaceTerms = Schema.termsOfSpace(space, host.describe(space));
     }
     observedAt = writes.watch(space);
     boolean isNew = progress.indexes.equals(Hash.ZERO);

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -26,23 +26,23 @@ final class SpaceWrites {
   /** All that bears on every space. */
   private record Grounds(long reloads, Hash revocations, @Nullable Object cluster) {}
 
-  private final Core core;
+  private final DocumentHost host;
   private final Map<Hash, Long> lastWrites = new HashMap<>();
   private final Map<Integer, Hash> byNumber = new HashMap<>();
   private @Nullable Grounds grounds;
   private long clock = 1;
   private long lastChangeOfGrounds;
 
-  SpaceWrites(Core core) {
-    this.core = core;
-    core.observeWrites(this::written);
+  SpaceWrites(DocumentHost host) {
+    this.host = host;
+    host.observeWrites(this::written);
   }
 
   /** A moment, after which {@link #changedSince} knows of every write to the watched spaces. */
   long now() {
     Grounds present =
         new Grounds(
-            core.documents().reloads(), core.revocations().list().hash(), core.mapForProofs());
+            host.documents().reloads(), host.revocations().list().hash(), host.mapForProofs());
     if (!present.equals(grounds)) {
       grounds = present;
       lastChangeOfGrounds = ++clock;
@@ -53,7 +53,7 @@ final class SpaceWrites {
   /** Starts to watch a space if need be, and returns {@link #now}. */
   long watch(Hash space) {
     lastWrites.putIfAbsent(space, 0L);
-    byNumber.put(core.verifiedStore().store().space(space).number(), space);
+    byNumber.put(host.verifiedStore().store().space(space).number(), space);
     return now();
   }
 

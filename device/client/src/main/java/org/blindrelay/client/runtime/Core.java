@@ -20,6 +20,7 @@ import org.blindrelay.client.auth.DirectoryEntry;
 import org.blindrelay.client.auth.KeyRepairs;
 import org.blindrelay.client.auth.LostWork;
 import org.blindrelay.client.auth.SpaceState;
+import org.blindrelay.client.auth.Spaces;
 import org.blindrelay.client.auth.Upgrades;
 import org.blindrelay.client.auth.identity.ClusterPin;
 import org.blindrelay.client.auth.identity.EnrolmentRequest;
@@ -27,8 +28,8 @@ import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.client.auth.identity.Invite;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.auth.keys.Founding;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.Documents;
-import org.blindrelay.client.maintenance.LogMending;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.storage.DeviceLock;
 import org.blindrelay.client.storage.LazySyncEngine;
@@ -59,7 +60,7 @@ import org.jspecify.annotations.Nullable;
  * <p>All state is touched inside {@link #transact}, one thread at a time. When the outermost
  * transaction returns, what it wrote is durable, and when it throws, none of that is left.
  */
-public final class Core implements LoopHost {
+public final class Core implements LoopHost, DocumentHost {
   private static final String FOUNDER_NAME = "admin";
 
   private final Transactions transactions;
@@ -93,8 +94,13 @@ public final class Core implements LoopHost {
     }
 
     @Override
-    public @Nullable Workspace workspace() {
-      return workspace;
+    public @Nullable VerifiedStore store() {
+      return workspace == null ? null : workspace.verifiedStore;
+    }
+
+    @Override
+    public boolean isEditing() {
+      return workspace != null && workspace.documents.isEditing();
     }
   }
 
@@ -190,7 +196,7 @@ public final class Core implements LoopHost {
     return engine.listeners;
   }
 
-  /** Runs the observer, under the lock, at every write to the store, durable or not. */
+  @Override
   public void observeWrites(Consumer<Batch> observer) {
     engine.writeObservers.add(observer);
   }
@@ -271,10 +277,17 @@ public final class Core implements LoopHost {
     return with(parts -> parts.organization);
   }
 
+  @Override
+  public Spaces spaces() {
+    return workspace().spaces;
+  }
+
+  @Override
   public DeviceKeyring keyring() {
     return with(parts -> parts.keyring);
   }
 
+  @Override
   public Documents documents() {
     return with(parts -> parts.documents);
   }
@@ -382,7 +395,7 @@ public final class Core implements LoopHost {
   public void afterDownload() {
     run(
         () -> {
-          new LogMending(workspace()).run();
+          workspace().logMending().run();
           workspace().erasing.run();
           workspace().spaces.catchUp();
           workspace().knownKeys.save();
@@ -435,7 +448,7 @@ public final class Core implements LoopHost {
     return transact(() -> work.apply(workspace()));
   }
 
-  /** Runs one transaction that returns nothing. */
+  @Override
   public void run(Runnable work) {
     transact(
         () -> {

@@ -14,7 +14,6 @@ import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.maintenance.LogMending;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.client.storage.Rows;
@@ -198,7 +197,7 @@ public final class Salvage {
     for (Hash space : spaces) {
       LogSalvage log = new LogSalvage(parts, space);
       if (log.run()) {
-        new LogMending(parts).startOver(space);
+        parts.logMending().startOver(space);
       }
       logs.put(space, log);
       otherFaults += log.faults();

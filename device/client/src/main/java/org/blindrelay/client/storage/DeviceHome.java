@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.blindrelay.client.Platform;
 import org.blindrelay.client.SalvageReport;
-import org.blindrelay.client.salvage.Salvage;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.KeyLock;
@@ -131,11 +130,17 @@ public final class DeviceHome implements AutoCloseable {
     }
   }
 
+  /** Mends the rows of a store that has been opened. */
+  public interface Salvager {
+    SalvageReport run(Engine store, Random random, boolean logWasCut);
+  }
+
   /**
    * Opens a device for a salvage, giving up the end of its log if that is damaged. That is
    * remembered until a salvage has returned its report.
    */
-  public static SalvageReport salvage(Path directory, KeyLock keyLock, Mode mode, Random random) {
+  public static SalvageReport salvage(
+      Path directory, KeyLock keyLock, Mode mode, Random random, Salvager salvager) {
     Path store = directory.resolve(STORE_FILE);
     Path cutMark = directory.resolve(CUT_MARK);
     KeyFile keyFile = new KeyFile(directory, keyLock, mode.fsync, random);
@@ -158,7 +163,7 @@ public final class DeviceHome implements AutoCloseable {
       SalvageReport report;
       try (DeviceHome opened = new DeviceHome(directory, mode, keyFile, random)) {
         boolean reindexed = opened.mirrored.beginSalvage(opened.encrypted::opens);
-        report = Salvage.run(opened.engine, random, Files.exists(cutMark));
+        report = salvager.run(opened.engine, random, Files.exists(cutMark));
         if (reindexed && report.damagedRows() == 0) {
           report = new SalvageReport(1, report.notes(), report.toEnterAgain());
         }

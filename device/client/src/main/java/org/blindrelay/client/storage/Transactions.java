@@ -2,8 +2,8 @@ package org.blindrelay.client.storage;
 
 import java.util.List;
 import java.util.function.Supplier;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
@@ -29,7 +29,10 @@ public final class Transactions {
     void reload();
 
     /** Null until the device has joined. */
-    @Nullable Workspace workspace();
+    @Nullable VerifiedStore store();
+
+    /** Whether an application's edit function is running. */
+    boolean isEditing();
   }
 
   public final DeviceLock lock = new DeviceLock();
@@ -88,7 +91,7 @@ public final class Transactions {
     try {
       T result = work.get();
       if (engine.durableWrites() != before) {
-        if (isInEditFunction()) {
+        if (caches.isEditing()) {
           throw new BlindrelayException(
               "an edit function changed the device; use only the transaction that it is given");
         } else if (isListeners) {
@@ -101,16 +104,11 @@ public final class Transactions {
       throw e;
     } catch (Exception e) {
       // The application may catch it, and what lies around the call cannot be kept without it.
-      if (engine.durableWrites() != before && (isListeners || isInEditFunction())) {
+      if (engine.durableWrites() != before && (isListeners || caches.isEditing())) {
         engine.fail(e);
       }
       throw e;
     }
-  }
-
-  private boolean isInEditFunction() {
-    Workspace workspace = caches.workspace();
-    return workspace != null && workspace.documents.isEditing();
   }
 
   private void reloadIfStale() {
@@ -121,9 +119,9 @@ public final class Transactions {
   }
 
   private void retryFailedReads() {
-    Workspace workspace = caches.workspace();
-    if (workspace != null) {
-      workspace.verifiedStore.retryFailedReads();
+    VerifiedStore verified = caches.store();
+    if (verified != null) {
+      verified.retryFailedReads();
       engine.sync();
     }
   }
@@ -134,11 +132,11 @@ public final class Transactions {
   }
 
   private void abortButForDamage(Exception refusal) {
-    Workspace workspace = caches.workspace();
+    VerifiedStore verified = caches.store();
     boolean kept = false;
     try {
-      if (workspace != null) {
-        Store store = workspace.verifiedStore.store();
+      if (verified != null) {
+        Store store = verified.store();
         List<Store.Damage> damage = store.damage(MAX_KEPT_MARKS);
         abort();
         reloadIfStale();

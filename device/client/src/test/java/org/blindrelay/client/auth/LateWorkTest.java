@@ -7,7 +7,6 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.auth.keys.Wrapping;
-import org.blindrelay.client.maintenance.LogMending;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -66,7 +65,7 @@ class LateWorkTest {
     revokeAndTellMate();
     Hash forged = write("forged");
     office.carry(lost, mate);
-    mate.run(() -> new LogMending(mate.workspace()).startOver(space));
+    mate.run(() -> mate.workspace().logMending().startOver(space));
     assertThat(office.held(mate)).extracting(HeldEdits::bundle).containsExactly(forged);
 
     mate.run(() -> mate.outbox().saved().vouchForAll(space));

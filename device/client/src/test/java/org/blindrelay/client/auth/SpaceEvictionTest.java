@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.access.Role;
-import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -52,7 +51,7 @@ class SpaceEvictionTest {
 
     tablet.outbox().saved().vouchForAll(space);
     crashes.clear();
-    tablet.run(() -> new SpaceEviction(tablet.workspace(), space).run());
+    tablet.run(() -> tablet.workspace().eviction(space).run());
     assertThat(office.fields(tablet)).isEmpty();
     assertThat(crashes).hasSizeGreaterThan(8);
     for (MemoryEngine crashed : crashes) {
@@ -105,7 +104,7 @@ class SpaceEvictionTest {
     tablet.run(() -> tablet.outbox().saved().vouchForAll(space));
     disk.setFull(true);
 
-    tablet.run(() -> new SpaceEviction(tablet.workspace(), space).run());
+    tablet.run(() -> tablet.workspace().eviction(space).run());
 
     assertThat(mostRows[0]).isLessThanOrEqualTo(4096);
     assertThat(unsyncedBodies[1]).isLessThan(32);

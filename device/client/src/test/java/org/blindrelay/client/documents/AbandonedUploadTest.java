@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import org.blindrelay.client.auth.Office;
-import org.blindrelay.client.maintenance.SpaceEviction;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -75,7 +74,7 @@ class AbandonedUploadTest {
     Runnable free =
         () -> {
           tablet.core.outbox().saved().vouchForAll(office.space);
-          new SpaceEviction(tablet.core.workspace(), office.space).run();
+          tablet.core.workspace().eviction(office.space).run();
           tablet.core.keyring().setFollowed(office.space, true);
         };
     assertThatThrownBy(() -> tablet.report().attach("film", photoThen(() -> tablet.core.run(free))))

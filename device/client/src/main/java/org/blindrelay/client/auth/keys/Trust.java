@@ -8,9 +8,9 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationList;
+import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Strangers;
-import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
@@ -49,11 +49,23 @@ public final class Trust {
     return list().isRevoked(device) && !device.equals(self);
   }
 
-  /** Whether the case is a revocation, and this device's. */
-  public boolean isRevokerIn(OpenCase open) {
-    return open.record() == null
-        && list().revocationsOf(open.device()).stream()
-            .anyMatch(each -> each.issuer().equals(self));
+  /** Whether this device is among those that revoked another. */
+  public boolean hasRevoked(PublicKey device) {
+    return list().revocationsOf(device).stream().anyMatch(each -> each.issuer().equals(self));
+  }
+
+  /** Whether a removal asks the device to erase the space, and its author is trusted. */
+  public boolean isAskedToErase(Hash space, PublicKey device) {
+    SpaceAccess access = verifiedStore.access(space);
+    Rights rights = access.rights();
+    List<AccessRecord> grants = rights.allGrants(device);
+    return !grants.isEmpty()
+        && rights.endings(device, grants.get(grants.size() - 1).id()).stream()
+            .anyMatch(
+                each ->
+                    ((Action.Remove) each.action()).erase()
+                        && !rights.isInCycle(each.id())
+                        && !distrusts(access, each.author()));
   }
 
   /** The other devices that are revoked, and that no effective removal keeps out of a space. */

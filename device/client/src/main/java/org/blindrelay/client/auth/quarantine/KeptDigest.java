@@ -7,14 +7,14 @@ import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.client.auth.Notes;
-import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.client.auth.keys.Notes;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,25 +28,25 @@ public final class KeptDigest {
 
   private KeptDigest() {}
 
-  /** Records none if every device can trace the removal, or this one cannot. */
-  public static void record(Workspace workspace, Hash space, Action.Remove removal) {
+  /** The note's text. Null if every device can trace the removal, or this one cannot. */
+  public static @Nullable Encoder note(Store stores, Hash space, Action.Remove removal) {
     if (removal.kept().isEmpty() || removal.kept().contains(space)) {
-      return;
+      return null;
     }
-    SpaceStore store = workspace.verifiedStore.store().space(space);
+    SpaceStore store = stores.space(space);
     Set<Hash> kept = new TreeSet<>();
     for (Hash head : removal.kept()) {
       for (Hash id = head; id != null && kept.add(id); ) {
         byte[] body = store.body(id);
         if (body == null || !Bundle.isBundle(body) || kept.size() > MAX_BUNDLES) {
-          return;
+          return null;
         }
         id = BundleHeader.ofStored(space, body).previous();
       }
     }
     Encoder text = about(removal).varint(kept.size());
     kept.forEach(id -> text.fixed(id.longAt(0), Long.BYTES));
-    Notes.record(workspace, space, text);
+    return text;
   }
 
   /** Null if the removal has none. */

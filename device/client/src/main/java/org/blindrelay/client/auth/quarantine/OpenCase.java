@@ -11,7 +11,6 @@ import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Suspension;
-import org.blindrelay.client.auth.Demotions;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,7 @@ public record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
     }
     for (PublicKey device : rights.regranted()) {
       if (rights.suspension(device) == null) {
-        Demotions.carriedOver(access, rights, device)
+        DemotionNotes.carriedOver(access, rights, device)
             .forEach(grant -> cases.add(demoted(device, grant)));
         rights.openDemotions(device).forEach(grant -> cases.add(demoted(device, grant)));
       } else {
@@ -99,6 +98,6 @@ public record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
     } else if (access.record(record).action() instanceof Action.Remove failed) {
       return failed.device().equals(device) ? failed.kept() : List.of();
     }
-    return Demotions.seen(access, access.record(record), device);
+    return DemotionNotes.seen(access, access.record(record), device);
   }
 }

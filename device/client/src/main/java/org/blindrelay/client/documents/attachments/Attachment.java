@@ -38,7 +38,7 @@ public record Attachment(
     return parts;
   }
 
-  Hash contentId() {
+  public Hash contentId() {
     return AttachmentIndex.contentOf(content.roots());
   }
 

@@ -51,7 +51,7 @@ public final class AttachmentStatuses {
     return of(new Document());
   }
 
-  AttachmentInfo.Status of(@Nullable Attachment file, boolean isDownloaded) {
+  public AttachmentInfo.Status of(@Nullable Attachment file, boolean isDownloaded) {
     if (isSaved(file)) {
       return AttachmentInfo.Status.SAVED;
     }

@@ -48,7 +48,7 @@ public final class Uploads {
   }
 
   /** Stores a batch of chunks, and returns their ids. */
-  List<Hash> store(Hash space, List<Part> parts) {
+  public List<Hash> store(Hash space, List<Part> parts) {
     List<Hash> batch = new ArrayList<>();
     parts.forEach(part -> batch.add(part.id()));
     underWay.add(batch.get(0));
@@ -58,7 +58,7 @@ public final class Uploads {
   }
 
   /** Call it in the transaction of the change that names the batch. Throws if a chunk is gone. */
-  void unlist(Hash space, List<Hash> batch) {
+  public void unlist(Hash space, List<Hash> batch) {
     if (!batch.stream().allMatch(verifiedStore.store().space(space)::holdsPart)) {
       throw new BlindrelayException(
           "the space was freed or erased while the file was being stored, so it was not added;"
@@ -90,12 +90,12 @@ public final class Uploads {
   }
 
   /** Leaves a batch that is still listed to {@link #dropAbandoned}. */
-  void end(List<Hash> batch) {
+  public void end(List<Hash> batch) {
     underWay.remove(batch.get(0));
   }
 
   /** Deletes the abandoned chunks, a batch to a commit, which a nearly full disk has room for. */
-  void dropAbandoned() {
+  public void dropAbandoned() {
     boolean dropped = false;
     for (byte[] key : keys(Rows.UPLOAD.key())) {
       Decoder in = Rows.parse(key);

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.function.Function;
 import org.blindrelay.client.Document;
-import org.blindrelay.client.documents.Spellings;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Topic;
 
@@ -20,7 +20,7 @@ public final class DocumentNames {
   }
 
   public static String check(String what, String name) {
-    if (!isFit(name) && !isFit(Spellings.composed(name))) {
+    if (!isFit(name) && !isFit(Names.normalized(name))) {
       throw new FormatException(
           what
               + " needs a name of 1 to "

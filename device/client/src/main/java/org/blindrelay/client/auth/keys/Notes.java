@@ -1,4 +1,4 @@
-package org.blindrelay.client.auth;
+package org.blindrelay.client.auth.keys;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,9 +6,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Organization;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.client.auth.keys.Wrapping;
-import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
@@ -28,10 +27,11 @@ public final class Notes {
     return new Encoder().id(subject).id(device);
   }
 
-  public static void record(Workspace workspace, Hash space, Encoder text) {
-    if (!space.equals(workspace.organization.directory())) {
+  public static void record(
+      Recorder recorder, Organization organization, Hash space, Encoder text) {
+    if (!space.equals(organization.directory())) {
       Action note = new Action.Note(List.of(space), text.toBytes());
-      workspace.recorder.record(space, note, Wrapping.NONE, new Batch());
+      recorder.record(space, note, Wrapping.NONE, new Batch());
     }
   }
 

@@ -1,11 +1,11 @@
-package org.blindrelay.client.documents.attachments;
+package org.blindrelay.client.documents;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Blob;
 import org.blindrelay.client.documents.changes.DocumentNames;
 import org.blindrelay.format.Hash;

@@ -1,4 +1,4 @@
-package org.blindrelay.client.documents.attachments;
+package org.blindrelay.client.documents;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,7 +12,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.client.AttachmentInfo;
-import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.documents.attachments.Attachment;
+import org.blindrelay.client.documents.attachments.AttachmentStatuses;
 import org.blindrelay.client.documents.changes.HeldWork;
 import org.blindrelay.client.documents.snapshots.LoadedDocument;
 import org.blindrelay.format.BlindrelayException;
