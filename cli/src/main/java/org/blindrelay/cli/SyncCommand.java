@@ -15,6 +15,7 @@ import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.sync.SyncProblem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,6 +41,7 @@ final class SyncCommand implements Callable<Integer> {
       long bytesSent,
       long bytesReceived,
       List<String> problems,
+      List<SyncProblem> causes,
       List<String> warnings,
       List<String> leftOut) {}
 
@@ -127,6 +129,7 @@ final class SyncCommand implements Callable<Integer> {
             result.bytesSent(),
             result.bytesReceived(),
             result.problems(),
+            result.causes(),
             result.warnings(),
             result.leftOut()));
     if (finished) {
@@ -137,10 +140,15 @@ final class SyncCommand implements Callable<Integer> {
       return Exit.FAILED;
     }
     if (result.currentAsOf() == null
-        && result.problems().stream().noneMatch(problem -> problem.contains("damaged"))) {
+        && result.causes().stream().noneMatch(SyncCommand::mayBeALoss)) {
       Output.note("Nothing is lost. Sync again later; it goes on from where it stopped.");
     }
     return Exit.NOT_UP_TO_DATE;
+  }
+
+  private static boolean mayBeALoss(SyncProblem problem) {
+    return problem.kind() == SyncProblem.Kind.DAMAGED
+        || problem.kind() == SyncProblem.Kind.UNAVAILABLE;
   }
 
   private String verdict(SyncResult result) {
@@ -203,6 +211,7 @@ final class SyncCommand implements Callable<Integer> {
             all.stream().mapToLong(PeerSyncResult::bytesSent).sum(),
             all.stream().mapToLong(PeerSyncResult::bytesReceived).sum(),
             problems,
+            List.of(),
             List.of(),
             List.of()));
     return problems.isEmpty() ? Exit.OK : Exit.FAILED;

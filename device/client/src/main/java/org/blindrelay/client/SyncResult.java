@@ -3,6 +3,7 @@ package org.blindrelay.client;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.sync.SyncProblem;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     acked before this moment; or null. It is {@code asOf} if that is set. A link whose round trip
  *     is above 3.5 s gives only this, since it cannot prove "up to date".
  * @param changesSent changes that were acked
- * @param problems why it is not up to date
+ * @param causes why it is not up to date, each with a kind that a program can act on
  * @param losses proof of each acked item that the host had lost
  * @param leftOut what "up to date" does not cover, in words for the user: spaces that are not
  *     followed, and attachments that were left on the cluster. Usually empty.
@@ -27,7 +28,7 @@ public record SyncResult(
     long changesReceived,
     long bytesSent,
     long bytesReceived,
-    List<String> problems,
+    List<SyncProblem> causes,
     List<String> warnings,
     List<Loss> losses,
     List<String> leftOut) {
@@ -41,6 +42,11 @@ public record SyncResult(
     return asOf != null;
   }
 
+  /** The messages of the {@link #causes}, for the user. */
+  public List<String> problems() {
+    return SyncProblem.messages(causes);
+  }
+
   SyncResult with(List<String> moreWarnings, long moreBytesReceived, List<String> notCovered) {
     List<String> more = new ArrayList<>(warnings);
     more.addAll(moreWarnings);
@@ -52,7 +58,7 @@ public record SyncResult(
         changesReceived,
         bytesSent,
         bytesReceived + moreBytesReceived,
-        problems,
+        causes,
         more,
         losses,
         notCovered);

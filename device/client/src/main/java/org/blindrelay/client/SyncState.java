@@ -2,6 +2,7 @@ package org.blindrelay.client;
 
 import java.time.Instant;
 import java.util.List;
+import org.blindrelay.sync.SyncProblem;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param changesReceived changes stored since it was started
  * @param nextAttempt when it tries again, while it is {@link Phase#WAITING}
  * @param problems why the latest sync failed, until one completes
+ * @param causes the same, each with a kind that a program can act on
  * @param delays why the running sync has got nowhere for some seconds, though it goes on trying
  * @param leftOut what the latest complete sync did not cover; see {@link SyncResult#leftOut}
  */
@@ -29,6 +31,7 @@ public record SyncState(
     long changesReceived,
     @Nullable Instant nextAttempt,
     List<String> problems,
+    List<SyncProblem> causes,
     List<String> delays,
     List<String> leftOut) {
 

@@ -28,7 +28,7 @@ final class Acks {
   final List<String> warnings = new ArrayList<>();
 
   /** Spaces whose replicas will not take what is left, and why. */
-  final Map<Hash, String> refused = new LinkedHashMap<>();
+  final Map<Hash, SyncProblem> refused = new LinkedHashMap<>();
 
   /** Spaces that the device has left, and asks about only because a notice says to. */
   final Set<Hash> turnedAwayFrom = new LinkedHashSet<>();
@@ -136,9 +136,10 @@ final class Acks {
    * Two replicas will not take a space's items. That is final the second time: the first may only
    * mean that they have lost this device's grant, which is therefore offered again.
    */
-  void rejected(Hash space, String cause, boolean deniesMembership) {
+  void rejected(Hash space, SyncProblem.Kind kind, String cause, boolean deniesMembership) {
     if (!rejectedOnce.add(space)) {
-      refused.put(space, "work in space " + host.describe(space) + " was refused: " + cause);
+      String message = "work in space " + host.describe(space) + " was refused: " + cause;
+      refused.put(space, SyncProblem.in(host, space, kind, message));
     } else if (deniesMembership || isRemovedFrom(space)) {
       host.outbox().doubtAccessRecords(space);
     }
@@ -171,7 +172,10 @@ final class Acks {
       if (withheldOnce.add(space)) {
         warn(problem + ": it acks items, and leaves them out of its answers");
       } else {
-        refused.put(space, problem + "; tell your administrator");
+        refused.put(
+            space,
+            SyncProblem.in(
+                host, space, SyncProblem.Kind.WITHHELD, problem + "; tell your administrator"));
       }
     }
   }
@@ -215,7 +219,7 @@ final class Acks {
   void unreadable(Entry entry) {
     if (entry.kind() != Outbox.Kind.CACHE && isRemovedFrom(entry.space())) {
       String cause = "this device is not a member any more, and its copy of an item is damaged";
-      rejected(entry.space(), cause, false);
+      rejected(entry.space(), SyncProblem.Kind.DAMAGED, cause, false);
     }
   }
 

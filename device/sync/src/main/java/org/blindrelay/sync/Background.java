@@ -72,7 +72,7 @@ public final class Background {
       @Nullable Instant asOf,
       @Nullable Instant currentAsOf,
       @Nullable Instant nextAttempt,
-      List<String> problems) {}
+      List<SyncProblem> problems) {}
 
   /** What it needs from the device. */
   public interface Host {
@@ -110,7 +110,7 @@ public final class Background {
   /** Hears once how a sync ended, on any thread. */
   public interface Ending {
     /** See {@link SyncOutcome}. {@code asOf} is null unless the device is up to date. */
-    void ended(@Nullable Instant asOf, @Nullable Instant currentAsOf, List<String> problems);
+    void ended(@Nullable Instant asOf, @Nullable Instant currentAsOf, List<SyncProblem> problems);
   }
 
   private final Host host;
@@ -184,7 +184,7 @@ public final class Background {
   }
 
   /** Hangs up and waits. Whoever runs the loop calls this if one of its tasks throws. */
-  public void failed(List<String> problems) {
+  public void failed(List<SyncProblem> problems) {
     if (!host.isOnline()) {
       goOffline();
       return;
@@ -292,7 +292,8 @@ public final class Background {
         leases, (asOf, current, problems) -> over.decide(() -> ended(asOf, current, problems)));
   }
 
-  private void ended(@Nullable Instant asOf, @Nullable Instant currentAsOf, List<String> problems) {
+  private void ended(
+      @Nullable Instant asOf, @Nullable Instant currentAsOf, List<SyncProblem> problems) {
     if (currentAsOf == null) {
       failed(problems);
       return;
@@ -394,7 +395,7 @@ public final class Background {
         linkLost();
       } else {
         searchMillis = Math.min(Math.max(FIRST_SEARCH_MILLIS, 2 * searchMillis), MAX_SEARCH_MILLIS);
-        failed(List.of("no link to the cluster; last tried " + reason));
+        failed(List.of(SyncProblem.noLink(reason)));
       }
     }
   }

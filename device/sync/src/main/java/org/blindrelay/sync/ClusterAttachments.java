@@ -19,7 +19,7 @@ final class ClusterAttachments implements AttachmentDownload.Events {
   private static final int QUORUM = 2;
 
   /** A message for each attachment that the replicas cannot read, by its id. */
-  final Map<Hash, String> unobtained = new LinkedHashMap<>();
+  final Map<Hash, SyncProblem> unobtained = new LinkedHashMap<>();
 
   private final Round round;
   private final Findings findings;
@@ -122,9 +122,11 @@ final class ClusterAttachments implements AttachmentDownload.Events {
   @Override
   public void failed(AttachmentDownload.Job job) {
     isComplete = false;
-    String trouble =
+    String message =
         ("no copy of attachment " + job.row.id() + " of space " + host.describe(job.row.space()))
             + " can be read just now; try again, or sync a device that has it";
+    SyncProblem trouble =
+        SyncProblem.in(host, job.row.space(), SyncProblem.Kind.UNAVAILABLE, message);
     if (round.troubles.isEmpty()) {
       round.troubles.add(trouble);
     }

@@ -51,17 +51,19 @@ final class ClusterIntake extends DeviceIntake {
     this.metered = round.isMetered;
   }
 
-  /** A message for each item that no replica has supplied, by its id. */
-  Map<Hash, String> unobtained() {
-    Map<Hash, String> messages = new LinkedHashMap<>();
+  /** A problem for each item that no replica has supplied, by its id. */
+  Map<Hash, SyncProblem> unobtained() {
+    Map<Hash, SyncProblem> problems = new LinkedHashMap<>();
     failures.forEach(
         (id, failure) -> {
           if (!verifiedStore().store().space(failure.space).holds(id)) {
             String where = "item " + id + " of space " + host.describe(failure.space);
-            messages.put(id, where + " could not be had from any replica: " + failure.cause);
+            String message = where + " could not be had from any replica: " + failure.cause;
+            problems.put(
+                id, SyncProblem.in(host, failure.space, SyncProblem.Kind.UNAVAILABLE, message));
           }
         });
-    return messages;
+    return problems;
   }
 
   /** Call it once the round has tried every replica. Later rounds do without what none had. */

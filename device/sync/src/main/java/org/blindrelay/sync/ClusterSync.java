@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Every call and every task of the loop must run inside {@link SyncHost#transact}.
  */
 public final class ClusterSync {
-  static final String LATE = "the sync ran out of time";
+  static final SyncProblem LATE =
+      SyncProblem.of(SyncProblem.Kind.TIMED_OUT, "the sync ran out of time");
   public static final String SLOW_LINK =
       "the link's round trip is too long to prove that nothing newer has been saved";
   public static final String SLOW_ROUNDS =
@@ -37,7 +38,10 @@ public final class ClusterSync {
   private static final int MAX_ROUNDS_MISSING_REPLICA = 2;
 
   private static final String CUT_OFF = "it cannot reach the other replicas";
-  private static final List<String> FELL_SHORT = List.of("it takes a whole sync");
+
+  /** How a partial sync fails. No caller sees it, since a whole sync follows. */
+  private static final List<SyncProblem> FELL_SHORT =
+      List.of(SyncProblem.of(SyncProblem.Kind.NO_QUORUM, "it takes a whole sync"));
 
   /** A moment by both of the device's clocks. */
   public record Moment(Instant time, long nanos) {}
@@ -78,7 +82,7 @@ public final class ClusterSync {
   private final Connector connector;
   private final Rounds rounds;
   private final Deadline deadline;
-  private final Set<String> troubles = new LinkedHashSet<>();
+  private final Set<SyncProblem> troubles = new LinkedHashSet<>();
   private @Nullable PartialPass partialPass;
 
   /** Without leases, this is when the last round began. */
@@ -250,15 +254,19 @@ public final class ClusterSync {
     @Override
     public void lost(String reason, boolean notEnrolled) {
       roundsMissingReplica = 0;
-      troubles.removeIf(trouble -> trouble.startsWith("no link"));
-      troubles.add("no link to the cluster; last tried " + reason);
+      troubles.removeIf(trouble -> trouble.kind() == SyncProblem.Kind.NO_LINK);
+      troubles.add(SyncProblem.noLink(reason));
       troubled();
       if (completed != null) {
         finish();
       } else if (isPartial()) {
         giveUp(FELL_SHORT);
       } else if (notEnrolled && ++notEnrolledReplies == 2) {
-        giveUp(List.of("the cluster does not accept this device: " + reason));
+        giveUp(
+            List.of(
+                SyncProblem.of(
+                    SyncProblem.Kind.NOT_ACCEPTED,
+                    "the cluster does not accept this device: " + reason)));
       } else {
         enter(Stage.CONNECTING);
       }
@@ -310,12 +318,15 @@ public final class ClusterSync {
         if (rounds.pacing.triesNewLink()) {
           connector.drop("its answers come too late");
         } else {
-          giveUp(List.of(SLOW_LINK));
+          giveUp(List.of(SyncProblem.of(SyncProblem.Kind.TOO_SLOW, SLOW_LINK)));
         }
       } else if (rounds.pacing.isAlwaysLate(round)) {
-        giveUp(List.of(SLOW_ROUNDS));
+        giveUp(List.of(SyncProblem.of(SyncProblem.Kind.TOO_SLOW, SLOW_ROUNDS)));
       } else {
-        troubles.add("the link is too slow: answers come after their leases have run out");
+        troubles.add(
+            SyncProblem.of(
+                SyncProblem.Kind.TOO_SLOW,
+                "the link is too slow: answers come after their leases have run out"));
         startPass();
       }
     }
@@ -346,7 +357,7 @@ public final class ClusterSync {
     }
 
     @Override
-    public void failed(List<String> problems) {
+    public void failed(List<SyncProblem> problems) {
       currentAsOf = null;
       giveUp(problems);
     }
@@ -436,7 +447,9 @@ public final class ClusterSync {
   /** Why its rounds have lately got nowhere, once that has lasted long enough to tell the user. */
   List<String> delays() {
     boolean lasts = troubledAt - startedAt >= UNTOLD_TROUBLE_MILLIS;
-    return lasts && tally.progress == progressWhenTroubled ? List.copyOf(troubles) : List.of();
+    return lasts && tally.progress == progressWhenTroubled
+        ? SyncProblem.messages(troubles)
+        : List.of();
   }
 
   private void troubled() {
@@ -445,18 +458,20 @@ public final class ClusterSync {
   }
 
   /** Why it has not completed so far. */
-  List<String> lateness() {
-    Set<String> problems = new LinkedHashSet<>(List.of(LATE));
+  List<SyncProblem> lateness() {
+    Set<SyncProblem> problems = new LinkedHashSet<>(List.of(LATE));
     problems.addAll(troubles);
     Round round = rounds.current();
     if (round != null) {
       problems.addAll(round.troubles);
     }
-    problems.addAll(connector.advice());
+    connector
+        .advice()
+        .forEach(advice -> problems.add(SyncProblem.of(SyncProblem.Kind.NO_LINK, advice)));
     return List.copyOf(problems);
   }
 
-  private void giveUp(List<String> problems) {
+  private void giveUp(List<SyncProblem> problems) {
     finish(completed == null ? problems : List.of());
   }
 
@@ -464,7 +479,7 @@ public final class ClusterSync {
     finish(List.of());
   }
 
-  private void finish(List<String> problems) {
+  private void finish(List<SyncProblem> problems) {
     if (stage == Stage.ENDED) {
       return;
     }

@@ -170,7 +170,7 @@ public final class LiveSync {
 
   private void expire(Request waiting) {
     if (requests.remove(waiting)) {
-      List<String> problems = running == null ? List.of(ClusterSync.LATE) : running.lateness();
+      List<SyncProblem> problems = running == null ? List.of(ClusterSync.LATE) : running.lateness();
       waiting.done.accept(SyncOutcome.failed(problems));
     }
   }

@@ -46,7 +46,7 @@ final class Pass implements Download.Events {
     void unfinished(Round round);
 
     /** No further round can mend these. */
-    void failed(List<String> problems);
+    void failed(List<SyncProblem> problems);
   }
 
   private final Rounds rounds;
@@ -206,7 +206,7 @@ final class Pass implements Download.Events {
       }
       release();
       round.tally.makeDurable();
-      List<String> problems = settled ? lastingDamage() : List.of();
+      List<SyncProblem> problems = settled ? lastingDamage() : List.of();
       if (problems.isEmpty()) {
         events.unfinished(round);
       } else {
@@ -297,7 +297,7 @@ final class Pass implements Download.Events {
       goOn();
       return;
     }
-    List<String> problems = lastingProblems();
+    List<SyncProblem> problems = lastingProblems();
     if (!problems.isEmpty() && findings.sheets.find(spaces, intake)) {
       goOn();
       return;
@@ -353,21 +353,23 @@ final class Pass implements Download.Events {
   }
 
   /** Refused work and missing keys. */
-  private List<String> lastingProblems() {
-    List<String> problems = new ArrayList<>(acks.refused.values());
+  private List<SyncProblem> lastingProblems() {
+    List<SyncProblem> problems = new ArrayList<>(acks.refused.values());
     for (Hash space : spaces) {
       List<String> missing = host.missingKeys(space);
       if (!missing.isEmpty() && host.following().isMember(space)) {
-        problems.addAll(missing);
+        missing.forEach(
+            message ->
+                problems.add(SyncProblem.in(host, space, SyncProblem.Kind.MISSING_KEY, message)));
       }
     }
     return problems;
   }
 
   /** Nothing, unless all else is done and two rounds in a row could not get the same objects. */
-  private List<String> lastingDamage() {
+  private List<SyncProblem> lastingDamage() {
     Set<Hash> lacking = new LinkedHashSet<>(intake.unobtained().keySet());
-    List<String> problems = new ArrayList<>(intake.unobtained().values());
+    List<SyncProblem> problems = new ArrayList<>(intake.unobtained().values());
     lacking.addAll(attachments.unobtained.keySet());
     problems.addAll(attachments.unobtained.values());
     for (Store.Damage one : findings.damageIn(spaces)) {
@@ -375,9 +377,15 @@ final class Pass implements Download.Events {
         String what = (one.isPart() ? "part " : "item ") + one.id();
         boolean workWaits = host.outbox().entries(one.space()).stream().anyMatch(Entry::isToBeSent);
         problems.add(
-            ("no copy of " + what + " of space " + host.describe(one.space()))
-                + " can be read just now"
-                + (workWaits ? Repairs.OR_SALVAGE : "; try again, or sync a device that has it"));
+            SyncProblem.in(
+                host,
+                one.space(),
+                SyncProblem.Kind.UNAVAILABLE,
+                ("no copy of " + what + " of space " + host.describe(one.space()))
+                    + " can be read just now"
+                    + (workWaits
+                        ? Repairs.OR_SALVAGE
+                        : "; try again, or sync a device that has it")));
       }
     }
     if (!findings.lacksAgain(lacking)

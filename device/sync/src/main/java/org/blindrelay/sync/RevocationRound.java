@@ -68,7 +68,10 @@ final class RevocationRound {
       round.gatewayCutOff = true;
       String cause = round.refused(round.gateway, last.getRefusal());
       round.troubles.add(
-          "a revocation is not saved: " + (gatewayIsOld ? "the servers need an upgrade" : cause));
+          SyncProblem.of(
+              SyncProblem.Kind.REVOCATIONS_DIFFER,
+              "a revocation is not saved: "
+                  + (gatewayIsOld ? "the servers need an upgrade" : cause)));
     }
     if (afterComparison != null) {
       afterComparison.run();
@@ -151,7 +154,10 @@ final class RevocationRound {
   boolean isSettled() {
     Removals removals = round.host.removals();
     if (differs && !removals.due().isEmpty()) {
-      round.troubles.add("the cluster's list of revocations differs from this device's");
+      round.troubles.add(
+          SyncProblem.of(
+              SyncProblem.Kind.REVOCATIONS_DIFFER,
+              "the cluster's list of revocations differs from this device's"));
       return false;
     }
     return !failed

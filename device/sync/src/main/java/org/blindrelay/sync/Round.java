@@ -43,7 +43,7 @@ final class Round {
   private final long bytesBefore;
 
   /** Why this round falls short, in words for the user. */
-  final Set<String> troubles = new LinkedHashSet<>();
+  final Set<SyncProblem> troubles = new LinkedHashSet<>();
 
   /** Whether the gateway could not reach enough replicas, so that another might do better. */
   boolean gatewayCutOff;
@@ -207,6 +207,10 @@ final class Round {
 
   /** Records that a space had no quorum. */
   void noQuorum(Hash space, String toDo, Set<String> refusals) {
+    noQuorum(space, SyncProblem.Kind.NO_QUORUM, toDo, refusals);
+  }
+
+  void noQuorum(Hash space, SyncProblem.Kind kind, String toDo, Set<String> refusals) {
     List<Integer> lost = new ArrayList<>(replicas(space));
     lost.retainAll(unreachable);
     missedReplica |= !lost.isEmpty();
@@ -217,6 +221,11 @@ final class Round {
     List<String> causes = new ArrayList<>(refusals);
     lost.forEach(node -> causes.add("node " + node + " is unreachable"));
     String cause = causes.isEmpty() ? "no two agreed in time" : String.join("; ", causes);
-    troubles.add("no two replicas could " + toDo + " space " + host.describe(space) + ": " + cause);
+    troubles.add(
+        SyncProblem.in(
+            host,
+            space,
+            kind,
+            "no two replicas could " + toDo + " space " + host.describe(space) + ": " + cause));
   }
 }

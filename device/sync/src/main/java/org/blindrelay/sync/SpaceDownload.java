@@ -510,7 +510,12 @@ final class SpaceDownload implements SignedRead.Question {
         pull -> {
           if (pull.outcome() == Outcome.FAILED) {
             String from = round.host.describe(space) + " from node " + node;
-            round.troubles.add("could not read space " + from + ": " + pull.failure());
+            round.troubles.add(
+                SyncProblem.in(
+                    round.host,
+                    space,
+                    SyncProblem.Kind.NO_QUORUM,
+                    "could not read space " + from + ": " + pull.failure()));
           }
           ended.run();
           pullNext();
@@ -545,6 +550,11 @@ final class SpaceDownload implements SignedRead.Question {
   /** The cluster has lost this device's grant, or never had it. */
   private void offerAccessRecords() {
     round.host.outbox().doubtAccessRecords(space);
-    round.troubles.add("the cluster denies this device's grant in " + round.host.describe(space));
+    round.troubles.add(
+        SyncProblem.in(
+            round.host,
+            space,
+            SyncProblem.Kind.NO_QUORUM,
+            "the cluster denies this device's grant in " + round.host.describe(space)));
   }
 }

@@ -100,6 +100,9 @@ final class SpaceUpload {
 
   private boolean leftOut;
 
+  /** Whether one of the refusals is that this device's own copy is damaged. */
+  private boolean damagedHere;
+
   private boolean withheld;
 
   /** Whether a replica lacks sheets of some key, so that bundles count only after the records. */
@@ -207,6 +210,7 @@ final class SpaceUpload {
       } else if (lacking) {
         refusals.add(
             "this device's copy of item " + entry.id() + " is damaged" + Repairs.OR_SALVAGE);
+        damagedHere = true;
         upload.acks.unreadable(entry);
         if (withheld && entry.kind() == Outbox.Kind.ACCESS) {
           claims.add(List.of(entry.id())); // Nobody has said that it is missing.
@@ -225,6 +229,7 @@ final class SpaceUpload {
     String nobodyHasIt = "neither they nor this device have " + what;
     if (verifiedStore.missingParts(bundle).stream()
         .anyMatch(verifiedStore.store().space(space)::isDamaged)) {
+      damagedHere = true;
       return nobodyHasIt + ", as it is damaged" + Repairs.OR_SALVAGE;
     }
     return unreadable.contains(bundle.id())
@@ -653,9 +658,14 @@ final class SpaceUpload {
     }
     if (quorums.canForm(slot -> true)
         && !quorums.canForm(slot -> !rejectingNodes.contains(replicas.get(slot)))) {
-      upload.rejected(space, String.join("; ", refusals), membershipDenied);
+      upload.rejected(
+          space,
+          unlessDamaged(SyncProblem.Kind.REFUSED),
+          String.join("; ", refusals),
+          membershipDenied);
     }
-    round.noQuorum(space, "save the changes to", refusals);
+    round.noQuorum(
+        space, unlessDamaged(SyncProblem.Kind.NO_QUORUM), "save the changes to", refusals);
     finish(false);
   }
 
@@ -665,5 +675,9 @@ final class SpaceUpload {
     open.forEach(sent -> upload.inFlight(-sent.bytes));
     open.clear();
     upload.finished(this, inbox, acked);
+  }
+
+  private SyncProblem.Kind unlessDamaged(SyncProblem.Kind kind) {
+    return damagedHere ? SyncProblem.Kind.DAMAGED : kind;
   }
 }

@@ -15,11 +15,11 @@ public record SyncOutcome(
     ClusterSync.@Nullable Moment completed,
     @Nullable Instant currentAsOf,
     Moved moved,
-    List<String> problems,
+    List<SyncProblem> problems,
     List<String> warnings,
     List<LostItem> losses) {
   /** For a sync that never began. */
-  static SyncOutcome failed(List<String> problems) {
+  static SyncOutcome failed(List<SyncProblem> problems) {
     return new SyncOutcome(null, null, new Moved(0, 0, 0, 0), problems, List.of(), List.of());
   }
 

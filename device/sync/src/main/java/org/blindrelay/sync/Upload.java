@@ -179,9 +179,9 @@ final class Upload {
   }
 
   /** A space's batches that fail together count as one rejection. */
-  void rejected(Hash space, String cause, boolean deniesMembership) {
+  void rejected(Hash space, SyncProblem.Kind kind, String cause, boolean deniesMembership) {
     if (rejected.add(space)) {
-      acks.rejected(space, cause, deniesMembership);
+      acks.rejected(space, kind, cause, deniesMembership);
     }
   }
 

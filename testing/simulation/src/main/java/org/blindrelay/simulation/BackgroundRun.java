@@ -9,10 +9,12 @@ import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.BackOff;
 import org.blindrelay.sync.Background;
 import org.blindrelay.sync.SyncObserver;
+import org.blindrelay.sync.SyncProblem;
 
 /** A device's background sync, until its process dies or its user closes it. */
 final class BackgroundRun implements Background.Host {
-  private static final List<String> WRITE_FAILED = List.of("a write failed");
+  private static final List<SyncProblem> WRITE_FAILED =
+      List.of(SyncProblem.of(SyncProblem.Kind.DEVICE_ERROR, "a write failed"));
 
   private final Tablet.Run run;
   private final World world;
@@ -118,7 +120,7 @@ final class BackgroundRun implements Background.Host {
           leases ? SyncOptions.defaults() : SyncOptions.defaults().withoutLeases(),
           result -> {
             interrupt = () -> {};
-            ending.ended(result.asOf(), result.currentAsOf(), result.problems());
+            ending.ended(result.asOf(), result.currentAsOf(), result.causes());
           });
     }
 

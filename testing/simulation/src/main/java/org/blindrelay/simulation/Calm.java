@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +29,7 @@ import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.check.Shown;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Violation;
+import org.blindrelay.sync.SyncProblem;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +42,6 @@ final class Calm {
 
   /** Uploads; their downloads and requests for keys; the keys; their downloads; and quiet. */
   private static final int MAX_PASSES = 6;
-
-  private static final String LACKS_A_KEY = "lacks a key";
 
   private final World world;
   private final Set<Ledger.Entry> lostNotices = new LinkedHashSet<>();
@@ -116,7 +116,7 @@ final class Calm {
     }
     Consumer<Tablet.Run> closeIfDone =
         unused -> {
-          List<String> problems = background.status().problems();
+          List<SyncProblem> problems = background.status().problems();
           if (background.isAtRest()
               || (!problems.isEmpty() && problems.stream().allMatch(one -> isExcused(run, one)))) {
             background.close();
@@ -197,11 +197,11 @@ final class Calm {
   }
 
   private void synced(Tablet.Run run, SyncResult result, Runnable done) {
-    for (String problem : result.problems()) {
+    for (SyncProblem problem : result.causes()) {
       if (!isExcused(run, problem)) {
         throw new Violation("progress: " + run.tablet() + " cannot sync: " + result.problems());
-      } else if (problem.contains(LACKS_A_KEY)) {
-        troubles.add(run.tablet() + ": " + problem);
+      } else if (problem.kind() == SyncProblem.Kind.MISSING_KEY) {
+        troubles.add(run.tablet() + ": " + problem.message());
       }
     }
     done.run();
@@ -210,10 +210,15 @@ final class Calm {
   /**
    * A key may have to come from a device that syncs later, and a removed one cannot mend damage.
    */
-  private boolean isExcused(Tablet.Run run, String problem) {
-    return problem.contains(LACKS_A_KEY)
-        || (problem.contains("not a member any more")
+  private boolean isExcused(Tablet.Run run, SyncProblem problem) {
+    return problem.kind() == SyncProblem.Kind.MISSING_KEY
+        || (problem.kind() == SyncProblem.Kind.DAMAGED
             && run.image.disk().hasRot()
+            && !run.core
+                .verifiedStore()
+                .access(requireNonNull(problem.spaceId()))
+                .removalEvidence(run.tablet().id)
+                .isEmpty()
             && world.spaces.stream()
                 .anyMatch(space -> world.edits.wasRemoved(space, run.tablet().id)));
   }

@@ -91,7 +91,7 @@ final class Uplink {
   private void finished(SyncResult result, Consumer<SyncResult> done) {
     Instant currentAsOf = result.currentAsOf();
     if (!result.upToDate() && currentAsOf != null) {
-      witness.endedLate(currentAsOf, result.problems());
+      witness.endedLate(currentAsOf, result.causes());
     }
     witness.answered(currentAsOf != null);
     run.syncing = false;

@@ -18,6 +18,7 @@ import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Violation;
 import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.sync.SyncProblem;
 
 /** Records one connection's acks, and checks P4 at the very moment that a sync on it completes. */
 final class Witness implements SyncListener {
@@ -129,12 +130,10 @@ final class Witness implements SyncListener {
   }
 
   /** A sync with a round too slow for its lease must have all that was acked before that round. */
-  void endedLate(Instant currentAsOf, List<String> problems) {
+  void endedLate(Instant currentAsOf, List<SyncProblem> problems) {
     world.note("sync ended as of its last round", tablet);
     if (world.scenario.host().keepsAcks()) {
-      boolean wasLast =
-          problems.equals(List.of(ClusterSync.SLOW_LINK))
-              || problems.equals(List.of(ClusterSync.SLOW_ROUNDS));
+      boolean wasLast = problems.size() == 1 && problems.get(0).kind() == SyncProblem.Kind.TOO_SLOW;
       checkDisk(wasLast ? run.acksBeforeLastRead : currentAsOf.get(ChronoField.NANO_OF_SECOND));
     }
   }

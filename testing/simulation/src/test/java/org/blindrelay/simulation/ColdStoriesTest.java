@@ -34,6 +34,7 @@ import org.blindrelay.store.PartUses;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Tag;
+import org.blindrelay.sync.SyncProblem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,7 +136,9 @@ class ColdStoriesTest {
     buckets.first.fail(Fault.RETURNS_WRONG_BYTES, end);
     buckets.second.fail(Fault.RETURNS_WRONG_BYTES, end);
 
-    assertThat(quay.sync(quay.ben).problems()).anyMatch(one -> one.contains("can be read just"));
+    SyncResult result = quay.sync(quay.ben);
+    assertThat(result.problems()).anyMatch(one -> one.contains("can be read just"));
+    assertThat(result.causes()).map(SyncProblem::kind).contains(SyncProblem.Kind.UNAVAILABLE);
 
     quay.scheduler.sleep(end - quay.scheduler.now() + 15 * SECOND);
     assertReads(quay.ben);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Verifier;
@@ -20,6 +21,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Refusal;
@@ -116,7 +118,9 @@ class GrantStoriesTest {
         .filter(body -> !before.contains(body))
         .forEach(body -> disk.rot(body, Disk.Rot.FAILS_CHECKSUM));
 
-    assertThat(quay.sync(quay.anna).problems()).singleElement().asString().contains("damaged");
+    SyncResult result = quay.sync(quay.anna);
+    assertThat(result.problems()).singleElement().asString().contains("damaged");
+    assertThat(result.causes()).map(SyncProblem::kind).contains(SyncProblem.Kind.DAMAGED);
   }
 
   @Test
@@ -138,7 +142,9 @@ class GrantStoriesTest {
           }
           return List.of();
         });
-    assertThat(quay.sync(quay.admin).problems()).singleElement().asString().contains("quota");
+    SyncResult result = quay.sync(quay.admin);
+    assertThat(result.problems()).singleElement().asString().contains("quota");
+    assertThat(result.causes()).map(SyncProblem::kind).contains(SyncProblem.Kind.REFUSED);
     refusing[0] = false;
     restore.run();
 

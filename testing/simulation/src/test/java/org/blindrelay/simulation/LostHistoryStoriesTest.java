@@ -12,6 +12,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.SyncProblem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -160,6 +161,7 @@ class LostHistoryStoriesTest {
     SyncResult result = quay.sync(quay.anna);
 
     assertThat(result.problems()).singleElement().asString().contains("withholds");
+    assertThat(result.causes()).map(SyncProblem::kind).contains(SyncProblem.Kind.WITHHELD);
   }
 
   /** Format 1 kept no record of what a cursor had passed. */

@@ -17,6 +17,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.Weather;
 import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -257,6 +258,7 @@ class ThinLinkStoriesTest {
 
     assertThat(result.currentAsOf()).isNull();
     assertThat(result.problems()).anyMatch(problem -> problem.startsWith("no link"));
+    assertThat(result.causes()).map(SyncProblem::kind).contains(SyncProblem.Kind.NO_LINK);
     assertThat(quay.scheduler.now() - start).isLessThan(125 * SECOND);
   }
 

@@ -20,6 +20,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.sync.SyncProblem;
 import org.jspecify.annotations.Nullable;
 
 /** Where the device stands, and control of its syncing. */
@@ -47,6 +48,7 @@ final class SyncRoutes {
       long changesSent,
       long changesReceived,
       List<String> problems,
+      List<SyncProblem> causes,
       List<String> warnings) {}
 
   private final Device device;
@@ -128,6 +130,7 @@ final class SyncRoutes {
         result.changesSent(),
         result.changesReceived(),
         result.problems(),
+        result.causes(),
         result.warnings());
   }
 }

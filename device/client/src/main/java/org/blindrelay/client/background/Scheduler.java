@@ -29,6 +29,7 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.sync.BackOff;
 import org.blindrelay.sync.Background;
 import org.blindrelay.sync.SyncObserver;
+import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +103,7 @@ public final class Scheduler implements BackgroundSync {
     }
     long unacked = unackedChanges;
     Phase phase = phase(status, nothingToDo && unacked == 0);
+    List<SyncProblem> causes = phase == Phase.OFFLINE ? List.of() : status.problems();
     return new SyncState(
         phase,
         status.asOf(),
@@ -111,7 +113,8 @@ public final class Scheduler implements BackgroundSync {
         background.changesSent(),
         background.changesReceived(),
         phase == Phase.WAITING ? status.nextAttempt() : null,
-        phase == Phase.OFFLINE ? List.of() : status.problems(),
+        SyncProblem.messages(causes),
+        causes,
         delays,
         leftOut);
   }
@@ -165,7 +168,7 @@ public final class Scheduler implements BackgroundSync {
 
   private void failedOn(Online link, BlindrelayException cause) {
     if (link.equals(connection)) {
-      background.failed(List.of(Online.describe(cause)));
+      background.failed(deviceError(cause));
     }
   }
 
@@ -198,7 +201,7 @@ public final class Scheduler implements BackgroundSync {
       try {
         task.run();
       } catch (RuntimeException | Error e) {
-        background.failed(List.of(Online.describe(e)));
+        background.failed(deviceError(e));
       }
       SyncState now = state();
       if (!now.equals(reported)) {
@@ -260,9 +263,9 @@ public final class Scheduler implements BackgroundSync {
           leftOut = result.leftOut();
           syncedCoverage = coverage;
         }
-        ending.ended(result.asOf(), result.currentAsOf(), result.problems());
+        ending.ended(result.asOf(), result.currentAsOf(), result.causes());
       } catch (RuntimeException | Error e) { // A listener's. Syncing must go on.
-        ending.ended(null, null, List.of(Online.describe(e)));
+        ending.ended(null, null, deviceError(e));
       }
     }
 
@@ -294,5 +297,9 @@ public final class Scheduler implements BackgroundSync {
     public void close() {
       link.close();
     }
+  }
+
+  private static List<SyncProblem> deviceError(Throwable cause) {
+    return List.of(SyncProblem.of(SyncProblem.Kind.DEVICE_ERROR, Online.describe(cause)));
   }
 }
