@@ -18,6 +18,10 @@ public final class RevocationRows {
 
   private RevocationRows() {}
 
+  public static byte[] prefix() {
+    return PREFIX.clone();
+  }
+
   public static RevocationList load(Engine engine, Organization organization) {
     List<RevocationEntry> entries = new ArrayList<>();
     engine.scan(

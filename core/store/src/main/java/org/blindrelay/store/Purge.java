@@ -34,7 +34,7 @@ public enum Purge {
     return engine.getUnlessDamaged(PRIVATE, key()) != null;
   }
 
-  private byte[] key() {
+  public byte[] key() {
     return new Encoder().string(name).toBytes();
   }
 }

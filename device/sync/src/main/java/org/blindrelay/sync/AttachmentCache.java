@@ -31,11 +31,9 @@ import org.jspecify.annotations.Nullable;
  * it inside a transaction.
  */
 public final class AttachmentCache {
-  private static final int POLICY = 'p';
-  private static final byte[] BUDGET = {AttachmentIndex.PREFIX, 'b'};
+  private static final byte[] BUDGET = PrivateRow.BUDGET.key();
 
-  /** The budget that last left something out. The default grows with a move to a larger disk. */
-  private static final byte[] TIGHT_BUDGET = {AttachmentIndex.PREFIX, 't'};
+  private static final byte[] TIGHT_BUDGET = PrivateRow.TIGHT_BUDGET.key();
 
   /** Giving room back reads the whole store's index, so an eviction frees this share more. */
   private static final int SLACK_FRACTION = 16;
@@ -99,7 +97,7 @@ public final class AttachmentCache {
   }
 
   public void setPolicy(Hash space, Topic document, Policy policy) {
-    byte[] key = AttachmentIndex.key(POLICY).id(space).id(document).toBytes();
+    byte[] key = PrivateRow.ATTACHMENT_POLICY.key(space, document);
     byte[] name = new Encoder().string(policy.name()).toBytes();
     engine()
         .write(
@@ -130,7 +128,7 @@ public final class AttachmentCache {
       engine()
           .scan(
               PRIVATE,
-              AttachmentIndex.key(POLICY).toBytes(),
+              PrivateRow.ATTACHMENT_POLICY.key(),
               (key, value) -> {
                 Decoder ids = new Decoder(key, 2, key.length - 2);
                 all.computeIfAbsent(ids.hash(), unused -> new HashMap<>())
@@ -309,12 +307,6 @@ public final class AttachmentCache {
       excess -= evictable.get(--kept).bytes();
     }
     return evictable.subList(kept, evictable.size());
-  }
-
-  /** For the write that erases a space. */
-  public void forget(Hash space, Batch batch) {
-    index.forget(space, batch);
-    batch.deleteAll(engine(), PRIVATE, AttachmentIndex.key(POLICY).id(space).toBytes());
   }
 
   /** Forgets what is in memory. */

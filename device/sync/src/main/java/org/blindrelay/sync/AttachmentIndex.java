@@ -30,24 +30,22 @@ import org.jspecify.annotations.Nullable;
  * space from being freed.
  */
 public final class AttachmentIndex {
-  static final int PREFIX = 'P';
-  private static final int BY_DOCUMENT = 'd';
-  private static final byte[] LAST_ARRIVAL = {PREFIX, 'n'};
+  private static final byte[] LAST_ARRIVAL = PrivateRow.LAST_ARRIVAL.key();
 
   /** Where an attachment's parts are. Each state has a copy of its rows under a prefix. */
   public enum State {
-    HELD('h'),
+    HELD(PrivateRow.ATTACHMENT_HELD),
     /** The next sync fetches it, or moves it to one of the next two. */
-    WANTED('w'),
+    WANTED(PrivateRow.ATTACHMENT_WANTED),
     /** The budget or a policy leaves it on the cluster. */
-    LEFT('l'),
+    LEFT(PrivateRow.ATTACHMENT_LEFT),
     /** Its document did not show it. */
-    UNUSED('u');
+    UNUSED(PrivateRow.ATTACHMENT_UNUSED);
 
-    final int tag;
+    final PrivateRow rows;
 
-    State(int tag) {
-      this.tag = tag;
+    State(PrivateRow rows) {
+      this.rows = rows;
     }
   }
 
@@ -100,7 +98,7 @@ public final class AttachmentIndex {
     Set<Topic> documents = withUnused().getOrDefault(item.space(), Set.of());
     for (Topic topic : item.topics().contains(Topic.ACCESS) ? documents : item.topics()) {
       if (documents.contains(topic)) {
-        scan(key(State.UNUSED.tag).id(item.space()).id(topic))
+        scan(State.UNUSED.rows.begin(item.space(), topic))
             .forEach(row -> move(batch, row, State.WANTED, row.arrival));
       }
     }
@@ -150,23 +148,23 @@ public final class AttachmentIndex {
   }
 
   public List<Row> rows(Hash space, Topic document) {
-    return scan(key(BY_DOCUMENT).id(space).id(document));
+    return scan(PrivateRow.ATTACHMENT.begin(space, document));
   }
 
   public List<Row> rows(State state) {
-    return scan(key(state.tag));
+    return scan(state.rows.begin());
   }
 
   public List<Row> rows(State state, Hash space) {
-    return scan(key(state.tag).id(space));
+    return scan(state.rows.begin(space));
   }
 
   public boolean hasAny(State state) {
-    return hasAny(key(state.tag));
+    return hasAny(state.rows.begin());
   }
 
   public boolean hasAny(Hash space) {
-    return hasAny(key(BY_DOCUMENT).id(space));
+    return hasAny(PrivateRow.ATTACHMENT.begin(space));
   }
 
   private boolean hasAny(Encoder prefix) {
@@ -214,7 +212,7 @@ public final class AttachmentIndex {
   }
 
   private void move(Batch batch, Row row, State state, long arrival) {
-    batch.delete(PRIVATE, key(row.state.tag, row));
+    batch.delete(PRIVATE, key(row.state.rows, row));
     count(row, -1);
     put(
         batch,
@@ -249,23 +247,23 @@ public final class AttachmentIndex {
     if (was instanceof AttachmentHeader header) {
       rows.add(rowOf(header, State.HELD, 0));
     } else if (was == null) {
-      rows.addAll(scan(key(BY_DOCUMENT).id(now.space())));
+      rows.addAll(scan(PrivateRow.ATTACHMENT.begin(now.space())));
       rows.removeIf(row -> !row.id.equals(now.id()));
     }
     for (Row row : rows) {
-      batch.delete(PRIVATE, key(BY_DOCUMENT, row));
+      batch.delete(PRIVATE, key(PrivateRow.ATTACHMENT, row));
       for (State state : State.values()) {
-        batch.delete(PRIVATE, key(state.tag, row));
+        batch.delete(PRIVATE, key(state.rows, row));
       }
       reload();
     }
   }
 
   /** For the write that empties a space. Call {@link #reload} after it. */
-  public void forget(Hash space, Batch batch) {
-    batch.deleteAll(engine(), PRIVATE, key(BY_DOCUMENT).id(space).toBytes());
+  private void forget(Hash space, Batch batch) {
+    batch.deleteAll(engine(), PRIVATE, PrivateRow.ATTACHMENT.begin(space).toBytes());
     for (State state : State.values()) {
-      batch.deleteAll(engine(), PRIVATE, key(state.tag).id(space).toBytes());
+      batch.deleteAll(engine(), PRIVATE, state.rows.begin(space).toBytes());
     }
   }
 
@@ -298,7 +296,7 @@ public final class AttachmentIndex {
   }
 
   private @Nullable Row find(Hash space, Topic document, Hash id) {
-    byte[] key = key(BY_DOCUMENT).id(space).id(document).id(id).toBytes();
+    byte[] key = PrivateRow.ATTACHMENT.key(space, document, id);
     byte[] value = engine().get(PRIVATE, key);
     return value == null ? null : decode(key, value);
   }
@@ -320,8 +318,8 @@ public final class AttachmentIndex {
     Encoder value = new Encoder().string(row.state.name()).varint(row.arrival).varint(row.bytes);
     byte[] encoded = value.u8(row.isPreview ? 1 : 0).id(row.content).toBytes();
     batch
-        .put(PRIVATE, key(BY_DOCUMENT, row), encoded)
-        .put(PRIVATE, key(row.state.tag, row), encoded);
+        .put(PRIVATE, key(PrivateRow.ATTACHMENT, row), encoded)
+        .put(PRIVATE, key(row.state.rows, row), encoded);
     count(row, 1);
     if (row.state == State.UNUSED) {
       noteUnused(row);
@@ -356,12 +354,8 @@ public final class AttachmentIndex {
         in.hash());
   }
 
-  private static byte[] key(int kind, Row row) {
-    return key(kind).id(row.space).id(row.document).id(row.id).toBytes();
-  }
-
-  static Encoder key(int kind) {
-    return new Encoder().u8(PREFIX).u8(kind);
+  private static byte[] key(PrivateRow kind, Row row) {
+    return kind.key(row.space, row.document, row.id);
   }
 
   private Engine engine() {

@@ -24,12 +24,6 @@ import org.jspecify.annotations.Nullable;
  * noted in the same write. Call all but {@link #version} inside a transaction.
  */
 public final class Coverage {
-  private static final int PREFIX = 'F';
-  private static final int BEHIND = 's';
-  private static final int BARE_BUNDLE = 'a';
-  private static final int FREED_OWN_BUNDLE = 'o';
-  private static final int FREED_HEADS = 'h';
-  private static final int HEADS_OFFERED = 'k';
 
   /** As many as one request may ask about. */
   private static final int MAX_FREED_HEADS = 1024;
@@ -100,21 +94,24 @@ public final class Coverage {
   }
 
   private byte state(Hash space) {
-    byte[] row = engine.get(PRIVATE, key(BEHIND).id(space).toBytes());
+    byte[] row = engine.get(PRIVATE, PrivateRow.BEHIND.key(space));
     return row == null ? 0 : row[0];
   }
 
   public void setFollowed(Hash space, boolean followed) {
     if (followed != isFollowed(space)) {
       byte[] state = {followed ? FOLLOWED_AGAIN : UNFOLLOWED};
-      engine.write(new Batch().put(PRIVATE, key(BEHIND).id(space).toBytes(), state));
+      engine.write(new Batch().put(PRIVATE, PrivateRow.BEHIND.key(space), state));
       outdateRunningSyncs();
     }
   }
 
   public List<Hash> spacesBehind() {
     List<Hash> spaces = new ArrayList<>();
-    engine.scan(PRIVATE, key(BEHIND).toBytes(), (key, value) -> spaces.add(ids(key).hash()));
+    engine.scan(
+        PRIVATE,
+        PrivateRow.BEHIND.key(),
+        (key, value) -> spaces.add(PrivateRow.BEHIND.parse(key).hash()));
     return spaces;
   }
 
@@ -125,7 +122,7 @@ public final class Coverage {
         && !space.equals(verifiedStore.organization().directory())
         && !verifiedStore.store().space(space).knows(space)
         && !isBehind(space)) {
-      engine.write(new Batch().put(PRIVATE, key(BEHIND).id(space).toBytes(), new byte[] {UNREAD}));
+      engine.write(new Batch().put(PRIVATE, PrivateRow.BEHIND.key(space), new byte[] {UNREAD}));
     }
   }
 
@@ -145,21 +142,21 @@ public final class Coverage {
   }
 
   private static Batch notBehind(Batch batch, Hash space) {
-    batch.delete(PRIVATE, key(HEADS_OFFERED).id(space).toBytes());
-    batch.delete(PRIVATE, key(FREED_HEADS).id(space).toBytes());
-    batch.delete(PRIVATE, key(FREED_OWN_BUNDLE).id(space).toBytes());
-    return batch.delete(PRIVATE, key(BEHIND).id(space).toBytes());
+    batch.delete(PRIVATE, PrivateRow.HEADS_OFFERED.key(space));
+    batch.delete(PRIVATE, PrivateRow.FREED_HEADS.key(space));
+    batch.delete(PRIVATE, PrivateRow.FREED_OWN_BUNDLE.key(space));
+    return batch.delete(PRIVATE, PrivateRow.BEHIND.key(space));
   }
 
   /** Remembers, for as long as a freed space is behind, the last bundle that this device made. */
   public void putFreedOwnBundle(Hash space, Hash bundle) {
-    byte[] key = key(FREED_OWN_BUNDLE).id(space).toBytes();
+    byte[] key = PrivateRow.FREED_OWN_BUNDLE.key(space);
     engine.write(new Batch().put(PRIVATE, key, bundle.toBytes()));
   }
 
   /** That bundle, unless it is back. It needs all of the device's earlier ones. */
   public @Nullable Hash freedOwnBundle(SpaceStore space) {
-    byte[] row = engine.get(PRIVATE, key(FREED_OWN_BUNDLE).id(space.id()).toBytes());
+    byte[] row = engine.get(PRIVATE, PrivateRow.FREED_OWN_BUNDLE.key(space.id()));
     Hash bundle = row == null || row.length == 0 ? null : Hash.fromBytes(row);
     return bundle == null || space.holds(bundle) ? null : bundle;
   }
@@ -168,23 +165,23 @@ public final class Coverage {
   public void putFreedHeads(Hash space, List<Hash> oldestFirst) {
     int from = Math.max(0, oldestFirst.size() - MAX_FREED_HEADS);
     byte[] row = new Encoder().ids(oldestFirst.subList(from, oldestFirst.size())).toBytes();
-    engine.write(new Batch().put(PRIVATE, key(FREED_HEADS).id(space).toBytes(), row));
+    engine.write(new Batch().put(PRIVATE, PrivateRow.FREED_HEADS.key(space), row));
   }
 
   public List<Hash> freedHeads(Hash space) {
-    byte[] row = engine.get(PRIVATE, key(FREED_HEADS).id(space).toBytes());
+    byte[] row = engine.get(PRIVATE, PrivateRow.FREED_HEADS.key(space));
     return row == null || row.length == 0 ? List.of() : new Decoder(row).hashes();
   }
 
   /** Whether the outbox has the {@link Heads} of a space's log, as that was when it ended here. */
   boolean areHeadsOffered(Hash space, Cursor end) {
-    byte[] row = engine.get(PRIVATE, key(HEADS_OFFERED).id(space).toBytes());
+    byte[] row = engine.get(PRIVATE, PrivateRow.HEADS_OFFERED.key(space));
     return Arrays.equals(row, end.hash().toBytes());
   }
 
   void putHeadsOffered(Hash space, Cursor end) {
     engine.write(
-        new Batch().put(PRIVATE, key(HEADS_OFFERED).id(space).toBytes(), end.hash().toBytes()));
+        new Batch().put(PRIVATE, PrivateRow.HEADS_OFFERED.key(space), end.hash().toBytes()));
   }
 
   public Batch putBare(Batch batch, Bare bare) {
@@ -195,32 +192,21 @@ public final class Coverage {
     engine.write(new Batch().delete(PRIVATE, key(bare)));
   }
 
-  public void dropBare(Batch batch, Hash space) {
-    batch.deleteAll(engine, PRIVATE, key(BARE_BUNDLE).id(space).toBytes());
-  }
-
-  /** If an unreadable row is one of these, writes it again so that a sync leaves nothing out. */
-  public static void mend(byte[] key, Batch batch) {
-    if (key[0] == PREFIX) {
-      batch.put(PRIVATE, key, key[1] == BEHIND ? new byte[] {FOLLOWED_AGAIN} : new byte[0]);
-    }
-  }
-
-  /** For a space that is being erased. */
-  public void forget(Batch batch, Hash space) {
-    dropBare(notBehind(batch, space), space);
+  /** Writes again the unreadable row that says why a space is behind. */
+  public static void followAgain(byte[] key, Batch batch) {
+    batch.put(PRIVATE, key, new byte[] {FOLLOWED_AGAIN});
   }
 
   /** The next bare bundles of the spaces that are followed. */
   public List<Bare> bareAfter(@Nullable Bare last, int limit) {
     List<Bare> found = new ArrayList<>();
-    byte[] prefix = key(BARE_BUNDLE).toBytes();
+    byte[] prefix = PrivateRow.BARE_BUNDLE.key();
     engine.scan(
         PRIVATE,
         last == null ? prefix : Keys.after(key(last)),
         Keys.after(prefix),
         (key, value) -> {
-          Decoder in = ids(key);
+          Decoder in = PrivateRow.BARE_BUNDLE.parse(key);
           Bare bare = new Bare(in.hash(), in.hash());
           if (isFollowed(bare.space)) {
             found.add(bare);
@@ -231,14 +217,6 @@ public final class Coverage {
   }
 
   private static byte[] key(Bare bare) {
-    return key(BARE_BUNDLE).id(bare.space).id(bare.bundle).toBytes();
-  }
-
-  private static Encoder key(int kind) {
-    return new Encoder().u8(PREFIX).u8(kind);
-  }
-
-  private static Decoder ids(byte[] key) {
-    return new Decoder(key, 2, key.length - 2);
+    return PrivateRow.BARE_BUNDLE.key(bare.space, bare.bundle);
   }
 }

@@ -18,7 +18,7 @@ import org.blindrelay.store.SpaceStore;
 
 /** The order in which a device tries nodes as its gateway. */
 final class Gateways {
-  private static final byte[] BUSIEST = {'r', 5};
+  private static final byte[] BUSIEST = PrivateRow.BUSIEST_SPACE.key();
 
   private Gateways() {}
 

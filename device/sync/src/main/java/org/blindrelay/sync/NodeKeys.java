@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * They serve only as proof: nothing is believed for their sake.
  */
 public final class NodeKeys {
-  private static final byte[] PREFIX = {'r', 12};
 
   private NodeKeys() {}
 
@@ -86,6 +85,6 @@ public final class NodeKeys {
   }
 
   private static Encoder key(int number) {
-    return new Encoder().raw(PREFIX).varint(number);
+    return PrivateRow.NODE_KEY.begin().varint(number);
   }
 }

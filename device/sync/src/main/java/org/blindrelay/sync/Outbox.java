@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  * so every new connection offers it again.
  */
 public final class Outbox {
-  private static final int PREFIX = 'o';
 
   /** Bounds the outbox, which is read whole. The next round takes the next so many. */
   private static final int MAX_CONFIRMED_AT_ONCE = 16_384;
@@ -375,16 +374,14 @@ public final class Outbox {
     return state == State.UNSENT || state == State.ACKED;
   }
 
-  /** If an unreadable row was an entry, queues its item again as unacked. */
+  /** Queues an unreadable entry's item again as unacked. */
   public void requeue(byte[] key) {
-    if (key[0] == PREFIX) {
-      Decoder ids = new Decoder(key, 1, key.length - 1);
-      Entry entry = new Entry(ids.hash(), ids.hash(), Kind.BUNDLE, 0, 0, false, State.UNSENT);
-      long position = verifiedStore.store().space(entry.space).position(entry.id);
-      Item item = position == 0 ? null : verifiedStore.item(entry.space, position);
-      engine().write(put(new Batch(), item == null ? entry : Entry.of(item, State.UNSENT)));
-      saved.recount(entry.space);
-    }
+    Decoder ids = PrivateRow.OUTBOX.parse(key);
+    Entry entry = new Entry(ids.hash(), ids.hash(), Kind.BUNDLE, 0, 0, false, State.UNSENT);
+    long position = verifiedStore.store().space(entry.space).position(entry.id);
+    Item item = position == 0 ? null : verifiedStore.item(entry.space, position);
+    engine().write(put(new Batch(), item == null ? entry : Entry.of(item, State.UNSENT)));
+    saved.recount(entry.space);
   }
 
   /** The bundles and attachments of a space that the cluster is taken to lack. */
@@ -429,11 +426,11 @@ public final class Outbox {
 
   /** All entries, grouped by space. */
   List<Entry> entries() {
-    return scan(new Encoder().u8(PREFIX).toBytes());
+    return scan(PrivateRow.OUTBOX.key());
   }
 
   List<Entry> entries(Hash space) {
-    return scan(new Encoder().u8(PREFIX).id(space).toBytes());
+    return scan(PrivateRow.OUTBOX.key(space));
   }
 
   private List<Entry> scan(byte[] prefix) {
@@ -443,7 +440,7 @@ public final class Outbox {
   }
 
   private static Entry decode(byte[] key, byte[] value) {
-    Decoder ids = new Decoder(key, 1, key.length - 1);
+    Decoder ids = PrivateRow.OUTBOX.parse(key);
     Decoder in = new Decoder(value);
     Kind kind = Kind.valueOf(in.string());
     int changes = in.varint(Item.MAX_BYTES);
@@ -454,7 +451,7 @@ public final class Outbox {
   }
 
   private static byte[] key(Hash space, Hash id) {
-    return new Encoder().u8(PREFIX).id(space).id(id).toBytes();
+    return PrivateRow.OUTBOX.key(space, id);
   }
 
   private Engine engine() {

@@ -54,7 +54,6 @@ import org.jspecify.annotations.Nullable;
  * value is empty if {@link Receipts} has them already.
  */
 public final class ReceiptStore {
-  private static final byte[] PREFIX = {'r', 13};
 
   /** In place of a position in an earlier log. */
   private static final long UNPLACED = 0;
@@ -216,10 +215,6 @@ public final class ReceiptStore {
     return times;
   }
 
-  public void erase(Hash space, Batch batch) {
-    keys(space, UNPLACED, Long.MAX_VALUE).forEach(key -> batch.delete(PRIVATE, key));
-  }
-
   /** A log that was freed or salvaged has no proved item, and its positions mean something else. */
   private boolean hasStartedOver(Hash space) {
     return proved.in(space).size() == 0;
@@ -272,7 +267,7 @@ public final class ReceiptStore {
   }
 
   private static Encoder key(Hash space, long position) {
-    return new Encoder().raw(PREFIX).id(space).fixed(position, Long.BYTES);
+    return PrivateRow.KEPT_RECEIPTS.begin(space).fixed(position, Long.BYTES);
   }
 
   private Engine engine() {

@@ -18,18 +18,13 @@ import org.blindrelay.wire.Receipt;
 
 /** The receipts behind each ack, kept as proof in case the host later loses the item. */
 final class Receipts {
-  private static final int PREFIX = 'r';
-  private static final int BY_ITEM = 0;
-  private static final int PAIR = 1;
-  private static final int HEARSAY = 4;
-  private static final int LOSS_OF_FREED = 6;
 
   private Receipts() {}
 
   static void put(Batch batch, List<Hash> items, Map<Integer, Receipt> pair) {
     Hash name = nameOf(pair);
-    batch.put(PRIVATE, key(PAIR, name), encode(pair, new Encoder()).toBytes());
-    items.forEach(item -> batch.put(PRIVATE, key(BY_ITEM, item), name.toBytes()));
+    batch.put(PRIVATE, PrivateRow.RECEIPT_PAIR.key(name), encode(pair, new Encoder()).toBytes());
+    items.forEach(item -> batch.put(PRIVATE, PrivateRow.RECEIPT_OF_ITEM.key(item), name.toBytes()));
   }
 
   static Hash nameOf(Map<Integer, Receipt> pair) {
@@ -42,23 +37,23 @@ final class Receipts {
   }
 
   static boolean has(Engine engine, Hash name) {
-    return engine.getUnlessDamaged(PRIVATE, key(PAIR, name)) != null;
+    return engine.getUnlessDamaged(PRIVATE, PrivateRow.RECEIPT_PAIR.key(name)) != null;
   }
 
   /**
    * A shipmate says that the cluster has the item. That saves nothing, but the host must have it.
    */
   static void putHearsay(Engine engine, Hash item) {
-    engine.write(new Batch().put(PRIVATE, key(HEARSAY, item), new byte[0]));
+    engine.write(new Batch().put(PRIVATE, PrivateRow.HEARSAY.key(item), new byte[0]));
   }
 
   static boolean isHearsay(Engine engine, Hash item) {
-    return engine.get(PRIVATE, key(HEARSAY, item)) != null;
+    return engine.get(PRIVATE, PrivateRow.HEARSAY.key(item)) != null;
   }
 
   /** The host has lost some of what this device had freed of the space. */
   static void putLossOfFreed(Engine engine, Hash space) {
-    engine.write(new Batch().put(PRIVATE, key(LOSS_OF_FREED, space), new byte[0]));
+    engine.write(new Batch().put(PRIVATE, PrivateRow.LOSS_OF_FREED.key(space), new byte[0]));
   }
 
   /**
@@ -66,22 +61,22 @@ final class Receipts {
    * shipmate. They would make it look lost, so they stay only if it may be.
    */
   static void dropOfFreed(Engine engine, Batch batch, Item item) {
-    byte[] key = key(BY_ITEM, item.id());
+    byte[] key = PrivateRow.RECEIPT_OF_ITEM.key(item.id());
     if (engine.get(PRIVATE, key) != null
-        && engine.get(PRIVATE, key(LOSS_OF_FREED, item.space())) == null) {
+        && engine.get(PRIVATE, PrivateRow.LOSS_OF_FREED.key(item.space())) == null) {
       batch.delete(PRIVATE, key);
     }
   }
 
   /** Returns the receipts by node, or none if this device never saw the item acked. */
   static Map<Integer, Receipt> of(Engine engine, Hash item) {
-    byte[] name = engine.get(PRIVATE, key(BY_ITEM, item));
+    byte[] name = engine.get(PRIVATE, PrivateRow.RECEIPT_OF_ITEM.key(item));
     return name == null ? Map.of() : named(engine, Hash.fromBytes(name));
   }
 
   static Map<Integer, Receipt> named(Engine engine, Hash name) {
     Map<Integer, Receipt> pair = new TreeMap<>();
-    byte[] encoded = engine.get(PRIVATE, key(PAIR, name));
+    byte[] encoded = engine.get(PRIVATE, PrivateRow.RECEIPT_PAIR.key(name));
     Decoder in = new Decoder(encoded == null ? new byte[0] : encoded);
     while (in.remaining() > 0) {
       try {
@@ -91,9 +86,5 @@ final class Receipts {
       }
     }
     return pair;
-  }
-
-  private static byte[] key(int kind, Hash id) {
-    return new Encoder().u8(PREFIX).u8(kind).id(id).toBytes();
   }
 }

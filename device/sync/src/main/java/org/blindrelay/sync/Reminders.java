@@ -21,9 +21,9 @@ import org.blindrelay.sync.Outbox.Entry;
  * decides only when that work is done. After what may have been a restore, it sweeps them all.
  */
 final class Reminders {
-  private static final byte[] KEY = {'r', 3};
-  private static final byte[] SWEPT = {'r', 7};
-  private static final byte[] INCARNATIONS = {'r', 8};
+  private static final byte[] KEY = PrivateRow.REMINDER.key();
+  private static final byte[] SWEPT = PrivateRow.REMINDER_SWEEP.key();
+  private static final byte[] INCARNATIONS = PrivateRow.INBOX_INCARNATIONS.key();
   private static final long INTERVAL_SECONDS = 3600;
   private static final int PAGE = 256;
 

@@ -31,16 +31,11 @@ import org.jspecify.annotations.Nullable;
  * has it on one that it once acked: after a restore it may get that back too late.
  */
 public final class RevocationStore implements RevocationSync.Holder {
-  private static final byte[] UNACKED = {'V', 'u'};
-
-  /** The entries that have come since this list and the cluster's were last the same. */
-  private static final byte[] RECENT = {'V', 'n'};
-
-  /** There once they have been. An earlier release noted neither, so all its entries are recent. */
-  private static final byte[] WAS_LEVEL = {'V', 'w'};
-
-  private static final byte[] LATE_HERE = {'V', 'l'};
-  private static final byte[] TIMELY_HERE = {'V', 't'};
+  private static final byte[] UNACKED = PrivateRow.REVOCATION_UNACKED.key();
+  private static final byte[] RECENT = PrivateRow.REVOCATION_RECENT.key();
+  private static final byte[] WAS_LEVEL = PrivateRow.REVOCATIONS_WERE_LEVEL.key();
+  private static final byte[] LATE_HERE = PrivateRow.REVOCATION_LATE.key();
+  private static final byte[] TIMELY_HERE = PrivateRow.REVOCATION_TIMELY.key();
 
   private final VerifiedStore verifiedStore;
   private final Engine engine;
@@ -209,11 +204,11 @@ public final class RevocationStore implements RevocationSync.Holder {
   }
 
   /**
-   * If an unreadable row is one of the list's, writes it again: a mark from its key, and an entry
-   * that has no ack from the copy in its mark. Returns false if such an entry is lost.
+   * Writes an unreadable row of the list again: a mark from its key, and an entry that has no ack
+   * from the copy in its mark. Returns false if such an entry is lost.
    */
   public static boolean mend(byte[] key, Engine engine, Batch batch) {
-    if (key[0] != UNACKED[0] || key.length != UNACKED.length + Hash.BYTES) {
+    if (key.length != UNACKED.length + Hash.BYTES) {
       return true;
     }
     Hash id = new Decoder(key, UNACKED.length, Hash.BYTES).hash();

@@ -6,16 +6,16 @@ import java.util.Arrays;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.client.auth.identity.Identity;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.PrivateRow;
 
 /**
  * Chooses among the credentials of a device that was enrolled more than once. It may be the last to
  * hear which is cut, so it keeps a spare.
  */
 public final class Credentials {
-  private static final byte[] SPARE = Rows.config("spare credential");
+  private static final byte[] SPARE = PrivateRow.SPARE_CREDENTIAL.key();
 
   private final AuthContext auth;
   private final RevocationList list;

@@ -21,7 +21,6 @@ import org.blindrelay.client.auth.keys.Grantee;
 import org.blindrelay.client.auth.keys.Sealed;
 import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -32,6 +31,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,10 +43,9 @@ import org.jspecify.annotations.Nullable;
  * shared.
  */
 public final class Directory {
-  private static final byte[] ABSORBED = Rows.config("directory");
+  private static final byte[] ABSORBED = PrivateRow.DIRECTORY_POSITION.key();
 
-  /** The devices of the entries that are cut. */
-  private static final byte[] CUT = Rows.config("cut");
+  private static final byte[] CUT = PrivateRow.DIRECTORY_CUT.key();
 
   /** With the longest names and credentials, a note stays under the size limit of an item. */
   private static final int MAX_NOTE_ENTRIES = 128;
@@ -86,7 +85,7 @@ public final class Directory {
   }
 
   private @Nullable DirectoryEntry stored(PublicKey device) {
-    byte[] row = engine.get(PRIVATE, Rows.DEVICE.key(device));
+    byte[] row = engine.get(PRIVATE, PrivateRow.DIRECTORY_ENTRY.key(device));
     return row == null ? null : DirectoryEntry.decode(new Decoder(row));
   }
 
@@ -105,11 +104,11 @@ public final class Directory {
   }
 
   List<DirectoryEntry> named(String name) {
-    return entriesOf(Rows.DEVICE_NAME.values(engine, blind(name)));
+    return entriesOf(PrivateRow.DEVICE_NAME.values(engine, blind(name)));
   }
 
   List<DirectoryEntry> all() {
-    List<DirectoryEntry> all = new ArrayList<>(decode(Rows.DEVICE.values(engine)));
+    List<DirectoryEntry> all = new ArrayList<>(decode(PrivateRow.DIRECTORY_ENTRY.values(engine)));
     all.replaceAll(entry -> entry.under(auth.revocations.list()));
     return all;
   }
@@ -179,7 +178,7 @@ public final class Directory {
 
   List<Grantee> administrators() {
     List<Grantee> administrators = new ArrayList<>();
-    entriesOf(Rows.ADMINISTRATOR.values(engine)).stream()
+    entriesOf(PrivateRow.ADMINISTRATOR.values(engine)).stream()
         .filter(DirectoryEntry::administers)
         .forEach(entry -> administrators.add(entry.as(Role.ADMIN)));
     return administrators;
@@ -187,7 +186,7 @@ public final class Directory {
 
   /** The devices that older versions' entries say were revoked, even if reinstated since. */
   Set<PublicKey> revoked() {
-    return Rows.REVOKED.values(engine).stream()
+    return PrivateRow.REVOKED.values(engine).stream()
         .map(PublicKey::fromBytes)
         .collect(Collectors.toSet());
   }
@@ -195,12 +194,12 @@ public final class Directory {
   /** Records an entry that this device made, with the rest of the batch. */
   public Batch put(DirectoryEntry entry, Batch batch) {
     byte[] merged = merge(entry, batch).encode(new Encoder()).toBytes();
-    return batch.put(PRIVATE, Rows.UNSHARED.key(entry.keys().id()), merged);
+    return batch.put(PRIVATE, PrivateRow.UNSHARED.key(entry.keys().id()), merged);
   }
 
   /** How many entries are on this device alone. */
   public int unsharedCount() {
-    return Rows.UNSHARED.values(engine).size();
+    return PrivateRow.UNSHARED.values(engine).size();
   }
 
   public boolean canShare() {
@@ -209,7 +208,7 @@ public final class Directory {
 
   /** Publishes the entries made here since the last call. */
   public void share() {
-    List<DirectoryEntry> unshared = decode(Rows.UNSHARED.values(engine));
+    List<DirectoryEntry> unshared = decode(PrivateRow.UNSHARED.values(engine));
     if (unshared.isEmpty() || !canShare()) {
       return;
     }
@@ -217,7 +216,7 @@ public final class Directory {
     ContentKey key = requireNonNull(auth.keys.key(space, epoch));
     for (List<DirectoryEntry> entries : Chunks.of(unshared, MAX_NOTE_ENTRIES)) {
       Batch batch = new Batch();
-      entries.forEach(entry -> batch.delete(PRIVATE, Rows.UNSHARED.key(entry.keys().id())));
+      entries.forEach(entry -> batch.delete(PRIVATE, PrivateRow.UNSHARED.key(entry.keys().id())));
       byte[] sealed =
           Sealed.DIRECTORY_ENTRIES.sealList(
               key, entries, (out, entry) -> entry.encode(out), auth.random);
@@ -269,12 +268,14 @@ public final class Directory {
 
   /** Keeps only the entries not yet shared, so that every note is taken in again. */
   public void startOver() {
-    Batch batch = new Batch().delete(PRIVATE, ABSORBED).delete(PRIVATE, CUT);
-    for (Rows rows : List.of(Rows.DEVICE, Rows.DEVICE_NAME, Rows.ADMINISTRATOR, Rows.REVOKED)) {
-      rows.deleteAll(engine, batch);
+    Batch batch = new Batch();
+    for (PrivateRow row : PrivateRow.values()) {
+      if (row.repair == PrivateRow.Repair.REREAD_DIRECTORY) {
+        row.deleteAll(engine, batch);
+      }
     }
     engine.write(batch);
-    decode(Rows.UNSHARED.values(engine)).forEach(this::absorb);
+    decode(PrivateRow.UNSHARED.values(engine)).forEach(this::absorb);
   }
 
   private void absorb(DirectoryEntry noted) {
@@ -305,13 +306,13 @@ public final class Directory {
     PublicKey id = entry.keys().id();
     DirectoryEntry known = stored(id);
     DirectoryEntry merged = known == null ? entry : known.mergedWith(entry);
-    batch.put(PRIVATE, Rows.DEVICE.key(id), merged.encode(new Encoder()).toBytes());
-    batch.put(PRIVATE, Rows.DEVICE_NAME.key(blind(merged.name()), id), id.toBytes());
+    batch.put(PRIVATE, PrivateRow.DIRECTORY_ENTRY.key(id), merged.encode(new Encoder()).toBytes());
+    batch.put(PRIVATE, PrivateRow.DEVICE_NAME.key(blind(merged.name()), id), id.toBytes());
     if (merged.appointment() != null) {
-      batch.put(PRIVATE, Rows.ADMINISTRATOR.key(id), id.toBytes());
+      batch.put(PRIVATE, PrivateRow.ADMINISTRATOR.key(id), id.toBytes());
     }
     if (merged.revoked()) {
-      batch.put(PRIVATE, Rows.REVOKED.key(id), id.toBytes());
+      batch.put(PRIVATE, PrivateRow.REVOKED.key(id), id.toBytes());
     }
     return merged;
   }

@@ -5,9 +5,9 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.Set;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.PrivateRow;
 
 /**
  * Has an admin's sync start the new key that a revocation makes due in a large space. Otherwise
@@ -26,7 +26,7 @@ final class KeyRenewals {
   /** Call it whenever the space's records or the revocation list have changed. */
   void review(SpaceAccess access, Batch batch) {
     if (isDueHere(access)) {
-      batch.put(PRIVATE, Rows.KEY_TO_CHECK.key(access.space()), access.space().toBytes());
+      batch.put(PRIVATE, PrivateRow.KEY_TO_CHECK.key(access.space()), access.space().toBytes());
     }
   }
 
@@ -41,10 +41,10 @@ final class KeyRenewals {
   /** Takes the spaces that were just read from the cluster, where another's key would show. */
   void renew(Set<Hash> read) {
     auth.spaces.catchUp();
-    for (byte[] row : Rows.KEY_TO_CHECK.values(auth.engine)) {
+    for (byte[] row : PrivateRow.KEY_TO_CHECK.values(auth.engine)) {
       Hash space = Hash.fromBytes(row);
       if (read.contains(space) && !auth.verifiedStore.isAccessDamaged(space)) {
-        auth.engine.write(new Batch().delete(PRIVATE, Rows.KEY_TO_CHECK.key(space)));
+        auth.engine.write(new Batch().delete(PRIVATE, PrivateRow.KEY_TO_CHECK.key(space)));
         SpaceAccess access = auth.verifiedStore.access(space);
         if (isDueHere(access)
             && auth.keyring.currentEpoch(access) == null

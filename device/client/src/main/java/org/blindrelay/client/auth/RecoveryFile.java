@@ -12,15 +12,15 @@ import java.util.List;
 import java.util.Random;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.storage.PrivateFiles;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.PrivateRow;
 
 /** Keeps a new organization's recovery key out of its founder's store, and says where it is. */
 public final class RecoveryFile implements RecoveryKit.Keeper {
-  private static final byte[] PLACE = Rows.config("recovery file");
+  private static final byte[] PLACE = PrivateRow.RECOVERY_FILE.key();
 
   private final Path file;
   private final KeyLock lock;

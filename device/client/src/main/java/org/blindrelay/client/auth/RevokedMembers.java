@@ -25,7 +25,6 @@ import org.blindrelay.access.Suspension;
 import org.blindrelay.client.auth.keys.Recorder;
 import org.blindrelay.client.auth.quarantine.LateBundles;
 import org.blindrelay.client.auth.quarantine.OpenCase;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -33,6 +32,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.PrivateRow;
 import org.blindrelay.sync.Removals;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,7 @@ public final class RevokedMembers implements Removals {
   /** Call it whenever the space's records or the revocation list have changed. */
   void review(SpaceAccess access, Batch batch) {
     Set<PublicKey> due = dueIn(access);
-    byte[] key = Rows.REVOKED_MEMBERS.key(access.space());
+    byte[] key = PrivateRow.REVOKED_MEMBERS.key(access.space());
     forgetVoidRevocations(access, batch);
     new KeyRenewals(auth).review(access, batch);
     if (!due.isEmpty()
@@ -268,7 +268,7 @@ public final class RevokedMembers implements Removals {
   private List<byte[]> rows() {
 
     auth.spaces.catchUp();
-    return Rows.REVOKED_MEMBERS.values(auth.engine);
+    return PrivateRow.REVOKED_MEMBERS.values(auth.engine);
   }
 
   @Override
@@ -335,7 +335,7 @@ public final class RevokedMembers implements Removals {
   /** The item reaches the replicas anew, so they must be asked about it again. */
   @Override
   public void lost(Hash space, Hash id) {
-    if (auth.engine.get(PRIVATE, Rows.REVOKED_MEMBERS.key(space)) != null) {
+    if (auth.engine.get(PRIVATE, PrivateRow.REVOKED_MEMBERS.key(space)) != null) {
       long position = auth.verifiedStore.store().space(space).position(id);
       Item item = position == 0 ? null : auth.verifiedStore.item(space, position);
       if (item != null) {

@@ -15,7 +15,6 @@ import org.blindrelay.client.Roster;
 import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.auth.keys.Sealed;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -26,6 +25,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * that a revocation has put in doubt gives up its name.
  */
 public final class Spaces {
-  private static final byte[] FEED_POSITION = Rows.config("feed");
-  static final byte[] REVOCATIONS_SEEN = Rows.config("revocations");
+  private static final byte[] FEED_POSITION = PrivateRow.FEED_POSITION.key();
+  static final byte[] REVOCATIONS_SEEN = PrivateRow.REVOCATIONS_SEEN.key();
 
   /** Goes up when the same records may give other rights, or call for an upgrade. */
   private static final int RULES_VERSION = 3;
@@ -130,7 +130,7 @@ public final class Spaces {
   public List<SpaceState> all() {
     catchUp();
     List<SpaceState> states = new ArrayList<>();
-    Rows.SPACE.values(engine).forEach(row -> states.add(SpaceState.decode(row)));
+    PrivateRow.SPACE_STATE.values(engine).forEach(row -> states.add(SpaceState.decode(row)));
     states.removeIf(state -> state.id().equals(auth.organization.directory()));
     states.sort(Comparator.comparing(SpaceState::label));
     return states;
@@ -139,10 +139,10 @@ public final class Spaces {
   /** Examines every space again, after some of their rows were lost. Known names stay. */
   public void startOver() {
     Batch batch = new Batch().delete(PRIVATE, FEED_POSITION);
-    Rows.SPACE_NAME.deleteAll(engine, batch);
-    for (byte[] row : Rows.SPACE.values(engine)) {
+    PrivateRow.SPACE_NAME.deleteAll(engine, batch);
+    for (byte[] row : PrivateRow.SPACE_STATE.values(engine)) {
       SpaceState state = SpaceState.decode(row).unexamined();
-      batch.put(PRIVATE, Rows.SPACE.key(state.id()), state.encode());
+      batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(state.id()), state.encode());
       if (!state.name().isEmpty()) {
         batch.put(PRIVATE, nameKey(state.name()), state.id().toBytes());
       }
@@ -160,9 +160,9 @@ public final class Spaces {
     byte[] now = new Encoder().id(auth.revocations.list().hash()).u8(RULES_VERSION).toBytes();
     if (!Arrays.equals(seen, now)) {
       Batch batch = new Batch().put(PRIVATE, REVOCATIONS_SEEN, now);
-      for (byte[] row : Rows.SPACE.values(engine)) {
+      for (byte[] row : PrivateRow.SPACE_STATE.values(engine)) {
         SpaceState state = SpaceState.decode(row).unexamined();
-        batch.put(PRIVATE, Rows.SPACE.key(state.id()), state.encode());
+        batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(state.id()), state.encode());
       }
       engine.write(batch.delete(PRIVATE, FEED_POSITION));
     }
@@ -203,13 +203,15 @@ public final class Spaces {
   }
 
   public @Nullable SpaceState stored(Hash space) {
-    byte[] row = engine.get(PRIVATE, Rows.SPACE.key(space));
+    byte[] row = engine.get(PRIVATE, PrivateRow.SPACE_STATE.key(space));
     return row == null ? null : SpaceState.decode(row);
   }
 
   /** Adds to the batch the deletion of the space's state and name. */
   public void forget(SpaceState state, Batch batch) {
-    batch.delete(PRIVATE, Rows.SPACE.key(state.id())).delete(PRIVATE, nameKey(state.name()));
+    batch
+        .delete(PRIVATE, PrivateRow.SPACE_STATE.key(state.id()))
+        .delete(PRIVATE, nameKey(state.name()));
   }
 
   private SpaceState examine(Hash space, String knownName) {
@@ -243,7 +245,7 @@ public final class Spaces {
             !access.rights().removals().isEmpty(),
             role == Role.ADMIN && Demotions.mayBeDue(auth, access),
             role != null && Upgrades.isDue(access));
-    engine.write(batch.put(PRIVATE, Rows.SPACE.key(space), state.encode()));
+    engine.write(batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(space), state.encode()));
     return state;
   }
 
@@ -272,7 +274,7 @@ public final class Spaces {
       return name;
     }
     SpaceState renamed = impostor.named(Names.qualified(plain, impostor.id()));
-    batch.put(PRIVATE, Rows.SPACE.key(renamed.id()), renamed.encode());
+    batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(renamed.id()), renamed.encode());
     batch.put(PRIVATE, nameKey(renamed.name()), renamed.id().toBytes());
     batch.put(PRIVATE, nameKey(plain), space.toBytes()).delete(PRIVATE, nameKey(name));
     return plain;
@@ -284,12 +286,12 @@ public final class Spaces {
   }
 
   private byte[] nameKey(String name) {
-    return Rows.SPACE_NAME.key(auth.identity.secrets().seed().blind("space " + name));
+    return PrivateRow.SPACE_NAME.key(auth.identity.secrets().seed().blind("space " + name));
   }
 
   /** Whether the space was erased here, and this device has not become a member again. */
   private boolean isErased(Hash space) {
-    byte[] row = engine.get(PRIVATE, Rows.ERASED.key(space));
+    byte[] row = engine.get(PRIVATE, PrivateRow.ERASED.key(space));
     return row != null
         && !(new Decoder(row)
                 .hashes().stream().allMatch(auth.verifiedStore.store().space(space)::holds)

@@ -18,7 +18,6 @@ import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.OpenBundle;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
@@ -32,11 +31,11 @@ import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.edit.Leftover;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,21 +69,11 @@ public final class BacklogSalvage {
     this.notes = notes;
   }
 
-  /** Whether a private row holds unsealed changes, or says whose they are. */
-  public static boolean isBacklogRow(byte[] key) {
-    return Rows.OPEN_BUNDLE.isKindOf(key) || Rows.OPEN_PAGE.isKindOf(key);
-  }
-
-  /** Whether a private row holds what a salvage has kept or spelled out. */
-  public static boolean isKeptWork(byte[] key) {
-    return Rows.LEFTOVERS.isKindOf(key) || Rows.RESCUED.isKindOf(key);
-  }
-
   /** The spaces that have unsealed changes, readable or not. */
   public static Set<Hash> spaces(Engine engine) {
     Set<Hash> spaces = new TreeSet<>();
-    for (Rows rows : List.of(Rows.OPEN_BUNDLE, Rows.OPEN_PAGE)) {
-      keys(engine, rows.key().toBytes()).forEach(key -> spaces.add(Rows.parse(key).hash()));
+    for (PrivateRow rows : List.of(PrivateRow.OPEN_BUNDLE, PrivateRow.OPEN_PAGE)) {
+      keys(engine, rows.key()).forEach(key -> spaces.add(rows.parse(key).hash()));
     }
     return spaces;
   }
@@ -96,7 +85,7 @@ public final class BacklogSalvage {
    * @param readable those of the bundles that can be read, in order
    */
   public void run(Set<Hash> givenUp, Iterable<Bundle> readable) {
-    byte[] headKey = Rows.OPEN_BUNDLE.key(space).toBytes();
+    byte[] headKey = PrivateRow.OPEN_BUNDLE.key(space);
     byte[] head = engine.getUnlessDamaged(PRIVATE, headKey);
     readPages(head == null ? 0 : OpenBundle.pagesNamedBy(head));
     if (pages.isEmpty() && keys(engine, headKey).isEmpty()) {
@@ -115,15 +104,14 @@ public final class BacklogSalvage {
     if (lostPages > 0) {
       notes.accept(lostPages + " of the pages of unsynced edits could not be read, and are lost");
     }
-    // Snapshots and indexes may show the lost changes.
-    for (Rows rows :
-        List.of(Rows.OPEN_BUNDLE, Rows.OPEN_PAGE, Rows.SNAPSHOT, Rows.SECTION, Rows.CATALOG)) {
-      Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
-    }
-    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
+    Batch stale = new Batch();
+    PrivateRow.OPEN_BUNDLE.deleteAll(engine, stale, space);
+    PrivateRow.OPEN_PAGE.deleteAll(engine, stale, space);
+    documents.deleteRows(space, PrivateRow.Event.UNSEALED_REBUILT, stale);
+    engine.write(stale);
     if (givenUp.contains(OpenBundle.lastSealed(engine, space))) {
       // An author's bundles may fork, as those of a restored tablet do.
-      engine.write(new Batch().delete(PRIVATE, Rows.LAST_BUNDLE.key(space).toBytes()));
+      engine.write(new Batch().delete(PRIVATE, PrivateRow.LAST_BUNDLE.key(space)));
     }
     documents.reload();
     readable.forEach(this::restore);
@@ -143,13 +131,13 @@ public final class BacklogSalvage {
 
   /** Whether a space's head, or some page that it names, has vanished. */
   public static boolean lacksRows(Engine engine, Hash space) {
-    byte[] head = engine.getUnlessDamaged(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
+    byte[] head = engine.getUnlessDamaged(PRIVATE, PrivateRow.OPEN_BUNDLE.key(space));
     return head == null
-        || keys(engine, Rows.OPEN_PAGE.key(space).toBytes()).size() < OpenBundle.pagesNamedBy(head);
+        || keys(engine, PrivateRow.OPEN_PAGE.key(space)).size() < OpenBundle.pagesNamedBy(head);
   }
 
   private void readPages(int expected) {
-    List<byte[]> keys = keys(engine, Rows.OPEN_PAGE.key(space).toBytes());
+    List<byte[]> keys = keys(engine, PrivateRow.OPEN_PAGE.key(space));
     for (byte[] key : keys) {
       Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).ifPresent(pages::add);
     }
@@ -206,7 +194,7 @@ public final class BacklogSalvage {
       remadeChanges++;
     } else {
       byte[] row = new Encoder().string(name).bytes(plaintext).ids(orphan.parts()).toBytes();
-      byte[] key = Rows.RESCUED.key(space).id(orphan.change().id()).toBytes();
+      byte[] key = PrivateRow.RESCUED.begin(space).id(orphan.change().id()).toBytes();
       engine.write(new Batch().put(PRIVATE, key, row));
       notes.accept("a file of " + name + " is kept; salvage again once this device may write");
     }
@@ -227,7 +215,7 @@ public final class BacklogSalvage {
   /** Attaches the files that an earlier salvage had to keep, and returns how many it could. */
   public int attachRescued() {
     int attached = 0;
-    for (byte[] key : keys(engine, Rows.RESCUED.key(space).toBytes())) {
+    for (byte[] key : keys(engine, PrivateRow.RESCUED.key(space))) {
       Decoder in = new Decoder(requireNonNull(engine.get(PRIVATE, key)));
       String name = in.string();
       if (makeAgain(name, in.bytes(), in.hashes())) {
@@ -241,12 +229,12 @@ public final class BacklogSalvage {
 
   /** Whether a salvage has kept files of a space, which deleting its chunks would destroy. */
   public static boolean keepsFiles(Engine engine, Hash space) {
-    return !keys(engine, Rows.RESCUED.key(space).toBytes()).isEmpty();
+    return !keys(engine, PrivateRow.RESCUED.key(space)).isEmpty();
   }
 
   /** Whether a salvage has kept anything of a space that exists nowhere else. */
   public static boolean keepsWork(Engine engine, Hash space) {
-    byte[] spelledOut = engine.get(PRIVATE, Rows.LEFTOVERS.key(space).toBytes());
+    byte[] spelledOut = engine.get(PRIVATE, PrivateRow.LEFTOVERS.key(space));
     return keepsFiles(engine, space) || (spelledOut != null && spelledOut.length > 0);
   }
 
@@ -296,7 +284,7 @@ public final class BacklogSalvage {
     if (unusable.isEmpty()) {
       return;
     }
-    byte[] key = Rows.LEFTOVERS.key(space).toBytes();
+    byte[] key = PrivateRow.LEFTOVERS.key(space);
     Encoder row =
         new Encoder()
             .raw(Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).orElse(new byte[0]));
@@ -313,7 +301,7 @@ public final class BacklogSalvage {
     List<String> lines = new ArrayList<>();
     engine.scan(
         PRIVATE,
-        Rows.LEFTOVERS.key().toBytes(),
+        PrivateRow.LEFTOVERS.key(),
         (key, row) -> {
           for (Decoder in = new Decoder(row); in.remaining() > 0; ) {
             lines.add(in.string());

@@ -1,16 +1,12 @@
 package org.blindrelay.client.documents;
 
-import static org.blindrelay.store.Engine.Table.PRIVATE;
-
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,7 +21,6 @@ import org.blindrelay.client.documents.changes.BundleReader;
 import org.blindrelay.client.documents.changes.DocumentKeys;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.OpenBundle;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.client.documents.changes.UnsignedChanges;
 import org.blindrelay.client.documents.snapshots.DocumentCache;
 import org.blindrelay.client.documents.snapshots.Preview;
@@ -46,9 +41,9 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.PrivateRow;
 import org.blindrelay.sync.SyncHost;
 import org.jspecify.annotations.Nullable;
 
@@ -196,41 +191,28 @@ public final class Documents {
     return OpenBundle.lastSealed(shared.verifiedStore().store().engine(), space);
   }
 
-  /** Deletes this package's rows of a space, unsealed changes included. */
-  public void erase(Hash space) {
-    erase(space, EnumSet.allOf(Rows.class));
-  }
-
   /**
-   * The same, but for what no sync would bring back: leftovers, the names of versions, and which
-   * edits are undone.
+   * Deletes a space's private rows that do not outlast an event, some of them by way of the batch.
+   * The catalog of all spaces goes too.
    */
-  public void free(Hash space) {
-    erase(
-        space, EnumSet.complementOf(EnumSet.of(Rows.LEFTOVERS, Rows.VERSION_NAME, Rows.REVERSAL)));
+  void deleteRows(Hash space, PrivateRow.Event event, Batch batch) {
+    Engine engine = shared.verifiedStore().store().engine();
+    PrivateRow.delete(engine, space, event, batch);
+    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
   }
 
-  private void erase(Hash space, Set<Rows> kinds) {
-    Engine engine = shared.verifiedStore().store().engine();
-    for (Rows rows : kinds) {
-      Deletion.inPages(engine, PRIVATE, rows.key(space).toBytes());
-    }
-    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
+  /** The same for a space that is freed or erased, with what is in memory of it. */
+  public void forget(Hash space, PrivateRow.Event event, Batch batch) {
+    deleteRows(space, event, batch);
     upkeep.forget(space);
     reload();
   }
 
   /** Deletes what was worked out from the order of a space's log. Audits are done again. */
-  public void forgetPositions(Hash space) {
+  public void forgetPositions(Hash space, Batch batch) {
     Engine engine = shared.verifiedStore().store().engine();
-    Rows.documents(engine, Rows.VERDICT.key(space)).forEach(each -> Upkeep.markDue(engine, each));
-    Batch batch = new Batch();
-    for (Rows rows :
-        List.of(Rows.SNAPSHOT, Rows.SECTION, Rows.VERDICT, Rows.OVERSIZE, Rows.CATALOG)) {
-      batch.deleteAll(engine, PRIVATE, rows.key(space).toBytes());
-    }
-    engine.write(batch);
-    SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
+    Address.scan(engine, PrivateRow.VERDICT, space).forEach(each -> Upkeep.markDue(engine, each));
+    deleteRows(space, PrivateRow.Event.LOG_REORDERED, batch);
     upkeep.forget(space);
     upkeep.takeUpDue();
   }

@@ -14,7 +14,6 @@ import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentNames;
 import org.blindrelay.client.documents.changes.DocumentSource;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.client.documents.changes.SnapshotHeader;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
@@ -25,19 +24,16 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.PrivateRow;
 
 /**
  * What erasures mean for a device's documents. An erased document shows nothing, for ever. What
  * comes for it afterwards is stored and passed on like any other work, but held. Needs the lock.
  */
 public final class ErasedDocuments {
-  /** These have other ids after the space's. */
-  private static final Set<Rows> NOT_BY_DOCUMENT = Set.of(Rows.CATALOG, Rows.UPLOAD, Rows.RESCUED);
-
   private final Documents documents;
   private final DocumentSource.Shared shared;
   private final Engine engine;
@@ -77,7 +73,7 @@ public final class ErasedDocuments {
   }
 
   private void noteHeld(Address document) {
-    engine.write(new Batch().put(PRIVATE, Rows.AFTER_ERASURE.key(document).toBytes(), new byte[0]));
+    engine.write(new Batch().put(PRIVATE, document.key(PrivateRow.AFTER_ERASURE), new byte[0]));
   }
 
   /**
@@ -90,11 +86,7 @@ public final class ErasedDocuments {
       Address document = new Address(space, topic);
       if (isKnown(document)) {
         any = true;
-        for (Rows rows : Rows.values()) {
-          if (!NOT_BY_DOCUMENT.contains(rows)) {
-            Deletion.inPages(engine, PRIVATE, rows.key(document).toBytes());
-          }
-        }
+        PrivateRow.delete(engine, space, topic);
         if (!unlisted(document).isEmpty() || !shared.backlog().changes(document).isEmpty()) {
           noteHeld(document);
         }
@@ -111,7 +103,7 @@ public final class ErasedDocuments {
     return !stored(document.space()).positions(document.topic(), 0, 1).isEmpty()
         || !shared.backlog().changes(document).isEmpty()
         || documents.previews.documents().contains(document)
-        || engine.getUnlessDamaged(PRIVATE, Rows.AFTER_ERASURE.key(document).toBytes()) != null
+        || engine.getUnlessDamaged(PRIVATE, document.key(PrivateRow.AFTER_ERASURE)) != null
         || !unlisted(document).isEmpty();
   }
 
@@ -133,7 +125,7 @@ public final class ErasedDocuments {
   /** By space, the erased documents for which anything has come that no erasure lists. */
   public Map<Hash, List<Topic>> withHeldWork() {
     Map<Hash, List<Topic>> held = new HashMap<>();
-    for (Address document : Rows.documents(engine, Rows.AFTER_ERASURE.key())) {
+    for (Address document : Address.scan(engine, PrivateRow.AFTER_ERASURE)) {
       held.computeIfAbsent(document.space(), unused -> new ArrayList<>()).add(document.topic());
     }
     return held;

@@ -22,7 +22,6 @@ import org.blindrelay.client.documents.attachments.AttachmentStatuses;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.LogView;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.client.documents.changes.StoredPast;
@@ -50,6 +49,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which of a space's documents may have changed, and what they show. Needs the lock. */
@@ -117,32 +117,17 @@ public final class SpaceReader {
 
   /** What the keys of the space's catalog start with. They are erased with the space. */
   public static Encoder catalogKey(Hash space) {
-    return Rows.CATALOG.key(space);
-  }
-
-  /**
-   * What the key of each space's declared indexes starts with. The space's id follows. The row
-   * outlasts the space's documents.
-   */
-  public static Encoder indexesKey() {
-    return new Encoder().u8('q').u8('i');
+    return PrivateRow.CATALOG.begin(space);
   }
 
   /** Whether a write stores an edit that was made on this device. */
   public static boolean isOwnEdit(Batch batch) {
     return batch.writes().stream()
-        .anyMatch(write -> write.value() != null && Rows.OPEN_PAGE.isKindOf(write.key()));
+        .anyMatch(write -> write.value() != null && PrivateRow.OPEN_PAGE.isKindOf(write.key()));
   }
 
   public static boolean isCatalogKey(byte[] key) {
-    return Rows.CATALOG.isKindOf(key);
-  }
-
-  /** If a row belongs to a catalog, deletes all of that catalog. */
-  public static void dropCatalogOf(byte[] key, Engine engine) {
-    if (isCatalogKey(key)) {
-      dropCatalog(Rows.parse(key).hash(), engine);
-    }
+    return PrivateRow.CATALOG.isKindOf(key);
   }
 
   public static void dropCatalog(Hash space, Engine engine) {

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.blindrelay.client.documents.changes.DocumentSource;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.client.documents.history.SeenVersion;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
@@ -20,6 +19,7 @@ import org.blindrelay.merge.crdt.Draft;
 import org.blindrelay.merge.crdt.WriteMark;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +67,7 @@ final class Tries {
   /** Makes a write that names no version, unless a row says that this very request has made it. */
   static Hash once(DocumentSource source, Encoder request, Supplier<Hash> write) {
     Engine engine = source.shared.verifiedStore().store().engine();
-    byte[] key = Rows.REQUEST.key(source.address).id(request.hash()).toBytes();
+    byte[] key = source.address.begin(PrivateRow.REQUEST).id(request.hash()).toBytes();
     byte[] made = engine.get(PRIVATE, key);
     if (made != null) {
       return Hash.fromBytes(made);

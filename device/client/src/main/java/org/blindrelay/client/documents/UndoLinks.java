@@ -7,12 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ final class UndoLinks {
   UndoLinks(DocumentSource source) {
     engine = source.shared.verifiedStore().store().engine();
     document = source.address;
-    listKey = Rows.LINKED_UNDOS.key(document).toBytes();
+    listKey = document.key(PrivateRow.LINKED_UNDOS);
     byte[] list = engine.getUnlessDamaged(PRIVATE, listKey);
     for (Decoder in = new Decoder(list == null ? new byte[0] : list); in.remaining() > 0; ) {
       sizes.put(in.hash(), in.varint());
@@ -66,6 +66,6 @@ final class UndoLinks {
   }
 
   private byte[] key(Hash undo) {
-    return Rows.UNDO_LINKS.key(document).id(undo).toBytes();
+    return document.begin(PrivateRow.UNDO_LINKS).id(undo).toBytes();
   }
 }

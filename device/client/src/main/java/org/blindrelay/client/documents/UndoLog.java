@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.OwnChanges;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -24,6 +23,7 @@ import org.blindrelay.merge.crdt.PieceMark;
 import org.blindrelay.merge.crdt.UndoMark;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,7 @@ final class UndoLog {
     this.source = source;
     this.engine = source.shared.verifiedStore().store().engine();
     this.own = new OwnChanges(source);
-    byte[] prefix = Rows.REVERSAL.key(source.address).toBytes();
+    byte[] prefix = source.address.key(PrivateRow.REVERSAL);
     engine.scan(
         PRIVATE,
         prefix,
@@ -94,13 +94,13 @@ final class UndoLog {
   /** Call it in the transaction that commits the reversal. */
   void record(Hash reversal, List<Hash> step) {
     byte[] ids = new Encoder().ids(step).toBytes();
-    engine.write(new Batch().put(PRIVATE, key(Rows.REVERSAL, reversal), ids));
+    engine.write(new Batch().put(PRIVATE, key(PrivateRow.REVERSAL, reversal), ids));
   }
 
   /** Takes a refused step off its stack. It can still be asked for by name. */
   void drop(List<Hash> step) {
     Batch batch = new Batch();
-    step.forEach(change -> batch.put(PRIVATE, key(Rows.REFUSED_UNDO, change), new byte[0]));
+    step.forEach(change -> batch.put(PRIVATE, key(PrivateRow.REFUSED_UNDO, change), new byte[0]));
     engine.write(batch);
   }
 
@@ -135,7 +135,7 @@ final class UndoLog {
   private boolean isOnAStack(Hash change) {
     return !reversed.contains(change)
         && marks.stream().noneMatch(names -> names.test(change))
-        && engine.getUnlessDamaged(PRIVATE, key(Rows.REFUSED_UNDO, change)) == null;
+        && engine.getUnlessDamaged(PRIVATE, key(PrivateRow.REFUSED_UNDO, change)) == null;
   }
 
   private boolean isReversal(Hash change) {
@@ -156,7 +156,7 @@ final class UndoLog {
     return reversals.getOrDefault(change, List.of());
   }
 
-  private byte[] key(Rows kind, Hash change) {
-    return kind.key(source.address).id(change).toBytes();
+  private byte[] key(PrivateRow kind, Hash change) {
+    return source.address.begin(kind).id(change).toBytes();
   }
 }

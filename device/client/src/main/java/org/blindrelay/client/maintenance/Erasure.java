@@ -17,8 +17,6 @@ import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.auth.quarantine.LateBundles;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.Documents;
-import org.blindrelay.client.documents.SpaceReader;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
@@ -26,6 +24,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Statement;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 
 /**
  * Deletes a space from a device that was removed from it. The ids of its removals stay, so that the
@@ -65,19 +64,10 @@ public final class Erasure {
     List<Hash> removals = new ArrayList<>();
     auth.verifiedStore.access(space).rights().removals().forEach(each -> removals.add(each.id()));
     Batch batch = new Batch();
-    batch.put(PRIVATE, Rows.ERASED.key(space), new Encoder().ids(removals).toBytes());
-    for (Rows rows :
-        List.of(
-            Rows.KEY, Rows.KEPT, Rows.HELD, Rows.LATE, Rows.REVOKED_MEMBERS, Rows.KEY_TO_CHECK)) {
-      rows.deleteAll(engine, batch, space);
-    }
-    auth.coverage.forget(batch, space);
-    auth.outbox.cache().forget(space, batch);
+    batch.put(PRIVATE, PrivateRow.ERASED.key(space), new Encoder().ids(removals).toBytes());
     auth.spaces.forget(state, batch);
-    batch.delete(PRIVATE, SpaceReader.indexesKey().id(space).toBytes());
-    documents.erase(space);
     auth.outbox.erase(space);
-    auth.outbox.receipts().erase(space, batch);
+    documents.forget(space, PrivateRow.Event.SPACE_ERASED, batch);
     auth.verifiedStore.store().erase(space, batch);
     auth.reload();
     engine.shrink(); // Until then the old pages lie in the file beside its log.

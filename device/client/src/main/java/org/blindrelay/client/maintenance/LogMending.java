@@ -6,7 +6,6 @@ import java.util.List;
 import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.documents.Documents;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -14,6 +13,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.LogOrder;
 import org.blindrelay.store.Store;
 import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /** Puts logs in order, with all that names their positions. See {@link LogOrder}. */
@@ -71,13 +71,13 @@ public final class LogMending {
   }
 
   private void forgetPositions(Hash space) {
-    documents.forgetPositions(space);
-    auth.outbox.saved().listPositions(space);
     Batch batch = new Batch();
+    documents.forgetPositions(space, batch);
+    auth.outbox.saved().listPositions(space);
     SpaceState state = auth.spaces.stored(space);
     if (state != null) {
-      batch.put(PRIVATE, Rows.SPACE.key(space), state.unexamined().encode());
+      batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(space), state.unexamined().encode());
     }
-    auth.engine.write(batch.delete(PRIVATE, Rows.HELD.key(space)));
+    auth.engine.write(batch);
   }
 }

@@ -10,7 +10,6 @@ import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.Documents;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -25,6 +24,7 @@ import org.blindrelay.store.PartUses;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Coverage;
 import org.blindrelay.sync.Heads;
+import org.blindrelay.sync.PrivateRow;
 import org.blindrelay.sync.Saved;
 import org.jspecify.annotations.Nullable;
 
@@ -153,13 +153,10 @@ public final class SpaceEviction {
       throw new BlindrelayException(
           "An access record of " + state.label() + " could not be read. Sync, and free it again.");
     }
-    documents.free(space);
     auth.outbox.erase(space);
-    Batch batch = new Batch().put(PRIVATE, Rows.SPACE.key(space), state.unexamined().encode());
-    Rows.KEPT.deleteAll(engine, batch, space);
-    Rows.HELD.deleteAll(engine, batch, space);
-    coverage.dropBare(batch, space);
-    auth.outbox.attachments().forget(space, batch);
+    Batch batch =
+        new Batch().put(PRIVATE, PrivateRow.SPACE_STATE.key(space), state.unexamined().encode());
+    documents.forget(space, PrivateRow.Event.SPACE_FREED, batch);
     auth.verifiedStore.store().forget(space, batch);
     sheets.forEach(stored()::addPart);
     records.forEach(record -> stored().add(record, new Batch()));

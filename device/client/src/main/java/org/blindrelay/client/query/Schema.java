@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.blindrelay.client.Index;
-import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
@@ -25,6 +24,7 @@ import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
+import org.blindrelay.sync.PrivateRow;
 
 /** A catalog's indexes, numbered: first the built-in ones, then the declared ones in order. */
 record Schema(List<Index> declared, boolean isOfAllSpaces) {
@@ -72,7 +72,7 @@ record Schema(List<Index> declared, boolean isOfAllSpaces) {
   /** The spaces that have declared an index. */
   static List<Hash> spaces(Engine engine) {
     List<Hash> spaces = new ArrayList<>();
-    byte[] prefix = SpaceReader.indexesKey().toBytes();
+    byte[] prefix = PrivateRow.INDEXES.key();
     engine.scanKeys(
         PRIVATE,
         prefix,
@@ -235,6 +235,6 @@ record Schema(List<Index> declared, boolean isOfAllSpaces) {
   }
 
   private static byte[] key(Hash space) {
-    return SpaceReader.indexesKey().id(space).toBytes();
+    return PrivateRow.INDEXES.key(space);
   }
 }

@@ -14,10 +14,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.runtime.Workspace;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
-import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
@@ -33,6 +31,7 @@ import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  * its id in a new bundle, so nothing doubles if the old ones turn up after all.
  */
 final class LogSalvage {
-  private static final byte[] ASIDE = Rows.config("aside");
 
   private final Workspace workspace;
   private final Engine engine;
@@ -260,7 +258,7 @@ final class LogSalvage {
 
   /** Call it when {@link #dropped} has been read. */
   void finish() {
-    Deletion.inPages(engine, PRIVATE, new Encoder().raw(ASIDE).id(space).toBytes());
+    Deletion.inPages(engine, PRIVATE, PrivateRow.SET_ASIDE.key(space));
   }
 
   private @Nullable Item aside(long position) {
@@ -269,7 +267,7 @@ final class LogSalvage {
   }
 
   private byte[] asideKey(long position) {
-    return new Encoder().raw(ASIDE).id(space).varint(position).toBytes();
+    return PrivateRow.SET_ASIDE.begin(space).varint(position).toBytes();
   }
 
   /**

@@ -16,7 +16,6 @@ import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.Workspace;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -29,6 +28,8 @@ import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.PrivateRow.Repair;
 import org.blindrelay.sync.RevocationStore;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +139,7 @@ public final class Salvage {
       return;
     }
     Batch batch = new Batch();
-    damaged.stream().filter(key -> !Arrays.equals(key, Identity.SELF)).forEach(k -> drop(k, batch));
+    damaged.forEach(key -> repair(key, batch));
     engine.write(batch);
     Core core = Core.open(engine, random, Integer.MAX_VALUE);
     if (core.hasJoined()) {
@@ -149,34 +150,38 @@ public final class Salvage {
     }
   }
 
-  /** Deletes a damaged row, or writes it again if its key says all. */
-  private void drop(byte[] key, Batch batch) {
-    if (BacklogSalvage.isBacklogRow(key)) {
-      return;
+  /** Deletes a damaged row or writes it again, as far as that needs none of the device's parts. */
+  private void repair(byte[] key, Batch batch) {
+    PrivateRow row = PrivateRow.of(key);
+    if (row != null && row.loss != null) {
+      notes.accept(row.loss);
     }
-    Coverage.mend(key, batch.delete(PRIVATE, key));
-    if (!RevocationStore.mend(key, engine, batch)) {
-      notes.accept("a revocation since the last sync is lost; repeat it");
-    } else if (Rows.KEPT.isKindOf(key)) {
-      batch.put(PRIVATE, key, EMPTY);
-    } else if (Keys.startsWith(key, SpaceReader.indexesKey().toBytes())) {
-      notes.accept("a space's list of indexes is lost; declare them again");
-    } else if (BacklogSalvage.isKeptWork(key)) {
-      notes.accept("some of what an earlier salvage kept is lost");
-    } else if (Rows.UNSHARED.isKindOf(key)) {
-      notes.accept("an enrolment, promotion or revocation since the last sync is lost; repeat it");
-    } else if (Arrays.equals(key, Identity.CLUSTER)) {
-      notes.accept("the cluster's description is lost; run 'org connect' again");
-    } else if (Arrays.equals(key, Identity.RECOVERY)) {
-      notes.accept("this device's copy of the organization's recovery key is lost");
+    switch (repairOf(key)) {
+      case RENEW_IDENTITY, REBUILD_UNSEALED -> {}
+      case DELETE, DELETE_CATALOG, REQUEUE, REREAD_DIRECTORY -> batch.delete(PRIVATE, key);
+      case BLANK -> batch.delete(PRIVATE, key).put(PRIVATE, key, EMPTY);
+      case FOLLOW_AGAIN -> Coverage.followAgain(key, batch.delete(PRIVATE, key));
+      case RESTORE_REVOCATION -> {
+        if (!RevocationStore.mend(key, engine, batch.delete(PRIVATE, key))) {
+          notes.accept("a revocation since the last sync is lost; repeat it");
+        }
+      }
     }
+  }
+
+  private static Repair repairOf(byte[] key) {
+    PrivateRow row = PrivateRow.of(key);
+    return row == null ? Repair.DELETE : row.repair;
   }
 
   private void rebuild(Core core) {
     Workspace parts = core.unmendedWorkspace();
     for (byte[] key : damaged) {
-      parts.outbox.requeue(key);
-      SpaceReader.dropCatalogOf(key, engine);
+      if (repairOf(key) == Repair.REQUEUE) {
+        parts.outbox.requeue(key);
+      } else if (repairOf(key) == Repair.DELETE_CATALOG) {
+        SpaceReader.dropCatalog(PrivateRow.CATALOG.parse(key).hash(), engine);
+      }
     }
     Set<Hash> spaces = BacklogSalvage.spaces(engine);
     spaces.addAll(parts.verifiedStore.store().spaces());

@@ -9,6 +9,7 @@ import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,7 @@ public final class LazySyncEngine extends ForwardingEngine {
 
   @Override
   public void write(Batch batch) {
+    assert isDeclared(batch) : "every private row is declared in PrivateRow";
     change(
         () -> {
           if (!batch.isRecomputable() && !batch.writes().isEmpty()) {
@@ -95,6 +97,16 @@ public final class LazySyncEngine extends ForwardingEngine {
           writeObservers.forEach(observer -> observer.accept(batch));
           super.write(batch);
         });
+  }
+
+  /** A salvage may delete a damaged key that is of no kind. */
+  private static boolean isDeclared(Batch batch) {
+    return batch.writes().stream()
+        .allMatch(
+            row ->
+                row.table() != Table.PRIVATE
+                    || row.value() == null
+                    || PrivateRow.of(row.key()) != null);
   }
 
   @Override

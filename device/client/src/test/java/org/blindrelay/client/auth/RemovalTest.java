@@ -17,7 +17,6 @@ import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.auth.keys.Grantee;
 import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.client.runtime.Core;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -26,6 +25,7 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.sync.PrivateRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -476,7 +476,10 @@ class RemovalTest {
         new SpaceState(space, end, "aurora", Role.WRITER, false, true, false, false).encode();
     Batch asStoredBefore =
         new Batch()
-            .put(Table.PRIVATE, Rows.SPACE.key(space), Arrays.copyOf(state, state.length - 2))
+            .put(
+                Table.PRIVATE,
+                PrivateRow.SPACE_STATE.key(space),
+                Arrays.copyOf(state, state.length - 2))
             .delete(Table.PRIVATE, Spaces.REVOCATIONS_SEEN);
     leaver.run(() -> leaver.workspace().engine.write(asStoredBefore));
 

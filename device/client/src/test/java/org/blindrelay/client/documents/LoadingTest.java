@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Random;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.auth.Office;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.Change;
@@ -20,6 +19,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.PrivateRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,7 +128,7 @@ class LoadingTest {
     Batch damage = new Batch();
     reader.disk.scan(
         PRIVATE,
-        Rows.SECTION.key().toBytes(),
+        PrivateRow.SECTION.key(),
         (key, value) -> damage.put(PRIVATE, key, new byte[] {1, 2, 3}) != null);
     assertThat(damage.writes()).isNotEmpty();
     reader.disk.write(damage);
@@ -147,7 +147,7 @@ class LoadingTest {
     Batch aged = new Batch();
     reader.disk.scan(
         PRIVATE,
-        Rows.SNAPSHOT.key().toBytes(),
+        PrivateRow.SNAPSHOT.key(),
         (key, value) -> {
           Decoder in = new Decoder(value);
           in.hashes();

@@ -152,7 +152,7 @@ class SeenVersionTest {
     Hash made = ours.report().edit(edit -> edit.splice("/notes", 0, 0, "A "));
     String before = ours.report().get("/notes").orElseThrow().getAsString();
     ours.core.seal();
-    ours.core.run(() -> ours.core.documents().free(office.space));
+    ours.freeRows(office.space);
 
     ours.report()
         .editAt(List.of(made), edit -> edit.splice("/notes", before.length() - 5, 5, "dry"));

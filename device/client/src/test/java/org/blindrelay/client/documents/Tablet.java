@@ -7,7 +7,10 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.sync.PrivateRow;
 
 /** A writer whose disk a test can crash, copy and damage. */
 final class Tablet {
@@ -89,5 +92,18 @@ final class Tablet {
 
   long decrypted() {
     return core.documents().changesDecrypted();
+  }
+
+  /**
+   * Deletes the private rows that a freeing does, and leaves the items, as if they had come back.
+   */
+  void freeRows(Hash space) {
+    core.run(
+        () -> {
+          Batch batch = new Batch();
+          core.documents().forget(space, PrivateRow.Event.SPACE_FREED, batch);
+          core.workspace().engine.write(batch);
+          core.workspace().reload();
+        });
   }
 }

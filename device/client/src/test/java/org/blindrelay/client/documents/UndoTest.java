@@ -21,7 +21,6 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
@@ -29,6 +28,7 @@ import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.store.Batch;
+import org.blindrelay.sync.PrivateRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -218,7 +218,7 @@ class UndoTest {
     me.report().edit(edit -> edit.set("/n", 2));
     me.report().undo();
     meet();
-    me.core.run(() -> me.core.documents().free(office.space));
+    me.freeRows(office.space);
     me.report().undo();
     assertBothShow("/n", "5");
   }
@@ -233,11 +233,11 @@ class UndoTest {
       Hash id = undo.apply(i);
       me.core.run(() -> new UndoLinks(source).add(id, new byte[10]));
     }
-    assertThat(Rows.documents(me.disk, Rows.UNDO_LINKS.key())).hasSize(UndoLinks.MAX_UNDOS);
+    assertThat(Address.scan(me.disk, PrivateRow.UNDO_LINKS)).hasSize(UndoLinks.MAX_UNDOS);
     assertThat(new UndoLinks(source).of(undo.apply(0))).isNull();
     assertThat(new UndoLinks(source).of(undo.apply(1))).hasSize(10);
     me.core.run(() -> new UndoLinks(source).add(Hash.ZERO, new byte[1 << 20]));
-    assertThat(Rows.documents(me.disk, Rows.UNDO_LINKS.key())).hasSize(1);
+    assertThat(Address.scan(me.disk, PrivateRow.UNDO_LINKS)).hasSize(1);
   }
 
   @Test
@@ -450,7 +450,7 @@ class UndoTest {
     Tablet copy = me.backup();
     String now = withoutMarks(copy.report());
     Batch batch = new Batch();
-    batch.deleteAll(copy.disk, PRIVATE, Rows.SNAPSHOT.key().toBytes());
+    batch.deleteAll(copy.disk, PRIVATE, PrivateRow.SNAPSHOT.key());
     copy.disk.write(batch);
     try {
       step.accept(copy.report());

@@ -7,7 +7,6 @@ import java.util.Objects;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.Replay;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Change;
@@ -20,6 +19,7 @@ import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,7 +90,7 @@ class UnmarkedEditsTest {
           source.shared.backlog().append(edit, held, List.of());
           // Earlier releases did not count the pages.
           byte[] head = new Encoder().id(context.grant()).id(context.epoch()).toBytes();
-          byte[] row = Rows.OPEN_BUNDLE.key(scene.space).toBytes();
+          byte[] row = PrivateRow.OPEN_BUNDLE.key(scene.space);
           writer.disk.write(new Batch().put(Engine.Table.PRIVATE, row, head));
         });
     writer.restart();

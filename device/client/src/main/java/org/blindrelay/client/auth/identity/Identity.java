@@ -7,7 +7,6 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Organization;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.PublicKey;
@@ -16,15 +15,16 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /** Who this device is and whom it trusts. Reads come from the engine, so nothing goes stale. */
 public final class Identity {
-  public static final byte[] SELF = Rows.config("self");
-  public static final byte[] ORGANIZATION = Rows.config("organization");
-  public static final byte[] CREDENTIAL = Rows.config("credential");
-  public static final byte[] CLUSTER = Rows.config("cluster");
-  public static final byte[] RECOVERY = Rows.config("recovery");
+  public static final byte[] SELF = PrivateRow.SELF.key();
+  public static final byte[] ORGANIZATION = PrivateRow.ORGANIZATION.key();
+  public static final byte[] CREDENTIAL = PrivateRow.CREDENTIAL.key();
+  public static final byte[] CLUSTER = PrivateRow.CLUSTER.key();
+  public static final byte[] RECOVERY = PrivateRow.RECOVERY_KEY.key();
 
   private final Engine engine;
   private final DeviceSecrets secrets;

@@ -3,7 +3,6 @@ package org.blindrelay.client.auth.identity;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.Map;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.LruMap;
@@ -11,6 +10,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.ValidKeys;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 
 /**
  * The public keys that this device last used and has fully validated, in one row, so that a later
@@ -18,7 +18,7 @@ import org.blindrelay.store.Engine;
  */
 public final class KnownKeys implements ValidKeys {
   static final int MAX_KEYS = 1024;
-  private static final byte[] ROW = Rows.config("valid keys");
+  private static final byte[] ROW = PrivateRow.VALID_KEYS.key();
 
   private final Engine engine;
   private final Map<PublicKey, Boolean> keys = new LruMap<>(MAX_KEYS);

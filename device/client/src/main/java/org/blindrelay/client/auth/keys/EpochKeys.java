@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -22,6 +21,7 @@ import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +116,7 @@ public final class EpochKeys {
       ContentKey key = keys.get(i);
       if (access.record(epoch).action() instanceof Action.StartsEpoch start
           && start.commitment().equals(key.commitment())) {
-        byte[] row = Rows.KEY.key(access.space(), epoch);
+        byte[] row = PrivateRow.KEY.key(access.space(), epoch);
         engine.write(Batch.recomputable().put(PRIVATE, row, key.exportSecret()));
       }
     }
@@ -125,7 +125,7 @@ public final class EpochKeys {
   private @Nullable ContentKey known(Hash space, Hash epoch) {
     ContentKey key = cache.get(epoch);
     if (key == null) {
-      byte[] row = engine.get(PRIVATE, Rows.KEY.key(space, epoch));
+      byte[] row = engine.get(PRIVATE, PrivateRow.KEY.key(space, epoch));
       if (row != null) {
         key = ContentKey.fromSecret(row);
         cache.put(epoch, key);

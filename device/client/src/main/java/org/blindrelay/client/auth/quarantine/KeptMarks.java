@@ -2,13 +2,13 @@ package org.blindrelay.client.auth.quarantine;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.PrivateRow;
 
 /**
  * Remembers the bundles that each record keeps: those that it names, and their authors' earlier.
@@ -30,7 +30,7 @@ public final class KeptMarks {
       if (body == null) {
         return false;
       }
-      marks.put(PRIVATE, Rows.KEPT.key(store.id(), record, id), EMPTY);
+      marks.put(PRIVATE, PrivateRow.KEPT.key(store.id(), record, id), EMPTY);
       id = Bundle.isBundle(body) ? BundleHeader.ofStored(store.id(), body).previous() : null;
     }
     if (!marks.writes().isEmpty()) {
@@ -40,6 +40,6 @@ public final class KeptMarks {
   }
 
   public boolean keeps(Hash space, Hash record, Hash bundle) {
-    return engine.get(PRIVATE, Rows.KEPT.key(space, record, bundle)) != null;
+    return engine.get(PRIVATE, PrivateRow.KEPT.key(space, record, bundle)) != null;
   }
 }

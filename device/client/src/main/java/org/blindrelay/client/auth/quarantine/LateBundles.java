@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.blindrelay.client.auth.keys.Trust;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -22,6 +21,7 @@ import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -212,7 +212,7 @@ public final class LateBundles {
   }
 
   private byte[] unprovedKey(Hash space, OpenCase open) {
-    return Rows.LATE.key(space, new Encoder().id(cause(open)).string("unproved").hash());
+    return PrivateRow.LATE.key(space, new Encoder().id(cause(open)).string("unproved").hash());
   }
 
   /** Of a bundle or an access record. */
@@ -228,7 +228,7 @@ public final class LateBundles {
   }
 
   private byte[] key(Hash space, OpenCase open) {
-    return Rows.LATE.key(space, cause(open));
+    return PrivateRow.LATE.key(space, cause(open));
   }
 
   private Hash cause(OpenCase open) {

@@ -21,7 +21,6 @@ import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Suspension;
 import org.blindrelay.client.auth.keys.Trust;
-import org.blindrelay.client.storage.Rows;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.ClusterMap;
@@ -37,6 +36,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -331,7 +331,7 @@ public final class Quarantine {
     }
     List<Hash> held = new ArrayList<>();
     long searched = 0;
-    byte[] row = engine.get(PRIVATE, Rows.HELD.key(space));
+    byte[] row = engine.get(PRIVATE, PrivateRow.HELD.key(space));
     if (row != null) {
       Decoder in = new Decoder(row);
       if (Arrays.equals(in.bytes(), version)) {
@@ -351,7 +351,7 @@ public final class Quarantine {
           });
       if (verifiedStore.store().damage(1).isEmpty()) {
         row = new Encoder().bytes(version).varint(store.end().position()).ids(held).toBytes();
-        engine.write(Batch.recomputable().put(PRIVATE, Rows.HELD.key(space), row));
+        engine.write(Batch.recomputable().put(PRIVATE, PrivateRow.HELD.key(space), row));
       }
     }
     return held;

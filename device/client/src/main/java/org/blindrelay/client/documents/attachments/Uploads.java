@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -21,6 +20,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.PartUses;
+import org.blindrelay.sync.PrivateRow;
 
 /**
  * The stored chunks that no change names yet. A row lists each batch of them, so those of an
@@ -69,11 +69,12 @@ public final class Uploads {
 
   /** A copy of a device that was made in mid-upload may get the change from its original. */
   private void arrived(Item item) {
-    List<byte[]> listed = item.parts().isEmpty() ? List.of() : keys(Rows.UPLOAD.key(item.space()));
+    List<byte[]> listed =
+        item.parts().isEmpty() ? List.of() : keys(PrivateRow.UPLOAD.begin(item.space()));
     if (!listed.isEmpty()) {
       Set<Hash> named = new HashSet<>(verifiedStore.reachableParts(item));
       for (byte[] key : listed) {
-        Decoder in = Rows.parse(key);
+        Decoder in = PrivateRow.UPLOAD.parse(key);
         in.hash();
         if (named.contains(in.hash())) {
           engine.write(new Batch().delete(PRIVATE, key));
@@ -97,8 +98,8 @@ public final class Uploads {
   /** Deletes the abandoned chunks, a batch to a commit, which a nearly full disk has room for. */
   public void dropAbandoned() {
     boolean dropped = false;
-    for (byte[] key : keys(Rows.UPLOAD.key())) {
-      Decoder in = Rows.parse(key);
+    for (byte[] key : keys(PrivateRow.UPLOAD.begin())) {
+      Decoder in = PrivateRow.UPLOAD.parse(key);
       PartUses parts = new PartUses(verifiedStore.store(), in.hash());
       if (!underWay.contains(in.hash())) {
         byte[] row = engine.getUnlessDamaged(PRIVATE, key);
@@ -116,6 +117,6 @@ public final class Uploads {
   }
 
   private static byte[] key(Hash space, List<Hash> batch) {
-    return Rows.UPLOAD.key(space).id(batch.get(0)).toBytes();
+    return PrivateRow.UPLOAD.begin(space).id(batch.get(0)).toBytes();
   }
 }

@@ -22,6 +22,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,14 +54,14 @@ public final class OpenBundle {
     this.engine = engine;
     this.space = space;
     this.signer = signer;
-    byte[] head = engine.get(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
+    byte[] head = engine.get(PRIVATE, PrivateRow.OPEN_BUNDLE.key(space));
     version = head == null ? FormatVersion.CURRENT : versionOf(head);
     if (head != null) {
       Decoder in = new Decoder(head);
       ChangeContext context = ChangeContext.of(space, signer.publicKey(), in.hash(), in.hash());
       engine.scan(
           PRIVATE,
-          Rows.OPEN_PAGE.key(space).toBytes(),
+          PrivateRow.OPEN_PAGE.key(space),
           (key, value) -> {
             loadPage(context, value);
             return true;
@@ -94,12 +95,12 @@ public final class OpenBundle {
 
   /** The latest bundle that this device is known to have made in a space. */
   public static @Nullable Hash lastSealed(Engine engine, Hash space) {
-    byte[] row = engine.get(PRIVATE, Rows.LAST_BUNDLE.key(space).toBytes());
+    byte[] row = engine.get(PRIVATE, PrivateRow.LAST_BUNDLE.key(space));
     return row == null ? null : Hash.fromBytes(row);
   }
 
   static Batch putLastSealed(Batch batch, Bundle bundle) {
-    byte[] key = Rows.LAST_BUNDLE.key(bundle.space()).toBytes();
+    byte[] key = PrivateRow.LAST_BUNDLE.key(bundle.space());
     return batch.put(PRIVATE, key, bundle.id().toBytes());
   }
 
@@ -135,7 +136,7 @@ public final class OpenBundle {
       page.truncate(0);
       Encoder head = new Encoder().id(change.context().grant()).id(change.context().epoch());
       head.varint(pageCount).u8(version.bundleKind());
-      batch.put(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes(), head.toBytes());
+      batch.put(PRIVATE, PrivateRow.OPEN_BUNDLE.key(space), head.toBytes());
     }
     page.id(change.document()).ids(change.dependencies());
     page.raw(change.nonce()).bytes(change.ciphertext()).ids(sources).ids(parts);
@@ -151,7 +152,7 @@ public final class OpenBundle {
     }
     if (builder != null) {
       Bundle bundle = builder.seal(signer, version);
-      Batch batch = new Batch().delete(PRIVATE, Rows.OPEN_BUNDLE.key(space).toBytes());
+      Batch batch = new Batch().delete(PRIVATE, PrivateRow.OPEN_BUNDLE.key(space));
       for (int i = 0; i < pageCount; i++) {
         batch.delete(PRIVATE, pageKey(i));
       }
@@ -218,6 +219,6 @@ public final class OpenBundle {
   }
 
   private byte[] pageKey(int number) {
-    return Rows.OPEN_PAGE.key(space).fixed(number, 4).toBytes();
+    return PrivateRow.OPEN_PAGE.begin(space).fixed(number, 4).toBytes();
   }
 }

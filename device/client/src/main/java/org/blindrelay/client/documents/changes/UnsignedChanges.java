@@ -19,6 +19,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.PrivateRow;
 
 /** The device's unsealed changes, as one {@link OpenBundle} for each space. */
 public final class UnsignedChanges {
@@ -114,8 +115,9 @@ public final class UnsignedChanges {
 
   private List<Hash> spaces() {
     List<Hash> spaces = new ArrayList<>();
-    byte[] prefix = Rows.OPEN_BUNDLE.key().toBytes();
-    engine.scan(PRIVATE, prefix, (key, value) -> spaces.add(Rows.parse(key).hash()));
+    byte[] prefix = PrivateRow.OPEN_BUNDLE.key();
+    engine.scan(
+        PRIVATE, prefix, (key, value) -> spaces.add(PrivateRow.OPEN_BUNDLE.parse(key).hash()));
     return spaces;
   }
 }

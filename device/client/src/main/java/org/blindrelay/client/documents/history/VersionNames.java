@@ -10,13 +10,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.client.documents.snapshots.LoadedDocument;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +142,6 @@ public final class VersionNames {
   }
 
   private byte[] key(Hash id) {
-    return Rows.VERSION_NAME.key(document).id(id).toBytes();
+    return document.begin(PrivateRow.VERSION_NAME).id(id).toBytes();
   }
 }

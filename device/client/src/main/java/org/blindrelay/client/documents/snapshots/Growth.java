@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.blindrelay.client.documents.changes.Address;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -16,6 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 
 /**
  * Notices which documents have grown by about two thousand changes, across syncs and restarts.
@@ -55,7 +55,7 @@ final class Growth {
 
   /** The space's documents that were ever sampled, which nearly all long ones were. */
   List<Address> sampled(Hash space) {
-    return Rows.documents(engine, Rows.GROWTH.key(space));
+    return Address.scan(engine, PrivateRow.GROWTH, space);
   }
 
   void forget(Hash space) {
@@ -72,7 +72,7 @@ final class Growth {
     Batch batch = Batch.recomputable();
     unsaved.forEach(
         (document, fresh) -> {
-          byte[] key = Rows.GROWTH.key(document).toBytes();
+          byte[] key = document.key(PrivateRow.GROWTH);
           byte[] row = engine.get(PRIVATE, key);
           long samples = fresh + (row == null ? 0 : new Decoder(row).varint());
           if (samples >= SAMPLES_PER_UPKEEP || isWatched.test(document)) {

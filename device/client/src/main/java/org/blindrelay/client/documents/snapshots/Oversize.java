@@ -4,13 +4,13 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.Arrays;
 import org.blindrelay.client.documents.changes.DocumentSource;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.edit.DeadValueFilter;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 
 /**
  * Remembers that a document outgrew the heap, so that no call fills the memory to find that again.
@@ -73,7 +73,7 @@ final class Oversize {
   }
 
   private static byte[] key(DocumentSource source) {
-    return Rows.OVERSIZE.key(source.address).toBytes();
+    return source.address.key(PrivateRow.OVERSIZE);
   }
 
   private static Engine engine(DocumentSource source) {

@@ -8,10 +8,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +29,14 @@ public final class Previews {
   /** The documents that may have one. It costs no I/O after the first call. */
   public Set<Address> documents() {
     if (index == null) {
-      index = new LinkedHashSet<>(Rows.documents(engine, Rows.HAS_PREVIEW.key()));
+      index = new LinkedHashSet<>(Address.scan(engine, PrivateRow.HAS_PREVIEW));
     }
     return index;
   }
 
   public @Nullable Preview find(DocumentSource source) {
     Address address = source.address;
-    byte[] row = engine.get(PRIVATE, Rows.PREVIEW.key(address).toBytes());
+    byte[] row = engine.get(PRIVATE, address.key(PrivateRow.PREVIEW));
     Preview preview = row == null ? null : Preview.decode(address.space(), row);
     if (preview == null || preview.awaited().stream().allMatch(source.store()::holds)) {
       drop(address);
@@ -47,15 +47,15 @@ public final class Previews {
   }
 
   public void put(Address address, Preview preview) {
-    Batch batch = new Batch().put(PRIVATE, Rows.HAS_PREVIEW.key(address).toBytes(), new byte[0]);
-    engine.write(batch.put(PRIVATE, Rows.PREVIEW.key(address).toBytes(), preview.encode()));
+    Batch batch = new Batch().put(PRIVATE, address.key(PrivateRow.HAS_PREVIEW), new byte[0]);
+    engine.write(batch.put(PRIVATE, address.key(PrivateRow.PREVIEW), preview.encode()));
     documents().add(address);
   }
 
   public void drop(Address address) {
     if (documents().remove(address)) {
-      Batch batch = new Batch().delete(PRIVATE, Rows.HAS_PREVIEW.key(address).toBytes());
-      engine.write(batch.delete(PRIVATE, Rows.PREVIEW.key(address).toBytes()));
+      Batch batch = new Batch().delete(PRIVATE, address.key(PrivateRow.HAS_PREVIEW));
+      engine.write(batch.delete(PRIVATE, address.key(PrivateRow.PREVIEW)));
     }
   }
 

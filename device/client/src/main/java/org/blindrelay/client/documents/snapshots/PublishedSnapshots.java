@@ -16,7 +16,6 @@ import org.blindrelay.client.SnapshotInfo.Verdict;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.client.documents.changes.Replay;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.client.documents.changes.SnapshotHeader;
 import org.blindrelay.client.documents.snapshots.SnapshotBody.Setting;
@@ -38,6 +37,7 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -367,7 +367,7 @@ public final class PublishedSnapshots {
   }
 
   private byte[] verdictKey(Statement statement) {
-    return Rows.VERDICT.key(source.address).id(statement.id()).toBytes();
+    return source.address.begin(PrivateRow.VERDICT).id(statement.id()).toBytes();
   }
 
   private static @Nullable SnapshotHeader header(Statement statement) {

@@ -12,7 +12,6 @@ import java.util.TreeSet;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.Replay;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -22,6 +21,7 @@ import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.snapshot.Snapshot;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,11 +183,11 @@ public final class SnapshotShelf {
   }
 
   private static byte[] rootKey(Address document, Use use) {
-    return Rows.SNAPSHOT.key(document).u8(use.tag).toBytes();
+    return document.begin(PrivateRow.SNAPSHOT).u8(use.tag).toBytes();
   }
 
   private byte[] sectionKey(Hash digest) {
     Use owner = use == Use.UNDOING ? Use.LOADING : use;
-    return Rows.SECTION.key(source.address).u8(owner.tag).id(digest).toBytes();
+    return source.address.begin(PrivateRow.SECTION).u8(owner.tag).id(digest).toBytes();
   }
 }

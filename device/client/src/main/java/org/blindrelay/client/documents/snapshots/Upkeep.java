@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
-import org.blindrelay.client.documents.changes.Rows;
 import org.blindrelay.client.documents.changes.SnapshotHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -22,6 +21,7 @@ import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,7 @@ public final class Upkeep {
 
   /** Takes up the documents that waited for the device to be up to date, across restarts too. */
   public void takeUpDue() {
-    pending.addAll(Rows.documents(engine, Rows.DUE.key()));
+    pending.addAll(Address.scan(engine, PrivateRow.DUE));
   }
 
   public boolean hasWork() {
@@ -120,18 +120,18 @@ public final class Upkeep {
 
   /** Notes that a document may need a new published snapshot. */
   public static void markDue(Engine engine, Address document) {
-    engine.write(Batch.recomputable().put(PRIVATE, Rows.DUE.key(document).toBytes(), new byte[0]));
+    engine.write(Batch.recomputable().put(PRIVATE, document.key(PrivateRow.DUE), new byte[0]));
   }
 
   private void markDone(Address document) {
-    engine.write(Batch.recomputable().delete(PRIVATE, Rows.DUE.key(document).toBytes()));
+    engine.write(Batch.recomputable().delete(PRIVATE, document.key(PrivateRow.DUE)));
   }
 
   /**
    * A removal or an admission outdates every published snapshot in its space, and some local ones.
    */
   private void noticeRemovals(Hash space) {
-    byte[] key = Rows.ACCESS_VERSION.key(space).toBytes();
+    byte[] key = PrivateRow.ACCESS_VERSION.key(space);
     byte[] version = shared.keyring().accessVersion(space);
     if (!Arrays.equals(version, engine.get(PRIVATE, key))) {
       growth.sampled(space).stream()
