@@ -3,6 +3,7 @@ import java.util.*;
 import java.util.stream.IntStream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.*;
+import org.blindrelay.client.tooling.Internals;
 
 /**
  * Fills one ship's space with so many reports, and erases some through the library. Each has 50
@@ -48,7 +49,7 @@ class Retention extends Timer {
     for (int first = 0; first < reports; first += SHARING) {
       List<Document> some =
           IntStream.range(first, first + SHARING).mapToObj(i -> ship.document(name(i))).toList();
-      admin.core().run(() -> write(admin, some, random));
+      Internals.core(admin).run(() -> write(admin, some, random));
     }
   }
 
@@ -57,7 +58,7 @@ class Retention extends Timer {
       String field = "/field" + edit;
       reports.forEach(each -> each.edit(tx -> tx.set(field, "reading " + random.nextLong())));
       if (edit % 10 == 9) {
-        admin.core().seal();
+        Internals.core(admin).seal();
       }
     }
     for (int i = 0; i < reports.size(); i += 10) {

@@ -7,6 +7,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.*;
 import org.blindrelay.reconcile.RevocationRows;
 import org.blindrelay.secrets.*;
@@ -31,7 +32,7 @@ public class Hostile {
   public static void main(String[] args) throws Exception {
     Unlock unlock = Unlock.passphrase(System.getenv("BLINDRELAY_PASSPHRASE").toCharArray());
     try (Device device = Device.open(Path.of(args[0]), unlock, DeviceOptions.defaults())) {
-      core = device.core();
+      core = Internals.core(device);
       switch (args[1]) {
         case "notices" -> {
           PublicKey member =

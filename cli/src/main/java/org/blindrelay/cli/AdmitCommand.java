@@ -5,7 +5,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.blindrelay.client.Device;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.Space;
 import org.blindrelay.format.BlindrelayException;
@@ -40,15 +39,15 @@ final class AdmitCommand implements Runnable {
     if (Stream.of(!ids.isEmpty(), author != null, all).filter(given -> given).count() != 1) {
       throw new Exit.UsageException("admit what? Give one of: bundle ids, --author, --all.");
     }
-    home.run(device -> admit(device, device.space(name.space)));
+    home.run(device -> admit(device.space(name.space)));
   }
 
-  private void admit(Device device, Space space) {
+  private void admit(Space space) {
     List<HeldEdits> held = space.held();
     Set<HeldEdits> chosen = new LinkedHashSet<>(all ? held : List.of());
     String by = author;
     if (by != null) {
-      chosen.addAll(device.core().with(parts -> parts.membership(space.id()).heldBy(by)));
+      chosen.addAll(space.heldBy(by));
     }
     ids.forEach(id -> chosen.add(only(held, id)));
     if (chosen.isEmpty() && !all) {

@@ -16,6 +16,7 @@ import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.maintenance.ErasureOrders;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.runtime.Workspace;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.secrets.KeyLock;
@@ -66,8 +67,7 @@ final class ErasureCommand {
     selection.read();
     try (Device device = home.open()) {
       Map<Space, List<String>> chosen = selection.in(device);
-      device
-          .core()
+      Internals.core(device)
           .run(() -> chosen.forEach((space, names) -> action.accept(space.erasures(), names)));
     }
   }
@@ -127,7 +127,7 @@ final class ErasureCommand {
                 + " Raise --timeout, or go on with --offline.");
       }
       Map<Space, List<String>> chosen = selection.in(device);
-      Plan plan = device.core().with(parts -> erase(parts, chosen, code, kit));
+      Plan plan = Internals.core(device).with(parts -> erase(parts, chosen, code, kit));
       print(plan, report);
       Output.note(
           plan.spaces.isEmpty()

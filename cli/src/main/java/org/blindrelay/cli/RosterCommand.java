@@ -20,6 +20,7 @@ import org.blindrelay.cli.RosterFile.Row;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.names.Names;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,8 @@ final class RosterCommand implements Callable<Integer> {
       requests.checkEnrolled(device);
       InviteFolder folder = requests.openFolder(invites);
       requests.write(
-          device.core().transact(() -> apply(device, spaces, rows, requests.byDevice)), folder);
+          Internals.core(device).transact(() -> apply(device, spaces, rows, requests.byDevice)),
+          folder);
     }
     Output.note(
         ("Enrolled " + Output.count(requests.byDevice.size(), "device") + ", and set ")

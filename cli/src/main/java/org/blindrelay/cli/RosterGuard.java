@@ -19,6 +19,7 @@ import org.blindrelay.client.Space;
 import org.blindrelay.client.auth.identity.EnrolmentRequest;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,7 @@ final class RosterGuard {
   /** The decision that giving the row's role would undo, if any. */
   static Optional<String> undoes(Device administrator, Space space, Row row) {
     EnrolledDevice device = administrator.organization().device(row.device());
-    Core core = administrator.core();
+    Core core = Internals.core(administrator);
     return core.transact(
         () -> {
           Rights rights = core.verifiedStore().access(space.id()).rights();

@@ -76,12 +76,7 @@ final class RosterRequests {
         ofEnrolled.isEmpty() ? Set.of() : RosterGuard.revoked(administrator, ofEnrolled, Map.of());
     for (Row row : ofEnrolled) {
       if (!revoked.contains(row.device())) {
-        compare(
-            row,
-            () ->
-                administrator
-                    .core()
-                    .with(parts -> parts.administration().fingerprint(row.device())));
+        compare(row, () -> administrator.organization().fingerprintOf(row.device()));
       }
     }
   }

@@ -9,6 +9,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.names.Names;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -79,8 +80,7 @@ final class SpaceCommand {
       List<String> meant = new ArrayList<>(members);
       meant.replaceAll(
           member ->
-              device
-                  .core()
+              Internals.core(device)
                   .with(parts -> parts.membership(space.id()).pinned(member, removal.erase)));
       removal.syncFirst(device);
       space.remove(meant, removal.erase);

@@ -21,6 +21,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.host.Folders;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.ChangeContext;
@@ -157,7 +158,7 @@ class SmallHeapTest extends WithPort {
   @Test
   void soIsOneWhoseHistoryAHostileMemberMadeTooWide() {
     Space space = share("wide", lines(2, 2));
-    Core core = port.admin.core();
+    Core core = Internals.core(port.admin);
     core.run(() -> forkEverywhere(core, space.id(), "report-0001"));
     Port.sync(port.admin);
     Shell.Result result = shell.run(TABLET + "blindrelay sync >&2; blindrelay export wide");

@@ -14,6 +14,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.junit.jupiter.api.Tag;
+import org.blindrelay.client.tooling.Internals;
 import org.junit.jupiter.api.Test;
 
 /** Real servers, through connections that break sooner than one bundle is across. */
@@ -75,7 +76,7 @@ class BreakingLinkTest extends WithPort {
     report(author, "many").put("{\"hours\": 0}");
     for (int i = 0; i < 1600; i++) {
       report(author, "many").edit(edit -> edit.increment("/hours", 1));
-      author.core().run(author.core()::seal);
+      Internals.core(author).run(Internals.core(author)::seal);
     }
     Port.sync(author);
     Device reader = onABadLink(port.newcomer("many", Role.READER));

@@ -21,6 +21,7 @@ import org.blindrelay.client.documents.changes.SnapshotHeader;
 import org.blindrelay.client.documents.snapshots.SnapshotBody;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.Change;
@@ -111,7 +112,7 @@ class HostileFetchTest extends WithPort {
 
   /** Its own sync would go on to audit its snapshots, and replace them. */
   private void tell(Lie lie, Device writer, String spaceName) {
-    liar = writer.core();
+    liar = Internals.core(writer);
     Hash space = writer.space(spaceName).id();
     writer
         .space(spaceName)

@@ -22,6 +22,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.VerifiedHistory;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -127,7 +128,7 @@ class MergingTest extends WithPort {
     crew[2] = port.restart(crew[2]);
     Document reloaded = crew[2].space(SPACE).document(third.name());
     assertThat(reloaded.json()).isEqualTo(expected);
-    assertThat(crew[2].core().documents().changesDecrypted()).isZero();
+    assertThat(Internals.core(crew[2]).documents().changesDecrypted()).isZero();
     ByteArrayOutputStream export = new ByteArrayOutputStream();
     reloaded.exportHistory(export);
     VerifiedHistory verified = VerifiedHistory.read(new ByteArrayInputStream(export.toByteArray()));

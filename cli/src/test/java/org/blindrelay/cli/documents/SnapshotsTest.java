@@ -35,6 +35,7 @@ import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.client.documents.snapshots.SnapshotBody;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
@@ -68,20 +69,20 @@ class SnapshotsTest extends WithPort {
     long historyBytes = Port.sync(author).bytesSent();
     author = port.restart(author);
     String value = document(author, space).json();
-    assertThat(author.core().documents().changesDecrypted()).isLessThan(1000);
+    assertThat(Internals.core(author).documents().changesDecrypted()).isLessThan(1000);
 
     Device fetcher = port.newcomer(space, Role.READER);
     FetchResult fetched = fetcher.fetch(space, NAME, SYNC);
     assertThat(fetched.snapshotAuthor()).isEqualTo(author.name());
     assertThat(fetched.bytesReceived()).isLessThan(historyBytes / 50);
     assertThat(document(fetcher, space).json()).isEqualTo(value);
-    assertThat(fetcher.core().documents().changesDecrypted()).isZero();
+    assertThat(Internals.core(fetcher).documents().changesDecrypted()).isZero();
 
     Device follower = port.newcomer(space, Role.READER);
     Port.sync(follower);
     follower = port.restart(follower);
     assertThat(document(follower, space).json()).isEqualTo(value);
-    assertThat(follower.core().documents().changesDecrypted()).isZero();
+    assertThat(Internals.core(follower).documents().changesDecrypted()).isZero();
     assertThat(verdicts(follower, space)).containsExactly(Verdict.TRUE);
 
     for (Device device : atSea) {
@@ -93,7 +94,7 @@ class SnapshotsTest extends WithPort {
     Document merged = document(follower, space);
     assertThat(merged.heads()).hasSize(3);
     assertThat(merged.json()).contains("\"long-2\":\"was at sea\"", "\"long-3\":\"was at sea\"");
-    assertThat(follower.core().documents().changesDecrypted()).isEqualTo(42);
+    assertThat(Internals.core(follower).documents().changesDecrypted()).isEqualTo(42);
     assertThat(merged.json()).isEqualTo(Json.print(merged.readAt(merged.heads())));
     assertThat(fetcher.fetch(space, NAME, SYNC).changesReceived()).isEqualTo(42);
     assertThat(document(fetcher, space).json()).isEqualTo(merged.json());
@@ -242,7 +243,7 @@ class SnapshotsTest extends WithPort {
   @Test
   void aSyncBesideAnotherHasReportedAllThatItStoredWhenTheOtherEnds() {
     Device newcomer = port.newcomer("ended", Role.READER);
-    Core core = newcomer.core();
+    Core core = Internals.core(newcomer);
     LongSupplier stored = () -> core.transact(() -> core.verifiedStore().store().feedEnd());
     long before = stored.getAsLong();
     Heard heard = new Heard();
@@ -403,7 +404,7 @@ class SnapshotsTest extends WithPort {
   /** The same, after something has happened of which the liar hears, but takes no notice. */
   private void publishForged(String spaceName, UnaryOperator<ContentKey> bodyKey, Runnable before) {
     Device liar = port.restart(port.writer(spaceName));
-    Core core = liar.core();
+    Core core = Internals.core(liar);
     Hash space = liar.space(spaceName).id();
     ChangeContext context = core.transact(() -> core.keyring().writeContext(space));
     before.run();

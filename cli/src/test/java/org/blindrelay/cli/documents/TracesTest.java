@@ -15,6 +15,7 @@ import org.blindrelay.cli.port.WithPort;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.bench.Trace;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;
@@ -91,7 +92,7 @@ class TracesTest extends WithPort {
     Typist(String space) {
       device = port.writer(space);
       document = device.space(space).document("paper");
-      core = device.core();
+      core = Internals.core(device);
       core.verifiedStore()
           .observe(
               item -> {

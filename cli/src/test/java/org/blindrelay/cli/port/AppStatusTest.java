@@ -3,6 +3,7 @@ package org.blindrelay.cli.port;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.gson.JsonObject;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -17,6 +18,7 @@ import org.blindrelay.app.Caller;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncState;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.net.DeviceNetwork;
 import org.blindrelay.fleet.net.Line;
 import org.blindrelay.fleet.net.Traffic;
@@ -93,13 +95,28 @@ class AppStatusTest {
   }
 
   @Test
+  void aFailedSyncGivesTheKindsOfItsProblems(@TempDir Path dir) {
+    Device tablet = port.writer("adrift");
+    port.cluster.down();
+    try (App unused = new App(tablet, dir.resolve("app"), App.Options.defaults())) {
+      JsonObject outcome =
+          new Caller(dir.resolve("app")).ok("POST", "/v1/sync", "{'timeout_s': 1}");
+      JsonObject first = outcome.getAsJsonArray("causes").get(0).getAsJsonObject();
+      assertThat(first.get("kind").getAsString()).isEqualTo("timed_out");
+      assertThat(first.get("message")).isEqualTo(outcome.getAsJsonArray("problems").get(0));
+    } finally {
+      port.cluster.up();
+    }
+  }
+
+  @Test
   void aLinkTooSlowForLeasesSavesEverythingAndSaysAsOfWhen(@TempDir Path dir) {
     Device office = port.writer("bloated");
     Device ashore = port.writer("bloated");
     office.space("bloated").document("orders").put("{}");
     Port.sync(office);
     List<String> nodes =
-        ashore.core().map().nodes().stream().map(ClusterMap.Node::address).toList();
+        Internals.core(ashore).map().nodes().stream().map(ClusterMap.Node::address).toList();
     DeviceNetwork slow =
         new DeviceNetwork(new Traffic(nodes), new Line(new Workload.Link(1, 1, 3700, false)));
     ashore.close();

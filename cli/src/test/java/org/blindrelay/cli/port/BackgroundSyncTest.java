@@ -15,6 +15,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.client.SyncState.Phase;
 import org.junit.jupiter.api.Tag;
+import org.blindrelay.client.tooling.Internals;
 import org.junit.jupiter.api.Test;
 
 @Tag("slow")
@@ -94,8 +95,7 @@ class BackgroundSyncTest extends WithPort {
     watched.untilSaved(1);
 
     // No sync can run while this thread has the device.
-    tablet
-        .core()
+    Internals.core(tablet)
         .run(
             () -> {
               tablet.space("freed").freeStorage();
@@ -113,8 +113,7 @@ class BackgroundSyncTest extends WithPort {
     Watched watched = new Watched(port.admin, BackgroundOptions.defaults());
     watched.untilSaved(0);
 
-    port.admin
-        .core()
+    Internals.core(port.admin)
         .run(
             () -> {
               port.admin.space("leaving").remove(leaver.name());

@@ -22,6 +22,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.ErasurePlan;
 import org.blindrelay.client.Erasures;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
@@ -88,7 +89,7 @@ class ErasureTest extends WithPort {
 
   /** Some ciphertext from each of the log's bundles, and from each of its stored chunks. */
   private static List<String> samplesOf(Device device) {
-    Core core = device.core();
+    Core core = Internals.core(device);
     Hash space = device.space(SPACE).id();
     Topic log = core.documents().topicOf(core, space, LOG);
     List<byte[]> samples = new ArrayList<>();

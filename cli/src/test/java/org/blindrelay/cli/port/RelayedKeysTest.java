@@ -18,6 +18,7 @@ import org.blindrelay.access.Wraps;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Statement;
@@ -67,7 +68,7 @@ class RelayedKeysTest {
     Port.sync(ashore);
 
     assertThat(ashore.space("liner").document("log").json()).isEqualTo("{\"key\":\"new\"}");
-    Core core = mate.core();
+    Core core = Internals.core(mate);
     Hash space = core.spaceId("liner");
     core.run(
         () -> {
@@ -87,7 +88,7 @@ class RelayedKeysTest {
   void aRecordWhoseSheetsDoNotExistBlocksNeitherAcksNorReplicas() {
     Device vandal = port.writer("tug");
     Device mate = port.writer("tug");
-    Core core = vandal.core();
+    Core core = Internals.core(vandal);
     Hash space = core.spaceId("tug");
     Hash grant = core.transact(() -> core.keyring().writeContext(space).grant());
     Action repair = new Action.Repair(List.of(space), grant);

@@ -14,6 +14,7 @@ import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.server.Backups;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.Confirmation;
@@ -70,7 +71,7 @@ class RestoredRevocationsTest {
     sync(safe);
 
     sync(shipmate);
-    assertThat(shipmate.core().revocations().list().isRevoked(thief.id())).isTrue();
+    assertThat(Internals.core(shipmate).revocations().list().isRevoked(thief.id())).isTrue();
     sync(mate);
 
     assertTurnedAway(thief);
@@ -102,7 +103,8 @@ class RestoredRevocationsTest {
     sync(port.admin);
 
     assertTurnedAway(thief);
-    assertThat(port.admin.core().revocations().list().entries()).noneMatch(each -> each.isLate());
+    assertThat(Internals.core(port.admin).revocations().list().entries())
+        .noneMatch(each -> each.isLate());
   }
 
   @Test

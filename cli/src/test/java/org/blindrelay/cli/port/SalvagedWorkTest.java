@@ -24,6 +24,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
@@ -85,7 +86,7 @@ class SalvagedWorkTest extends WithPort {
     List<ByteString> added = new ArrayList<>();
     onTheDisk(file -> before.addAll(keys(file, table)));
     work.run();
-    tablet.core().seal();
+    Internals.core(tablet).seal();
     onTheDisk(file -> added.addAll(keys(file, table)));
     added.removeAll(before);
     return added;
@@ -128,7 +129,7 @@ class SalvagedWorkTest extends WithPort {
     document("deck").put("{\"notes\": \"wet\"}");
     document("deck").attach("bow", PHOTO);
     document("hull").edit(edit -> edit.set("/verdict", 2));
-    tablet.core().seal();
+    Internals.core(tablet).seal();
     document("deck").edit(edit -> edit.splice("/notes", 3, 0, " planks"));
     rot(lost);
     assertThat(tablet.sync(SYNC).problems())
@@ -167,7 +168,7 @@ class SalvagedWorkTest extends WithPort {
     List<ByteString> rotten = sealed(BODIES, () -> document("engine").put("{\"oil\": \"low\"}"));
     sync(tablet);
     document("engine").edit(edit -> edit.splice("/oil", 0, 0, "very "));
-    tablet.core().seal();
+    Internals.core(tablet).seal();
     rot(rotten);
 
     SalvageReport report = salvage();
@@ -180,7 +181,7 @@ class SalvagedWorkTest extends WithPort {
   void aRottenUnsentPhotoIsNamedAndCostsNoEdit() throws IOException {
     document("hull").attach("crack", PHOTO);
     document("deck").put("{}");
-    tablet.core().seal();
+    Internals.core(tablet).seal();
     try (RandomAccessFile file = new RandomAccessFile(home().resolve("bodies.1").toFile(), "rw")) {
       file.seek(100_000);
       file.writeLong(0);
@@ -199,7 +200,7 @@ class SalvagedWorkTest extends WithPort {
       List<ByteString> rows = sealed(INDEX, () -> document(name).put("{\"a\": 1}"));
       rows.removeIf(key -> key.byteAt(2) != tag);
       document("later").put("{\"after\": \"" + tag + "\"}");
-      tablet.core().seal();
+      Internals.core(tablet).seal();
       onTheDisk(file -> file.write(new Batch().delete(INDEX, rows.get(0).toByteArray())));
 
       assertThat(salvage().notes()).singleElement().asString().contains("index was wrong");

@@ -24,6 +24,7 @@ import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Item;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -132,12 +133,11 @@ class StatusTest extends WithPort {
     assertThat(totals.poll(1, TimeUnit.MINUTES)).isZero();
 
     List<Long> decrypted = new ArrayList<>();
-    reader
-        .core()
+    Internals.core(reader)
         .observeWrites(
             batch -> {
-              if (reader.core().syncActivity().isRunning()) {
-                decrypted.add(reader.core().documents().changesDecrypted());
+              if (Internals.core(reader).syncActivity().isRunning()) {
+                decrypted.add(Internals.core(reader).documents().changesDecrypted());
               }
             });
     Port.sync(reader);

@@ -14,6 +14,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncListener;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 import org.junit.jupiter.api.Tag;
@@ -52,12 +53,11 @@ class SubscriptionTest extends WithPort {
 
     // While this thread has the device, the background sync waits in the middle of connecting.
     Subscription subscription =
-        tablet
-            .core()
+        Internals.core(tablet)
             .transact(
                 () -> {
                   tablet.syncInBackground(options);
-                  while (!tablet.core().lock().isWanted()) {
+                  while (!Internals.core(tablet).lock().isWanted()) {
                     Thread.onSpinWait();
                   }
                   return tablet.subscribe(listener);

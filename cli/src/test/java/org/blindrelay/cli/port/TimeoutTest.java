@@ -65,6 +65,24 @@ class TimeoutTest extends WithPort {
   }
 
   @Test
+  void aSyncAmongReadsThatGoTogetherIsRefusedAndDoesNotHang() {
+    Device tablet = port.writer("reading");
+    Runnable refused =
+        () ->
+            assertThatThrownBy(() -> tablet.readTogether(() -> tablet.sync(Port.SYNC)))
+                .hasMessageContaining("inside readTogether");
+    refused.run();
+    try (Subscription unused = tablet.subscribe(new SyncListener() {})) {
+      refused.run();
+      sync(tablet);
+    }
+    try (BackgroundSync unused = tablet.syncInBackground(BackgroundOptions.defaults())) {
+      refused.run();
+      sync(tablet);
+    }
+  }
+
+  @Test
   void theLongestTimeoutsDoNotExpire() {
     Device tablet = port.writer("patient");
     for (Duration timeout :

@@ -17,6 +17,7 @@ import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.store.Engine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,12 +89,11 @@ class ErasureApiTest {
   /** The files are encrypted, so this reads every row. */
   private static Set<String> wordsIn(Device device) {
     StringBuilder rows = new StringBuilder();
-    Engine engine = device.core().verifiedStore().store().engine();
+    Engine engine = Internals.core(device).verifiedStore().store().engine();
     byte[] end = new byte[64];
     Arrays.fill(end, (byte) 0xff);
     for (Engine.Table table : Engine.Table.values()) {
-      device
-          .core()
+      Internals.core(device)
           .run(
               () ->
                   engine.scan(

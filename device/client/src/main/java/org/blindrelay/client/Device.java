@@ -424,8 +424,23 @@ public final class Device implements AutoCloseable {
     return queries.progress();
   }
 
-  /** The device's insides, for this project's own tools. They may change in any release. */
-  public Core core() {
+  /**
+   * Runs several reads, with no edit or sync landing between them. The device is locked meanwhile,
+   * so the function must return quickly. It must not edit, and a sync or fetch in it is refused.
+   */
+  public <T> T readTogether(Supplier<T> reads) {
+    return core.transact(() -> core.lock().withoutSyncing(reads));
+  }
+
+  /**
+   * A secret of 32 bytes for what an application keeps outside the store, such as drafts. It is
+   * always the same on this device, and tells nothing of its other keys.
+   */
+  public byte[] applicationKey() {
+    return core.identity().secrets().draftKey();
+  }
+
+  Core core() {
     return core;
   }
 

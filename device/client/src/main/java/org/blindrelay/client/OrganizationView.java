@@ -80,6 +80,11 @@ public final class OrganizationView {
     return administer(administration -> administration.device(name));
   }
 
+  /** The fingerprint of the request by which that device was enrolled. */
+  public String fingerprintOf(String deviceName) {
+    return administer(administration -> administration.fingerprint(deviceName));
+  }
+
   /** Enrols all of the devices or none, and returns their invites in the same order. */
   public List<String> enroll(List<String> requestJsons) {
     List<EnrolmentRequest> requests =

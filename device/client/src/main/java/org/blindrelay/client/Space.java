@@ -256,6 +256,12 @@ public final class Space implements Searchable {
     return core.transact(() -> membership().held());
   }
 
+  /** Those of one device. Throws if another has ever had its name in the space. */
+  public List<HeldEdits> heldBy(String deviceName) {
+    core.seal();
+    return core.transact(() -> membership().heldBy(deviceName));
+  }
+
   /** What a held bundle would do: one line for each change, with its document and its edits. */
   public List<String> inspect(Hash bundle) {
     return core.with(parts -> parts.describe(id, bundle));

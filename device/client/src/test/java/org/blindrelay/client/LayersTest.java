@@ -48,7 +48,8 @@ class LayersTest {
               "maintenance",
               "runtime",
               "salvage",
-              "background")
+              "background",
+              "tooling")
           .map(name -> API + "." + name)
           .toList();
 

@@ -16,6 +16,7 @@ import javax.jmdns.JmDNS;
 import javax.jmdns.ServiceEvent;
 import javax.jmdns.ServiceInfo;
 import javax.jmdns.ServiceListener;
+import org.blindrelay.access.Organization;
 import org.blindrelay.client.Device;
 import org.blindrelay.format.BlindrelayException;
 
@@ -53,7 +54,10 @@ public final class Shipmates implements AutoCloseable {
   /** Joins the network on which this machine has that IPv4 address. The device may then close. */
   public static Shipmates on(InetAddress own, Device device) {
     Callsigns callsigns =
-        new Callsigns(device.core().organization().directory(), device.id(), new SecureRandom());
+        new Callsigns(
+            Organization.fromJson(device.organizationJson()).directory(),
+            device.id(),
+            new SecureRandom());
     try {
       Subnet subnet = subnetOf(own);
       return new Shipmates(Membership.join(own, callsigns), subnet, callsigns);

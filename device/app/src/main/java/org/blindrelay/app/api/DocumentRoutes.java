@@ -78,7 +78,7 @@ final class DocumentRoutes {
   /** It holds the device's lock throughout, so that no change lands between two of its reads. */
   private View view(Call call) {
     Fields asked = call.parameters("seen", "text", "from", "to", "item", "have");
-    return targets.device().core().transact(() -> viewOf(targets.existing(call), asked));
+    return targets.device().readTogether(() -> viewOf(targets.existing(call), asked));
   }
 
   private static View viewOf(Document document, Fields asked) {

@@ -51,7 +51,7 @@ public final class LocalApi implements AutoCloseable {
     new PeopleRoutes(device).addTo(routes);
     new ErasureRoutes(targets).addTo(routes.with(Load.HISTORY));
     new ReportRoutes(targets).addTo(routes);
-    byte[] draftKey = device.core().identity().secrets().draftKey();
+    byte[] draftKey = device.applicationKey();
     routes.add("GET", "/v1/draft-key", call -> Map.of("key", draftKey));
     routes.addStream("GET", "/v1/events", call -> events.stream(call, syncRoutes::status));
   }

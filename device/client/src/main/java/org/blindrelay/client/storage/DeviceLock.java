@@ -2,6 +2,8 @@ package org.blindrelay.client.storage;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.blindrelay.format.BlindrelayException;
 
 /** A device's one lock. It is fair and reentrant, and tells its holder when another wants it. */
 public final class DeviceLock {
@@ -11,6 +13,8 @@ public final class DeviceLock {
 
   /** How often the lock was held when the running listener was called, or 0. */
   private int listenerDepth;
+
+  private boolean refusesSyncs;
 
   public void lock() {
     if (lock.isHeldByCurrentThread()) {
@@ -50,6 +54,24 @@ public final class DeviceLock {
       listener.run();
     } finally {
       listenerDepth = outer;
+    }
+  }
+
+  /** Runs a function of the application's for the holder. A sync would wait for it for ever. */
+  public <T> T withoutSyncing(Supplier<T> reads) {
+    boolean outer = refusesSyncs;
+    refusesSyncs = true;
+    try {
+      return reads.get();
+    } finally {
+      refusesSyncs = outer;
+    }
+  }
+
+  public void checkMaySync() {
+    if (lock.isHeldByCurrentThread() && refusesSyncs) {
+      throw new BlindrelayException(
+          "a sync or fetch cannot run inside readTogether; do it before or after");
     }
   }
 

@@ -68,6 +68,7 @@ public final class Online implements Subscription {
   }
 
   private <T> Optional<T> await(Consumer<Consumer<T>> task) {
+    lock.checkMaySync();
     CompletableFuture<T> result = new CompletableFuture<>();
     waiting.add(result);
     failWaiting();

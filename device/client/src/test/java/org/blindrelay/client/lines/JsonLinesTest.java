@@ -29,6 +29,7 @@ import org.blindrelay.client.ImportResult;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -341,11 +342,13 @@ class JsonLinesTest {
     from.document("a").put("{}");
     from.document("a").attach("photo", noise(100));
     Hash part =
-        device.core().documents().attachmentRoots(device.core(), from.id(), "a", "photo").get(0);
-    Engine engine = device.core().verifiedStore().store().engine();
+        Internals.core(device)
+            .documents()
+            .attachmentRoots(Internals.core(device), from.id(), "a", "photo")
+            .get(0);
+    Engine engine = Internals.core(device).verifiedStore().store().engine();
     Batch loss = new Batch();
-    device
-        .core()
+    Internals.core(device)
         .run(
             () -> {
               loss.deleteAll(engine, Engine.Table.BODIES, new byte[1]);

@@ -31,6 +31,7 @@ import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.Watch;
 import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Json;
 import org.blindrelay.store.Batch;
@@ -151,11 +152,11 @@ class QueryTest {
     reopen();
     assertThat(search("hull 298")).hasSize(1);
     assertThat(space.documents()).hasSize(300);
-    assertThat(device.core().documents().changesDecrypted()).isZero();
+    assertThat(Internals.core(device).documents().changesDecrypted()).isZero();
     note("report 7", "keel");
     reopen();
     assertThat(search("keel")).containsExactly("report 7");
-    assertThat(device.core().documents().changesDecrypted()).isEqualTo(2);
+    assertThat(Internals.core(device).documents().changesDecrypted()).isEqualTo(2);
   }
 
   @Test
@@ -168,7 +169,7 @@ class QueryTest {
     space.declare(Index.field("text", "/text"));
     assertThat(names(space.query(Query.all().where(Filter.equal("text", "hull 7")))))
         .containsExactly("report 7");
-    assertThat(device.core().documents().changesDecrypted()).isZero();
+    assertThat(Internals.core(device).documents().changesDecrypted()).isZero();
   }
 
   @Test
@@ -202,7 +203,7 @@ class QueryTest {
   private List<String> catalogKeys() {
     List<String> keys = new ArrayList<>();
     byte[] prefix = SpaceReader.catalogKey(space.id()).toBytes();
-    Engine engine = device.core().verifiedStore().store().engine();
+    Engine engine = Internals.core(device).verifiedStore().store().engine();
     engine.scan(
         Engine.Table.PRIVATE, prefix, (key, value) -> keys.add(new String(key, ISO_8859_1)));
     return keys;

@@ -24,6 +24,7 @@ import org.blindrelay.client.Erasures;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -117,8 +118,8 @@ final class Archive implements AutoCloseable {
   private void sampleNewItems(Device clerk) {
     Space space = clerk.space(NAME);
     long before = space.itemCount();
-    clerk.core().seal();
-    space.inventory(before, item -> sample(clerk.core().verifiedStore(), item));
+    Internals.core(clerk).seal();
+    space.inventory(before, item -> sample(Internals.core(clerk).verifiedStore(), item));
   }
 
   private void sample(VerifiedStore store, Item item) {
@@ -169,7 +170,10 @@ final class Archive implements AutoCloseable {
       erase(List.of());
       requireSync(registrar, limit);
       for (int number = 0; number <= newest.get(); number++) {
-        Topic memo = registrar.core().documents().topicOf(registrar.core(), id(), "memo-" + number);
+        Topic memo =
+            Internals.core(registrar)
+                .documents()
+                .topicOf(Internals.core(registrar), id(), "memo-" + number);
         erased.addAll(samples.getOrDefault(memo, Set.of()));
       }
       all.add(newcomer);
@@ -190,10 +194,9 @@ final class Archive implements AutoCloseable {
       wrong.add("the documents " + device.space(NAME).documents());
     }
     // Its files are encrypted once more, so they are searched through its engine.
-    Engine engine = device.core().verifiedStore().store().engine();
+    Engine engine = Internals.core(device).verifiedStore().store().engine();
     for (Engine.Table table : List.of(Engine.Table.BODIES, Engine.Table.PRIVATE)) {
-      device
-          .core()
+      Internals.core(device)
           .run(
               () ->
                   engine.scan(

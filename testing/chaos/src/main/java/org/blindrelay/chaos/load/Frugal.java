@@ -13,6 +13,7 @@ import org.blindrelay.chaos.record.Event.Freed;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 
@@ -91,7 +92,7 @@ final class Frugal extends Extra {
   /** Chance seldom has it free a space whose work is sealed, and waits in the outbox. */
   private void freeAfterEditing(Copy copy, Random random) {
     setting.reports().edit(copy, random);
-    tablet.device().core().seal();
+    Internals.core(tablet.device()).seal();
     free(copy.space());
   }
 
@@ -113,7 +114,7 @@ final class Frugal extends Extra {
 
   /** The device stays open, so that whatever it remembers of the freed space is put to the test. */
   private void rename() {
-    tablet.device().core().seal(); // Only sealed edits are found again under the new name.
+    Internals.core(tablet.device()).seal(); // Only sealed edits are found again under the new name.
     String name = nameNow(setting);
     for (Access grant : record.events(Access.class)) {
       if (grant.device().equals(NAME)) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.server.Disk;
 import org.blindrelay.transport.ClusterMapJson;
@@ -146,7 +147,7 @@ public final class Homes {
   void connectIfStranded(Device device) {
     String json = Disk.read(clusterFile);
     ClusterMap current = ClusterMapJson.parse(json);
-    if (IntStream.range(0, device.core().map().nodes().size()).allMatch(current::isGone)) {
+    if (IntStream.range(0, Internals.core(device).map().nodes().size()).allMatch(current::isGone)) {
       device.connect(json);
     }
   }

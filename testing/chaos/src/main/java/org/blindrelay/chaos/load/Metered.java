@@ -8,6 +8,7 @@ import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 
 /** Mostly syncs on a metered link, and fetches some of the attachments that this leaves out. */
@@ -39,7 +40,8 @@ final class Metered extends Extra {
   /** Attachments that it lacks keep no item from a shipmate. */
   @Override
   void syncWith(Tablet peer) {
-    Handover handover = new Handover(tablet.device().core(), peer.device().core());
+    Handover handover =
+        new Handover(Internals.core(tablet.device()), Internals.core(peer.device()));
     super.syncWith(peer);
     handover.requireCopied();
   }

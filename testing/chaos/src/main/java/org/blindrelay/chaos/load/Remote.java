@@ -18,6 +18,7 @@ import org.blindrelay.client.Courier;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.files.FrameReader;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Wire;
@@ -46,7 +47,7 @@ final class Remote extends Extra {
   }
 
   private String presentMap() {
-    return ClusterMapJson.print(tablet.device().core().map());
+    return ClusterMapJson.print(Internals.core(tablet.device()).map());
   }
 
   @Override
@@ -136,7 +137,7 @@ final class Remote extends Extra {
   }
 
   private BitSet unsaved(Space space) {
-    Core core = tablet.device().core();
+    Core core = Internals.core(tablet.device());
     return core.transact(() -> core.outbox().saved().unsavedPositions(space.id()));
   }
 

@@ -26,6 +26,7 @@ import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -148,7 +149,7 @@ final class Tablet implements AutoCloseable {
   }
 
   private void checkAttachments(long upToDateAt, String spaceName, Space space) {
-    List<String> lacked = attachments.lackedAt(upToDateAt, device.core(), space.id());
+    List<String> lacked = attachments.lackedAt(upToDateAt, Internals.core(device), space.id());
     if (!lacked.isEmpty() && space.role() != null) {
       record.add(new Event.Viewed(upToDateAt, name, spaceName, "complete sync", lacked));
     }

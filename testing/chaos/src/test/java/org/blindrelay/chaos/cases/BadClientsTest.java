@@ -18,6 +18,7 @@ import javax.net.ssl.SSLException;
 import org.assertj.core.api.ThrowingConsumer;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
@@ -105,8 +106,8 @@ class BadClientsTest {
         Device.createOrganization(
             vessel.home("outsider"), Harbour.UNLOCK, "Others", DeviceOptions.defaults())) {
       assertTurnedAway(hello(outsider, node.tlsPin()));
-      byte[] borrowed = member.core().credential();
-      assertTurnedAway(Hellos.ofDevice(borrowed, outsider.core().signer(), node.tlsPin()));
+      byte[] borrowed = Internals.core(member).credential();
+      assertTurnedAway(Hellos.ofDevice(borrowed, Internals.core(outsider).signer(), node.tlsPin()));
     }
     assertTurnedAway(hello(member, vessel.cluster.map().nodes().get(1).tlsPin()));
   }
@@ -114,7 +115,7 @@ class BadClientsTest {
   @Test
   void aClientThatPosesAsANodeGetsNothing() {
     for (int claimed : List.of(0, 1, 3, -1)) {
-      assertTurnedAway(Hellos.ofNode(claimed, member.core().signer(), node.tlsPin()));
+      assertTurnedAway(Hellos.ofNode(claimed, Internals.core(member).signer(), node.tlsPin()));
     }
   }
 
@@ -175,7 +176,8 @@ class BadClientsTest {
   }
 
   private static Frame hello(Device device, Hash tlsPin) {
-    return Hellos.ofDevice(device.core().credential(), device.core().signer(), tlsPin);
+    return Hellos.ofDevice(
+        Internals.core(device).credential(), Internals.core(device).signer(), tlsPin);
   }
 
   private static void assertEnded(

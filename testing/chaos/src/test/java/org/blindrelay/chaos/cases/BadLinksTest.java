@@ -13,6 +13,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
@@ -83,7 +84,7 @@ class BadLinksTest {
     Device other = vessel.board("other");
     vessel.countOne(tablet);
     AtomicInteger toDrop = new AtomicInteger(Integer.MAX_VALUE);
-    Syncer deaf = new Syncer(tablet.core(), droppingReceipts(toDrop));
+    Syncer deaf = new Syncer(Internals.core(tablet), droppingReceipts(toDrop));
 
     while (toDrop.get() > Integer.MAX_VALUE - 2) {
       assertThat(deaf.sync(BRIEFLY).upToDate()).isFalse();

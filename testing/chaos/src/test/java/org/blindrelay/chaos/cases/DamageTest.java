@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -91,19 +92,18 @@ class DamageTest {
   }
 
   private static Hash leafOfPhoto(Vessel vessel, Device device) {
-    Store store = device.core().verifiedStore().store();
+    Store store = Internals.core(device).verifiedStore().store();
     Hash part =
-        device
-            .core()
+        Internals.core(device)
             .documents()
-            .attachmentRoots(device.core(), vessel.space.id(), Vessel.REPORT, "photo")
+            .attachmentRoots(Internals.core(device), vessel.space.id(), Vessel.REPORT, "photo")
             .get(0);
     List<Hash> children = store.space(vessel.space.id()).partChildren(part);
     return children.isEmpty() ? part : children.get(0);
   }
 
   private static byte[] part(Vessel vessel, Device device, Hash id) {
-    return device.core().verifiedStore().store().space(vessel.space.id()).part(id);
+    return Internals.core(device).verifiedStore().store().space(vessel.space.id()).part(id);
   }
 
   private static void awaitOnEveryNode(Vessel vessel, List<Hash> ids) {

@@ -19,6 +19,7 @@ import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -160,7 +161,7 @@ class FullDiskTest {
         Space space = tablet.createSpace("aurora");
         for (int i = 0; i < 3000; i++) {
           space.document("r" + i).put("{}");
-          tablet.core().seal();
+          Internals.core(tablet).seal();
         }
       }
       dropMirrors(home.resolve("store.db"));

@@ -17,6 +17,7 @@ import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -96,7 +97,7 @@ class QuotaTest {
   private static void sendUnusableRecords(Vessel vessel, Device device, int bytes) {
     Hash space = vessel.space.id();
     ClusterMap map = vessel.cluster.map();
-    Signer signer = device.core().signer();
+    Signer signer = Internals.core(device).signer();
     byte[] payload = Vessel.noise(100_000);
     Item record = Statement.access(space, signer, List.of(space), List.of(), payload);
     Put.Builder put = Put.newBuilder().setSpace(Wire.bytes(space));
@@ -104,7 +105,8 @@ class QuotaTest {
     int puts = bytes / payload.length;
     try (Caller caller = new Caller(map.nodes().get(0))) {
       caller.link.send(
-          Hellos.ofDevice(device.core().credential(), signer, map.nodes().get(0).tlsPin()));
+          Hellos.ofDevice(
+              Internals.core(device).credential(), signer, map.nodes().get(0).tlsPin()));
       for (int request = 1; request <= puts; request++) {
         caller.link.send(Frame.newBuilder().setRequest(request).setPut(put).build());
       }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.server.Administration;
 import org.blindrelay.server.Operator;
 import org.junit.jupiter.api.Tag;
@@ -26,7 +27,7 @@ class ReplacedNodeTest {
       Device ashore = vessel.board("ashore");
       for (int bundle = 0; bundle < HISTORY_BUNDLES; bundle++) {
         vessel.report(ashore).edit(tx -> tx.set("/note", "x".repeat(500)));
-        ashore.core().seal();
+        Internals.core(ashore).seal();
       }
       sync(ashore);
       Device atSea = vessel.hire("at-sea");
@@ -50,7 +51,7 @@ class ReplacedNodeTest {
       assertThat(result.changesReceived()).isEqualTo(1);
       assertThat(result.bytesSent() + result.bytesReceived()).isLessThan(20_000);
       atSea.close();
-      assertThat(vessel.open("at-sea").core().map().partitions())
+      assertThat(Internals.core(vessel.open("at-sea")).map().partitions())
           .allMatch(partition -> partition.replicas().contains(3));
     }
   }

@@ -29,6 +29,7 @@ import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
@@ -224,14 +225,14 @@ class SecrecyTest {
     for (Hash epoch : epochs) {
       search.bytes(
           "the key of epoch " + epoch,
-          admin
-              .core()
-              .transact(() -> admin.core().keyring().key(space.id(), epoch).exportSecret()));
+          Internals.core(admin)
+              .transact(
+                  () -> Internals.core(admin).keyring().key(space.id(), epoch).exportSecret()));
     }
     for (Device device : devices) {
-      byte[] seed = device.core().identity().secrets().seed().exportSecret();
+      byte[] seed = Internals.core(device).identity().secrets().seed().exportSecret();
       search.bytes(device.name() + "'s seed", seed);
-      search.bytes(device.name() + "'s signing key", device.core().signer().exportSeed());
+      search.bytes(device.name() + "'s signing key", Internals.core(device).signer().exportSeed());
     }
   }
 
@@ -246,7 +247,8 @@ class SecrecyTest {
             .addParts(Wire.bytes(chunk.encoded()));
     try (Caller caller = new Caller(node)) {
       caller.link.send(
-          Hellos.ofDevice(member.core().credential(), member.core().signer(), node.tlsPin()));
+          Hellos.ofDevice(
+              Internals.core(member).credential(), Internals.core(member).signer(), node.tlsPin()));
       caller.link.send(Frame.newBuilder().setRequest(1).setPut(put).build());
       for (int replica : Harbour.NODES) {
         caller.await(reply -> reply.hasStored() && reply.getNode() == replica);

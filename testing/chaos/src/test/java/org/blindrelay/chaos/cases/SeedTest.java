@@ -10,6 +10,7 @@ import org.blindrelay.chaos.load.Waiting;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.server.Administration;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.Operator;
@@ -56,6 +57,6 @@ class SeedTest {
 
   private static boolean learnsASeed(Device device) {
     sync(device);
-    return !device.core().map().seeds().isEmpty();
+    return !Internals.core(device).map().seeds().isEmpty();
   }
 }

@@ -17,6 +17,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,7 @@ class TabletTest {
     observer.name(space.id(), "aurora");
     report = space.document("report");
     report.attach("photo", new byte[10]);
-    device.core().seal();
+    Internals.core(device).seal();
   }
 
   @AfterEach
@@ -111,7 +112,7 @@ class TabletTest {
 
   private void detachPhoto() {
     report.edit(tx -> tx.detach("photo"));
-    tablet.device().core().seal();
+    Internals.core(tablet.device()).seal();
   }
 
   private Optional<Event> read(String attachment) {

@@ -11,6 +11,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.FetchResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.host.Proc;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.server.LocalCluster;
@@ -102,7 +103,7 @@ public final class FetchBench {
   }
 
   private Load load(Device device, String expected) {
-    Core core = device.core();
+    Core core = Internals.core(device);
     boolean upkeepLeft = true;
     while (upkeepLeft) {
       upkeepLeft = core.transact(core.documents()::afterSync);

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.kit.Kit;
 import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.format.Hash;
@@ -55,7 +56,8 @@ final class Scripts {
     List<Hash> follows = kit.fleet().follows(number).stream().map(kit.roster()::spaceId).toList();
     DeviceOptions options = DeviceOptions.defaults().withoutFsync();
     try (Device device = Device.open(home, kit.roster().unlock(), options)) {
-      return device.core().transact(() -> Script.of(number, device.core(), follows, bodies));
+      return Internals.core(device)
+          .transact(() -> Script.of(number, Internals.core(device), follows, bodies));
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.kit.Kit;
@@ -189,7 +190,9 @@ final class Tablets implements AutoCloseable {
           throw new BlindrelayException(
               "set-up failed: device " + tablet.number() + " cannot sync: " + result.problems());
         }
-      } while (tablet.device().core().transact(tablet.device().core().outbox()::unsentItems) > 0);
+      } while (Internals.core(tablet.device())
+              .transact(Internals.core(tablet.device()).outbox()::unsentItems)
+          > 0);
     }
   }
 }

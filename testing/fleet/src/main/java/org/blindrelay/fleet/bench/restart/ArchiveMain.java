@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Item;
 
 /** The archive's process. It prints a number after each step, for {@link DeviceRestart} to time. */
@@ -25,7 +26,7 @@ final class ArchiveMain {
         say(ScaledHistory.counter(device, ScaledHistory.BUSY_DOCUMENT));
         say(Stage.sync(device).changesReceived());
       } else {
-        device.core().verifiedStore().observe(askingForKill(killAt));
+        Internals.core(device).verifiedStore().observe(askingForKill(killAt));
         Stage.sync(device);
       }
       System.in.read(); // Stays to be measured and killed.

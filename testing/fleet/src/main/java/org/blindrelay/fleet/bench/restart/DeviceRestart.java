@@ -12,6 +12,7 @@ import java.util.function.IntPredicate;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Proc;
 import org.blindrelay.format.BlindrelayException;
@@ -75,7 +76,7 @@ final class DeviceRestart {
     Device courier = stage.device("courier", DeviceOptions.defaults(), late);
     try (Device archive =
         stage.device(NAME, DeviceOptions.defaults().withoutFsync(), space -> true)) {
-      Core core = archive.core();
+      Core core = Internals.core(archive);
       Store store = core.verifiedStore().store();
       stage.fill(
           late.negate(),

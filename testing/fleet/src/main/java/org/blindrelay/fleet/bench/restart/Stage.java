@@ -17,6 +17,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.format.BlindrelayException;
@@ -102,7 +103,7 @@ final class Stage implements AutoCloseable {
   /** Gives a device the grants of its spaces, and then their bundles to upload. */
   static void load(Device courier, Collection<List<Bundle>> spaces) {
     sync(courier);
-    Core core = courier.core();
+    Core core = Internals.core(courier);
     for (List<Bundle> bundles : spaces) {
       core.run(() -> bundles.forEach(bundle -> core.outbox().publish(bundle, new Batch())));
     }
