@@ -117,6 +117,8 @@ The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) ha
 - [Conflicts for garbled text and for edits to removed things](conflicts-for-text-and-removals.md)
 - [Text conflicts are judged by the sentence](sentence-conflicts.md)
 - [The merge module's packages](merge-packages.md)
+- [The client's packages, its API and its errors](client-packages.md)
+- [One schema for a device's private rows](private-row-schema.md)
 - [Reviewing the merges of a long text (text-1)](long-texts.md)
 - [Which rows `put` takes for the same](pairing-rows.md)
 - [Admitted work that was covered unseen](covered-work.md)

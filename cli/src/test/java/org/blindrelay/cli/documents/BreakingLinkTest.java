@@ -13,8 +13,8 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
-import org.junit.jupiter.api.Tag;
 import org.blindrelay.client.tooling.Internals;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Real servers, through connections that break sooner than one bundle is across. */

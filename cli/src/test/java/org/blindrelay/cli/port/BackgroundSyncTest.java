@@ -14,8 +14,8 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.client.SyncState.Phase;
-import org.junit.jupiter.api.Tag;
 import org.blindrelay.client.tooling.Internals;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @Tag("slow")
