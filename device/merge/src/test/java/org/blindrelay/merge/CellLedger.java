@@ -58,6 +58,10 @@ final class CellLedger {
           && was.get(cell).containsAll(wrote.get(cell));
     }
 
+    private boolean introduced(String cell, String value) {
+      return wrote.get(cell).contains(value) && !was.get(cell).contains(value);
+    }
+
     private boolean saw(Act other) {
       return past.contains(other.change);
     }
@@ -196,6 +200,8 @@ final class CellLedger {
     if (onlyConfirms || revertsInRemoved) {
       return List.of();
     }
+    // An act in one copy of a row is not the author of what a merge had made in the other.
+    owed.removeIf(value -> writes.stream().noneMatch(act -> act.introduced(cell, value)));
     // What only returns to where a rival started need not show.
     for (Act rival : last) {
       if (rival != write) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.CellLedger.Act;
 import org.blindrelay.merge.CellLedger.Kind;
@@ -285,10 +286,15 @@ final class FigureStory implements Stories.Story {
       boolean isBack = after.versions(cell).contains(old.was.get(cell));
 
       // Where a user kept two copies of a row, the undo changes only one.
-      List<String> expected = new ArrayList<>(before.shown.get(cell));
-      old.wrote.get(cell).forEach(expected::remove);
-      expected.addAll(old.was.get(cell));
-      boolean isExact = after.shown.get(cell).equals(expected.stream().sorted().toList());
+      Predicate<List<String>> isUndoneIn =
+          version -> after.shown.get(cell).equals(undone(old, cell, version));
+      boolean isExact = isUndoneIn.test(before.shown.get(cell));
+      // The act's value may have stood in that copy's conflict, rather than shown.
+      boolean isExactInOutcome =
+          before.versions(cell).stream()
+              .filter(version -> version.size() > old.wrote.get(cell).size())
+              .filter(version -> version.containsAll(old.wrote.get(cell)))
+              .anyMatch(isUndoneIn);
       List<String> wrote = old.wrote.get(cell);
       boolean stoodBesideCopy =
           before.shown.get(cell).size() > 1
@@ -300,7 +306,7 @@ final class FigureStory implements Stories.Story {
             isExact && !isBack ? before.shown.get(cell) : wrote,
             isBack ? old.was.get(cell) : after.shown.get(cell));
       }
-      require(isBack || isExact || after.isDisputed(cell), "undo missed", cell);
+      require(isBack || isExact || isExactInOutcome || after.isDisputed(cell), "undo missed", cell);
     }
     for (String cell : before.names()) {
       Set<String> others = before.offered(cell);
@@ -312,6 +318,13 @@ final class FigureStory implements Stories.Story {
           cell);
     }
     ledger.checkAfter(undo, device, after);
+  }
+
+  private static List<String> undone(Act act, String cell, List<String> version) {
+    List<String> values = new ArrayList<>(version);
+    act.wrote.get(cell).forEach(values::remove);
+    values.addAll(act.was.get(cell));
+    return values.stream().sorted().toList();
   }
 
   private CellView view(Device device) {

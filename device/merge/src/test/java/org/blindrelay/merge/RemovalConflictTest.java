@@ -199,6 +199,16 @@ class RemovalConflictTest extends TwoDevices {
     assertThat(reads[0]).isOne();
   }
 
+  @Test
+  void aRowWhoseEditWasTakenBackStaysOfferedAfterAWriteThatChangesNothing() {
+    start("{'l':[{'mm':7,'note':'sound'}]}");
+    a.edit(edit -> edit.remove("/l/0"));
+    b.undo(b.edit(edit -> edit.set("/l/0/note", "pitted")));
+    b.edit(edit -> edit.set("/l/0/mm", 7));
+    merged();
+    assertThat(a.view()).isEqualTo("{'l':[]} [/l/- removed, /l/- {'mm':7,'note':'sound'}]");
+  }
+
   private Conflict only() {
     assertThat(a.conflicts()).hasSize(1);
     return a.conflicts().get(0);

@@ -14,6 +14,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which concurrent splices conflict, what is offered, and what settles it. */
 class SentenceConflictTest extends TwoTypists {
+  @Test
+  void aSaveDoesNotRetypeASentenceThatItLeavesAlone() {
+    String kept = "Bow sound at 12 mm. ";
+    String added = "Keel pitted at 3/4 cm. ";
+    shareText("Deck unsound at 5 m. " + kept + "End.");
+    change(a, kept + added + "End.", Style.SAVE);
+    change(b, "Deck unsound at 5 m. Bow sound at 9 mm. End.", Style.SPLICE);
+    assertThat(merged()).isEqualTo("{'t':'Bow sound at 9 mm. " + added + "End.'}");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

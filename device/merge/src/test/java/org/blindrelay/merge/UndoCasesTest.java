@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.UndoRefusedException.Reason;
+import org.blindrelay.merge.crdt.GuessMark;
 import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -461,6 +462,24 @@ class UndoCasesTest extends TwoDevices {
         new RandomEdits.Splice(
             "/t", start, old.length() - start - end, text.substring(start, text.length() - end));
     return device.commit(null, edit -> RandomEdits.perform(splice, edit));
+  }
+
+  @Test
+  void aValueBesideARivalIsNotUndoneWhileItsRowIsInConflict() {
+    start("{'l':[{'mm':7,'pits':1}]}");
+    Change slip = a.edit(edit -> edit.set("/l/0/mm", 1));
+    a.edit(edit -> edit.set("/l/0/pits", 2));
+    b.edit(
+        edit -> {
+          GuessMark.add(edit, "/l/0");
+          edit.set("/l/0/mm", 7);
+          edit.set("/l/0/deck", 3);
+        });
+    merged();
+    String before = a.view();
+    assertThat(a.undo(slip)).isNull();
+    assertThat(a.refusal).isEqualTo(UndoRefusedException.Reason.IN_CONFLICT);
+    assertThat(a.view()).isEqualTo(before).contains("/l/0 {'deck':3,'mm':7,'pits':1}");
   }
 
   private void assertOffers(String... texts) {

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.crdt.Context;
 import org.blindrelay.merge.crdt.GuessMark;
@@ -127,21 +127,15 @@ record Removed(
                         && GuessMark.isChoiceAt(step.operation(), place.length)
                         && !history.saw(remover, step.node()));
     int[] removers = steps.stream().filter(removes).mapToInt(Step::node).distinct().toArray();
-    // Taking an edit back is an edit too, of which a copy of the row may lack the result.
-    boolean isTakenBack =
-        place.key == null
-            && editors.stream()
-                .sorted((a, b) -> history.compare(b, a))
-                .limit(Clash.MAX_SIDES)
-                .flatMap(last -> editBefore(last, remover, kept, history))
-                .map(edit -> valueIn(Frontier.of(edit, history), place, kept, history))
-                .anyMatch(earlier -> earlier != null && !Json.equal(earlier, slot.toJson()));
-    boolean isChanged = isChosen || isTakenBack || anyDiffersFromBase(own, place, steps, history);
+    boolean isChanged = isChosen || anyDiffersFromBase(own, place, steps, history);
     // A later remover counts too: it may have made a copy, which lacks what was taken back since.
     for (int i = 0; i < removers.length && !isChanged; i++) {
       JsonElement seen = valueIn(Frontier.of(removers[i], history), place, kept, history);
       isChanged = seen == null ? removers[i] == remover : !Json.equal(seen, slot.toJson());
     }
+    // Taking an edit back is an edit too, of which a copy of the row may lack the result.
+    isChanged =
+        isChanged || (place.key == null && readOtherwise(place, slot, remover, kept, history));
     // Of too many authors, some have their work only in the mix.
     JsonElement value =
         own.size() < Clash.MAX_SIDES
@@ -150,16 +144,20 @@ record Removed(
     return new Removed(slot, value, isChanged, editor, remover, position);
   }
 
-  /** The edit, if any, that came before a change and that the remover lacked. */
-  private static Stream<Integer> editBefore(
-      int change, int remover, List<Step> steps, History history) {
-    return steps.stream()
-        .filter(step -> !step.held() && step.node() != change)
-        .map(Step::node)
-        .filter(edit -> history.saw(change, edit) && !history.saw(remover, edit))
-        .max(history::compare)
-        .map(Stream::of)
-        .orElseGet(Stream::empty);
+  /** Whether an edit that the remover lacked left another value. Of very many, one may have. */
+  private static boolean readOtherwise(
+      Path place, Slot slot, int remover, List<Step> steps, History history) {
+    int[] lacked =
+        steps.stream()
+            .filter(step -> !step.held() && step.operation().path().length >= place.length)
+            .mapToInt(Step::node)
+            .distinct()
+            .filter(edit -> !history.saw(remover, edit))
+            .toArray();
+    return lacked.length > Clash.MAX_SIDES
+        || IntStream.of(lacked)
+            .mapToObj(edit -> valueIn(Frontier.of(edit, history), place, steps, history))
+            .anyMatch(value -> value != null && !Json.equal(value, slot.toJson()));
   }
 
   /** Whether an editor's version differs from the last that they and some remover both had. */

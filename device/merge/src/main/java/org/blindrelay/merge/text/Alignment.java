@@ -17,7 +17,11 @@ public final class Alignment {
   public static final int MAX_EDITS = 1024;
 
   /** A range of the old list, and the range of the new one that takes its place. */
-  public record Gap(int oldStart, int oldLength, int newStart, int newLength) {}
+  public record Gap(int oldStart, int oldLength, int newStart, int newLength) {
+    Gap shifted(int inOld, int inNew) {
+      return new Gap(oldStart + inOld, oldLength, newStart + inNew, newLength);
+    }
+  }
 
   private Alignment() {}
 
@@ -35,15 +39,18 @@ public final class Alignment {
       int[] y = Arrays.copyOfRange(b, part.newStart(), part.newStart() + part.newLength());
       List<Gap> inner = shortest(x, y);
       for (Gap gap : inner != null ? inner : List.of(trim(x, y))) {
-        gaps.add(
-            new Gap(
-                part.oldStart() + gap.oldStart(),
-                gap.oldLength(),
-                part.newStart() + gap.newStart(),
-                gap.newLength()));
+        gaps.add(gap.shifted(part.oldStart(), part.newStart()));
       }
     }
     return gaps;
+  }
+
+  /** As {@link #oldIndexes}, but it pairs only elements that each list has once. */
+  static <T> int[] uniqueInOrder(List<T> before, List<T> after) {
+    Map<T, Integer> codes = new HashMap<>();
+    int[] a = encode(before, codes);
+    int[] b = encode(after, codes);
+    return oldIndexes(gapsAround(uniqueMatches(a, b, codes.size()), a.length), a.length, b.length);
   }
 
   /**

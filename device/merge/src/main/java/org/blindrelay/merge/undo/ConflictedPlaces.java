@@ -2,6 +2,7 @@ package org.blindrelay.merge.undo;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.gson.JsonElement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,9 @@ import org.blindrelay.merge.text.Range;
 /** Where one version of a document has conflicts, by {@linkplain Originals route}. */
 final class ConflictedPlaces {
   private final Set<Path> values = new HashSet<>();
+
+  /** Those of the values that show an object or a list. */
+  private final Set<Path> containers = new HashSet<>();
 
   /** The places that have a conflict somewhere inside, or in a part of their text. */
   private final Set<Path> enclosing = new HashSet<>();
@@ -44,6 +48,15 @@ final class ConflictedPlaces {
     }
   }
 
+  private ConflictedPlaces() {}
+
+  /** Only the conflicts about whole objects and lists. */
+  ConflictedPlaces ofContainers() {
+    ConflictedPlaces whole = new ConflictedPlaces();
+    whole.values.addAll(containers);
+    return whole;
+  }
+
   private void add(Finding finding, Document version, ExcerptReader reader) {
     Path route = reader.routeOf(finding.path());
     for (int length = 0; length <= route.length; length++) {
@@ -51,6 +64,10 @@ final class ConflictedPlaces {
     }
     if (finding.conflict().kind() != Conflict.Kind.TEXT) {
       values.add(route);
+      JsonElement shown = finding.conflict().values().get(0).value();
+      if (shown.isJsonObject() || shown.isJsonArray()) {
+        containers.add(route);
+      }
       return;
     }
     Slot slot = requireNonNull(version.state().slotAt(finding.path()));

@@ -146,7 +146,14 @@ final class UndoPlanner {
           return isOwn;
         };
     return inverses.stream().allMatch(inverse -> inverse.standsBesideRivals(present, addIfOwn))
+            && !isInConflictedContainer()
         ? version
         : null;
+  }
+
+  /** An undo of one value could end such a conflict, whose outcomes differ in others too. */
+  private boolean isInConflictedContainer() {
+    ConflictedPlaces around = conflicts().ofContainers();
+    return inverses.stream().anyMatch(inverse -> inverse.wasMadeIn(around));
   }
 }
