@@ -482,6 +482,30 @@ class UndoCasesTest extends TwoDevices {
     assertThat(a.view()).isEqualTo(before).contains("/l/0 {'deck':3,'mm':7,'pits':1}");
   }
 
+  @Test
+  void aRowThatWasChosenOverItsOriginalIsNotTakenBack() {
+    start("{'l':[{'mm':7}]}");
+    Change reading = b.edit(edit -> edit.set("/l/0/mm", 5));
+    a.edit(edit -> edit.remove("/l/0"));
+    merged();
+    Hash back = a.goBackTo(reading.id());
+    a.resolve(a.conflicts().get(0), 0);
+    assertThat(a.undo(back)).isNull();
+    assertThat(a.refusal).isEqualTo(UndoRefusedException.Reason.CHANGED);
+    assertThat(a.view()).isEqualTo("{'l':[{'mm':5}]} []");
+  }
+
+  @Test
+  void aSentenceThatIsBackElsewhereIsNotRestoredAgain() {
+    start("{'t':'Bow sound. Deck bent. Keel sound. End.'}");
+    Change erasure = a.edit(edit -> edit.splice("/t", 0, 11, ""));
+    merged();
+    b.edit(edit -> edit.splice("/t", 27, 0, " Bow sound."));
+    merged();
+    assertThat(a.undo(erasure)).isNull();
+    assertThat(a.refusal).isEqualTo(UndoRefusedException.Reason.CHANGED);
+  }
+
   private void assertOffers(String... texts) {
     merged();
     for (String text : texts) {

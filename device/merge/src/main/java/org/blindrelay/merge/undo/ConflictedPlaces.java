@@ -57,11 +57,22 @@ final class ConflictedPlaces {
     return whole;
   }
 
-  private void add(Finding finding, Document version, ExcerptReader reader) {
-    Path route = reader.routeOf(finding.path());
+  /** As if each of these routes had a conflict inside, which only a write of all of it touches. */
+  static ConflictedPlaces inside(Set<Path> routes) {
+    ConflictedPlaces places = new ConflictedPlaces();
+    routes.forEach(places::enclose);
+    return places;
+  }
+
+  private void enclose(Path route) {
     for (int length = 0; length <= route.length; length++) {
       enclosing.add(route.prefix(length));
     }
+  }
+
+  private void add(Finding finding, Document version, ExcerptReader reader) {
+    Path route = reader.routeOf(finding.path());
+    enclose(route);
     if (finding.conflict().kind() != Conflict.Kind.TEXT) {
       values.add(route);
       JsonElement shown = finding.conflict().values().get(0).value();

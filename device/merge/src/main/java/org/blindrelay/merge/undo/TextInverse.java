@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class TextInverse implements Inverse {
   private final List<EditedPassage> passages;
   private final Map<Gap, String> erased = new HashMap<>();
+  private final String contentBefore;
   private final IdRuns idsBefore;
   private final IdRuns idsAfter;
 
   private TextInverse(Text before, Text after) {
+    contentBefore = before.content();
     idsBefore = before.ids();
     idsAfter = after.ids();
     List<Gap> gaps = idsBefore.gapsTo(idsAfter);
@@ -84,7 +86,29 @@ final class TextInverse implements Inverse {
     if (!edges.stream().allMatch(edge -> partsSentences(edge, result, newEnds))) {
       throw target.changed(); // It would run into a sentence that someone has written since.
     }
+    if (doublesSentence(text, result)) {
+      throw target.changed();
+    }
     return result;
+  }
+
+  /** Whether a sentence that the undo restores is already back, elsewhere in the text. */
+  private boolean doublesSentence(Text now, Text result) {
+    Map<String, Integer> repeated = sentenceCounts(result.content());
+    repeated.values().removeIf(count -> count == 1);
+    for (String known : List.of(now.content(), contentBefore)) {
+      if (!repeated.isEmpty()) {
+        Map<String, Integer> had = sentenceCounts(known);
+        repeated.entrySet().removeIf(each -> each.getValue() <= had.getOrDefault(each.getKey(), 0));
+      }
+    }
+    return !repeated.isEmpty();
+  }
+
+  private static Map<String, Integer> sentenceCounts(String text) {
+    Map<String, Integer> counts = new HashMap<>();
+    Sentences.in(text).forEach(sentence -> counts.merge(sentence, 1, Integer::sum));
+    return counts;
   }
 
   /** Where the passage's very characters are whole sentences now, with no conflict. */

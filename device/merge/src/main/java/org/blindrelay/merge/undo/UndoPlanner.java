@@ -16,10 +16,13 @@ import org.blindrelay.merge.Change;
 import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.GuessMark;
 import org.blindrelay.merge.crdt.HeldSince;
 import org.blindrelay.merge.crdt.Operation;
 import org.blindrelay.merge.crdt.Path;
+import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Slot;
+import org.blindrelay.merge.crdt.Steps;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.graph.PendingChanges;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,9 @@ final class UndoPlanner {
 
   /** One for each stretch of the edit that no other change interrupts, the latest first. */
   private final Deque<DocumentInverse> inverses = new ArrayDeque<>();
+
+  /** The rows that later changes chose over a copy or another version. No undo removes them. */
+  private final Set<Path> chosenRows = new HashSet<>();
 
   private final VersionExcerpt present;
 
@@ -93,6 +99,19 @@ final class UndoPlanner {
         originals.add(links, copy.history);
       }
     }
+    Steps.of(changes::forEach, copy.history).forEach(UndoPlanner::isChoice, this::noteChoices);
+  }
+
+  private static boolean isChoice(Operation operation) {
+    return GuessMark.isChoiceAt(operation, operation.path().length - 1);
+  }
+
+  private void noteChoices(List<Step> change) {
+    for (Step step : change) {
+      if (!step.held() && isChoice(step.operation())) {
+        chosenRows.add(reader.routeOf(step.target().prefix(step.target().length - 1)));
+      }
+    }
   }
 
   /** Applies the edit's changes from an index until another comes between, and says how far. */
@@ -127,6 +146,9 @@ final class UndoPlanner {
     for (DocumentInverse inverse : inverses) {
       result = inverse.apply(result, root);
     }
+    if (wroteAt(ConflictedPlaces.inside(chosenRows))) {
+      throw new UndoRefusedException(Reason.CHANGED);
+    }
     return new Undo(root.steps(), copy.history, isPresent, author, result.value());
   }
 
@@ -145,15 +167,14 @@ final class UndoPlanner {
           }
           return isOwn;
         };
+    // Undoing one value could end its row's conflict, whose outcomes differ in others too.
     return inverses.stream().allMatch(inverse -> inverse.standsBesideRivals(present, addIfOwn))
-            && !isInConflictedContainer()
+            && !wroteAt(conflicts().ofContainers())
         ? version
         : null;
   }
 
-  /** An undo of one value could end such a conflict, whose outcomes differ in others too. */
-  private boolean isInConflictedContainer() {
-    ConflictedPlaces around = conflicts().ofContainers();
-    return inverses.stream().anyMatch(inverse -> inverse.wasMadeIn(around));
+  private boolean wroteAt(ConflictedPlaces places) {
+    return inverses.stream().anyMatch(inverse -> inverse.wasMadeIn(places));
   }
 }
