@@ -81,3 +81,24 @@ and carried it out after one, with their unsent edits saved. [The guide](../docs
 
 - No list says which devices have heard of an erasure.
 - The erasures of a space are loaded with its grants, so their cost grows with all that was ever erased there.
+
+## Four unsafe defaults
+
+**An administrator's tablet could destroy another's unsent work.** Version 0.3.0 documented that `org revoke --erase --force` wipes every space, and that shipmates' copies go even without `--force`.
+So a thief could revoke a whole fleet at sea, and each tablet would wipe weeks of work as it reached port.
+
+| Option | Verdict |
+| --- | --- |
+| Remove `--force` | A stolen tablet with one unsent edit could then never be wiped. |
+| Have nodes refuse an administrator's forced entry | An honest 0.3.0 administrator's revocation would be refused with it, and the host is not trusted to refuse. |
+| **The tablet obeys `--force` only if the recovery key signed the entry** | It needs no new format, since the recovery key can already revoke. An administrator's forced entry counts as a plain `--erase`. |
+
+A plain `--erase` now also spares a shipmate's unacked work, which reverses [rights-7](bugs/rights-7-carried-work-holds-off-an-erasure.md). Such a copy exists for the day that its author's tablet goes overboard.
+The price is that more lost tablets keep a space, behind their key lock, until the recovery key repeats the order. Tablets before 0.4.0 behave as they did.
+
+**`query A | erasure confirm B` erased B's documents of the same names.** Comparing each line's JSON with the document would miss bare names and equal reports. So every line now names its space.
+That is one form in place of two. `query` keeps its released output, and has `--with-space`.
+
+**The guide passed the plan's code to `confirm` unread,** and so confirmed anyone's request. It now names its document, and its test leaves a second request pending.
+
+**In the library, an empty list meant all that is pending.** A retention job whose query found nothing would have planned and confirmed a thief's requests. It now throws, and what is pending has calls of its own.

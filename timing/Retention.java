@@ -41,7 +41,7 @@ class Retention extends Timer {
       time("an idle sync, after", 9, run -> tablet.sync(SyncOptions.defaults()));
       sync("a first sync, after", newcomer);
     }
-    Files.write(Path.of("tenth"), tenth(reports, 1));
+    Files.write(Path.of("tenth"), tenth(reports, 1).stream().map("aurora\t"::concat).toList());
   }
 
   private static void fill(Device admin, Space ship, int reports) {

@@ -9,6 +9,6 @@ Status: fixed.
 **Fix.** `DocumentList` checks every column: the space if and only if the command has `'*'`, the name, and then nothing or one JSON object. Names cannot hold a tab, so the count of columns is exact.
 It also refuses the reverse mix-up, and the output of `--count-by` and `feed`.
 
-**Left.** A list of bare names does not say which space it came from, nor does a query of one space. `erasure plan` shows what such a list would destroy.
+**Later.** A list of one space did not say which that was, so [every line must now name its space](../erasure.md#four-unsafe-defaults).
 
 **Tests.** `ErasureListTest` failed before.

@@ -11,3 +11,5 @@ The tester of rights found this. It had read a shipmate's file, and so kept the 
 **Cost.** If the shipmate is lost too before it syncs, the last copy of its work may be erased.
 
 **Test.** `LateWorkStoriesTest.aRevokedDeviceErasesThoughItCarriesAShipmatesWork`. I saw it fail without the fix.
+
+**Since reversed.** That cost let one stolen administrator's tablet destroy work. Such a space now goes only on [the recovery key's order](../erasure.md#four-unsafe-defaults).

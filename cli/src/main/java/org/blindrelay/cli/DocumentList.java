@@ -5,20 +5,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
 import org.blindrelay.client.Roster;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A list of documents, one on each line, in columns with tabs between them: the space, only in a
- * list of all spaces; the name; and optionally the document's JSON. No column can hold a tab.
+ * A list of documents, one on each line, in columns with tabs between them: the space, the name,
+ * and optionally the document's JSON. No column can hold a tab.
  */
 final class DocumentList {
   private DocumentList() {}
 
-  /** Gives each line's space and name, and throws at a line of any other form. */
+  /** Gives each line's space and name, and throws at a line of any other form or space. */
   static void read(Path file, String space, BiConsumer<String, String> each) throws IOException {
-    boolean everySpace = space.equals(Roster.EVERY_SPACE);
     try (Input input = Input.open(file)) {
       long number = 0;
       for (String line = input.line(); line != null; line = input.line()) {
@@ -28,34 +28,31 @@ final class DocumentList {
           continue;
         }
         String[] cells = text.split("\t", 4);
-        String problem = text.contains("\r") ? "has a carriage return" : problem(cells, everySpace);
+        String problem = text.contains("\r") ? "has a carriage return" : problem(cells, space);
         if (problem != null) {
           throw new Exit.UsageException(
               ("line " + number + " of " + input.name() + " " + problem + ". Nothing was done.")
-                  + (" Each line must be " + (everySpace ? "SPACE<tab>NAME" : "NAME"))
-                  + ", and may go on with <tab>JSON.");
+                  + " Each line must be SPACE<tab>NAME, and may go on with <tab>JSON,"
+                  + " as 'query --with-space' prints it.");
         }
-        each.accept(everySpace ? cells[0] : space, cells[everySpace ? 1 : 0]);
+        each.accept(cells[0], cells[1]);
       }
     }
   }
 
-  private static @Nullable String problem(String[] cells, boolean everySpace) {
-    int name = everySpace ? 1 : 0;
-    if (everySpace && (cells.length == 1 || cells[0].isEmpty())) {
+  private static @Nullable String problem(String[] cells, String space) {
+    if (cells.length == 1 || cells[0].isEmpty() || (cells.length == 2 && isDocument(cells[1]))) {
       return "names no space";
-    } else if (cells[name].isEmpty()) {
+    } else if (cells[1].isEmpty()) {
       return "names no document";
-    } else if (!everySpace && cells.length == 3 && isDocument(cells[2])) {
-      return "is from a list of all spaces, so give the space '*', or query one space";
-    } else if (everySpace && cells.length == 2 && isDocument(cells[1])) {
-      return "is from a list of one space, so name that space, or query '*'";
-    } else if (everySpace && cells.length == 2 && isCount(cells)) {
+    } else if (cells.length == 2 && isCount(cells)) {
       return "may be from --count-by; if it does name a document, add <tab>{}";
-    } else if (cells.length > name + 2) {
+    } else if (cells.length > 3) {
       return "has too many columns";
-    } else if (cells.length == name + 2 && !isDocument(cells[name + 1])) {
+    } else if (cells.length == 3 && !isDocument(cells[2])) {
       return "has a last column that is not a document's JSON";
+    } else if (!space.equals(Roster.EVERY_SPACE) && !space.equals(cells[0])) {
+      return "is of the space " + Names.shown(cells[0]) + ", not " + Names.shown(space);
     }
     return null;
   }

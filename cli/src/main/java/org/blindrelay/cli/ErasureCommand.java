@@ -58,7 +58,15 @@ final class ErasureCommand {
 
   @Command(description = "Take back the requests for some documents, or for all.")
   void withdraw(@Mixin ErasureSelection selection) throws IOException {
-    change(selection, Erasures::withdraw);
+    change(
+        selection,
+        (erasures, names) -> {
+          if (names.isEmpty()) {
+            erasures.withdrawAll();
+          } else {
+            erasures.withdraw(names);
+          }
+        });
     Output.note("Withdrawn." + SpaceCommand.SYNC_NEXT);
   }
 
@@ -164,7 +172,8 @@ final class ErasureCommand {
     Encoder codes = new Encoder();
     chosen.forEach(
         (space, names) -> {
-          ErasurePlan plan = space.erasures().plan(names);
+          ErasurePlan plan =
+              names.isEmpty() ? space.erasures().planPending() : space.erasures().plan(names);
           if (!plan.documents().isEmpty()) {
             spaces.add(new SpacePlan(space.name(), plan.documents(), plan.code()));
             codes.string(plan.code());

@@ -26,7 +26,7 @@ final class ErasureSelection {
   @Option(
       names = "--from",
       paramLabel = "FILE",
-      description = "One on each line, as 'query' and 'search' print them; - is standard input.")
+      description = "One on each line, as 'query --with-space' prints them; - is standard input.")
   @Nullable Path from;
 
   private final Map<String, List<String>> bySpace = new TreeMap<>();

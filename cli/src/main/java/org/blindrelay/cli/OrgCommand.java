@@ -84,8 +84,7 @@ final class OrgCommand {
       @Mixin Removal removal,
       @Option(
               names = "--force",
-              description =
-                  "With --erase: erase its own unsent work too. Its copies of shipmates' go either way.")
+              description = "With --erase: erase unsent work too. Only the recovery key can.")
           boolean force) {
     if (force && !removal.erase) {
       throw new BlindrelayException("--force goes with --erase.");

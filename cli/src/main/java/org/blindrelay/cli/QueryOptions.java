@@ -97,6 +97,11 @@ final class QueryOptions {
       description = "Count the documents with each value, instead of listing them.")
   @Nullable String countBy;
 
+  @Option(
+      names = "--with-space",
+      description = "Start each line with the space, as 'erasure' needs.")
+  boolean withSpace;
+
   @Mixin Report report;
 
   /** Takes a condition's words even if they look like options. */
@@ -170,7 +175,7 @@ final class QueryOptions {
   private record Listed(int rows, int total, @Nullable String next, Set<String> warnings) {}
 
   /** Asks for as many pages as it takes, since long values make a page short. */
-  private static Listed list(Searchable space, Query query, Listing listing) {
+  private Listed list(Searchable space, Query query, Listing listing) {
     Listed listed = new Listed(0, 0, query.after(), new LinkedHashSet<>());
     do {
       QueryResult page = space.query(query.after(listed.next).limit(query.limit() - listed.rows));
@@ -180,7 +185,7 @@ final class QueryOptions {
                   listing.add(
                       row,
                       () ->
-                          (space instanceof AllSpaces ? row.space() + "\t" : "")
+                          (withSpace || space instanceof AllSpaces ? row.space() + "\t" : "")
                               + row.name()
                               + "\t"
                               + Json.print(row.value())));

@@ -22,28 +22,31 @@ class ErasureListTest {
         blindrelay space create aurora
         printf '{"id": "%s", "t": "%s"}\\n' aurora new a rust b dent c old d old > all
         blindrelay import aurora all --name-at /id
+        blindrelay space create borealis; blindrelay import borealis all --name-at /id
         blindrelay index add aurora words --text; blindrelay index add '*' words --text
-        blindrelay search '*' rust > of-all; blindrelay search aurora dent > of-one
+        blindrelay search '*' rust > of-all; blindrelay search aurora dent > no-space
+        blindrelay search aurora dent --with-space > of-one
         """);
     String erase = " | blindrelay --home h erasure confirm ";
-    refuses(shell, "cat of-all" + erase + "aurora", "line 1", "a list of all spaces");
-    refuses(shell, "cut -f1,2 of-all" + erase + "aurora", "line 1", "is not a document's JSON");
-    refuses(shell, "cat of-all of-one" + erase + "'*'", "line 2", "a list of one space");
+    refuses(shell, "cat of-one" + erase + "borealis", "line 1", "space aurora, not borealis");
+    refuses(shell, "cat no-space" + erase + "borealis", "line 1", "names no space");
+    refuses(shell, "sed 's/.$//' of-all" + erase + "aurora", "line 1", "is not a document's JSON");
+    refuses(shell, "cat of-all no-space" + erase + "'*'", "line 3", "names no space");
     refuses(shell, "printf '1\\t2019'" + erase + "'*'", "line 1", "--count-by");
-    refuses(shell, "echo a" + erase + "'*'", "line 1", "names no space");
+    refuses(shell, "echo a" + erase + "aurora", "line 1", "names no space");
     refuses(shell, "printf 'aurora\\rb\\n'" + erase + "aurora", "line 1", "carriage return");
 
     assertThat(
             shell.ok(
                 ("cat of-all" + erase + "'*'" + CONFIRM + " > log\n")
-                    + ("(cat of-one; printf '\\nc\\r\\n')"
+                    + ("(cat of-one; printf '\\naurora\\tc\\r\\n')"
                         + erase
                         + "aurora"
                         + CONFIRM
                         + " > log\n")
                     + ("printf 'aurora\\td'" + erase + "'*'" + CONFIRM + " > log\n")
-                    + "blindrelay --home h doc list aurora"))
-        .isEqualTo("aurora\n");
+                    + "blindrelay --home h doc list aurora; blindrelay --home h doc list borealis"))
+        .isEqualTo("aurora\naurora\nb\nc\nd\n");
   }
 
   private static void refuses(Shell shell, String command, String... words) {

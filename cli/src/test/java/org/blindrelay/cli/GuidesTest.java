@@ -126,10 +126,12 @@ class GuidesTest {
     List<String> blocks = blocksOf("guides/erasure.md");
     shell.ok(blocks.get(0) + "[ \"$(cat t1/* | wc -c)\" -gt 2000000 ]");
 
+    // The guide's commands must leave someone else's request alone.
+    shell.ok("blindrelay --home admin erasure request aurora survey-2027");
     assertThat(shell.ok(blocks.get(1) + blocks.get(2)))
         .containsPattern("aurora +medical-17 +2 +1 +0 +\\d+ +requested by admin")
         .containsPattern("aurora +survey-2019 +1 +0 +0 +\\d+ +named here")
-        .containsPattern("aurora +\\(\\w+\\) +1 +0 +0 +\\d+ +came after its erasure");
+        .containsPattern("aurora +medical-17 +1 +0 +0 +\\d+ +came after its erasure");
 
     assertThat(shell.ok("blindrelay --home t1 sync; blindrelay --home t1 doc list aurora").lines())
         .contains("survey-2027")
@@ -143,6 +145,9 @@ class GuidesTest {
     shell.fails(
         1, "BLINDRELAY_RECOVERY_PASSPHRASE=wrong " + confirm + " survey-2027 --yes", "is locked");
     shell.ok("blindrelay --home t1 doc get aurora survey-2027");
+    String code =
+        shell.json("blindrelay --home admin erasure plan aurora --json").get("code").getAsString();
+    assertThat(shell.ok(confirm + " --code " + code)).contains("survey-2027");
     // The scan had 2 MB, and nothing else here is large.
     shell.ok(
         """

@@ -2,6 +2,7 @@ package org.blindrelay.cli.port;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.sync;
 
 import java.io.IOException;
@@ -59,11 +60,16 @@ class ErasureTest extends WithPort {
 
     sync(port.admin);
     Erasures erasures = port.admin.space(SPACE).erasures();
+    erasures.request(List.of("report"));
+    String pending = erasures.planPending().code();
+    String kit = port.admin.organization().exportRecoveryKey();
+    assertThatThrownBy(() -> erasures.plan(List.of())).hasMessageContaining("No document");
+    assertThatThrownBy(() -> erasures.confirm(List.of(), pending, kit, null))
+        .hasMessageContaining("No document");
     ErasurePlan plan = erasures.plan(List.of(LOG));
     assertThat(plan.documents()).singleElement().returns(10_501L, ErasurePlan.Entry::changes);
     assertThat(plan.documents().get(0).snapshots()).isPositive();
-    erasures.confirm(
-        List.of(LOG), plan.code(), port.admin.organization().exportRecoveryKey(), null);
+    erasures.confirm(List.of(LOG), plan.code(), kit, null);
     sync(port.admin);
     assertThat(
             Courier.deliver(

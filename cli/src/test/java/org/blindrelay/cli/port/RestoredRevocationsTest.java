@@ -111,10 +111,10 @@ class RestoredRevocationsTest {
   void aNodeThatAwaitsAnAdministratorPassesOnNoOrderToErase() throws IOException {
     Device tablet = port.writer("aurora");
     tablet.space("aurora").document("survey").put("{}");
-    port.admin.organization().revoke(tablet.name(), Erase.ALWAYS);
-    sync(port.admin);
-    backUp();
     sync(safe);
+    safe.organization().revoke(tablet.name(), Erase.ALWAYS);
+    sync(safe);
+    backUp();
     safe.organization().reinstate(tablet.name());
     safe.space("aurora").add(tablet.name(), Role.WRITER);
     sync(safe);

@@ -337,7 +337,7 @@ class RevocationTest {
   }
 
   @Test
-  void itErasesUnsentWorkOnlyIfForced() {
+  void itErasesUnsentWorkOnlyIfTheRecoveryKeyForcesIt() {
     Device lost = port.writer("erased");
     put(lost, "erased", "unsent");
     port.admin.organization().revoke(lost.name(), Erase.UNLESS_UNSENT);
@@ -345,8 +345,17 @@ class RevocationTest {
     assertShutOut(lost);
     assertThat(lost.space("erased").documents()).containsExactly("unsent");
 
-    port.admin.organization().revoke(lost.name(), Erase.ALWAYS);
-    sync(port.admin);
+    assertThatThrownBy(() -> port.admin.organization().revoke(lost.name(), Erase.ALWAYS))
+        .hasMessageContaining("Only the recovery key");
+    String kit = port.admin.organization().exportRecoveryKey();
+    try (Device safe =
+        Device.recover(
+            port.home("wiper"), Unlock.key(new byte[32]), kit, DeviceOptions.defaults())) {
+      safe.connect(port.cluster.clusterJson());
+      sync(safe);
+      safe.organization().revoke(lost.name(), Erase.ALWAYS);
+      sync(safe);
+    }
     assertShutOut(lost);
     assertThat(lost.spaces()).isEmpty();
   }

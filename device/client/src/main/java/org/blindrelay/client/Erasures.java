@@ -1,8 +1,10 @@
 package org.blindrelay.client;
 
 import java.util.Collection;
+import java.util.List;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * space.erasures().confirm(List.of("survey-2019"), plan.code(), recoveryJson, unlock);
  * }</pre>
  *
- * <p>Each call takes all of its names or none. To give no names means all that is requested, and
- * all that has come for documents since they were erased.
+ * <p>Each call takes all of its names or none. It refuses an empty list, as from a query that found
+ * nothing. What is <em>pending</em> is all that is requested, and all that has come for documents
+ * since they were erased.
  */
 public final class Erasures {
   private final Core core;
@@ -35,12 +38,22 @@ public final class Erasures {
 
   /** Takes documents out of every request so far. This needs the admin role. */
   public void withdraw(Collection<String> names) {
-    core.run(() -> core.workspace().erasures(space).withdraw(names));
+    core.run(() -> core.workspace().erasures(space).withdraw(some(names)));
+  }
+
+  /** The same for all that is requested. */
+  public void withdrawAll() {
+    core.run(() -> core.workspace().erasures(space).withdraw(List.of()));
   }
 
   /** Says what {@link #confirm} would destroy. */
   public ErasurePlan plan(Collection<String> names) {
-    return core.with(parts -> parts.erasures(space).plan(names));
+    return core.with(parts -> parts.erasures(space).plan(some(names)));
+  }
+
+  /** Says what {@link #confirmPending} would destroy. A stolen tablet may have requested it. */
+  public ErasurePlan planPending() {
+    return core.with(parts -> parts.erasures(space).plan(List.of()));
   }
 
   /**
@@ -51,6 +64,23 @@ public final class Erasures {
    * @param unlock opens the recovery file. It may be null if that has no lock.
    */
   public ErasurePlan confirm(
+      Collection<String> names, String code, String recoveryJson, @Nullable Unlock unlock) {
+    return erase(some(names), code, recoveryJson, unlock);
+  }
+
+  /** The same for all that is pending, once a person has read {@link #planPending}. */
+  public ErasurePlan confirmPending(String code, String recoveryJson, @Nullable Unlock unlock) {
+    return erase(List.of(), code, recoveryJson, unlock);
+  }
+
+  private static Collection<String> some(Collection<String> names) {
+    if (names.isEmpty()) {
+      throw new BlindrelayException("No document was named, so nothing was done.");
+    }
+    return names;
+  }
+
+  private ErasurePlan erase(
       Collection<String> names, String code, String recoveryJson, @Nullable Unlock unlock) {
     String kit = RecoveryKit.unlocked(recoveryJson, unlock == null ? null : unlock.lock);
     return core.with(

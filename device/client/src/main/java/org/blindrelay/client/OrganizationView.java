@@ -113,7 +113,7 @@ public final class OrganizationView {
     return revoke(deviceName, erase ? Erase.UNLESS_UNSENT : Erase.NO);
   }
 
-  /** The same, with the choice of erasing unsent work too. */
+  /** The same, with the choice of erasing unsent work too, which only the recovery key has. */
   public List<String> revoke(String deviceName, Erase erase) {
     return core.with(parts -> parts.revoker().revoke(deviceName, erase));
   }

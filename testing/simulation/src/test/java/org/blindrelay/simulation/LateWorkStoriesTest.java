@@ -518,13 +518,15 @@ class LateWorkStoriesTest {
   }
 
   @Test
-  void aRevokedDeviceErasesThoughItCarriesAShipmatesWork() {
+  void aRevokedDeviceErasesAShipmatesUnsentWorkOnlyForTheRecoveryKey() {
     quay.edit(mate, space, 1);
     quay.meet(mate, other);
     core(admin).with(parts -> parts.revoker().revoke(other.name, Erase.UNLESS_UNSENT));
     quay.upToDate(admin);
     quay.sync(other);
 
+    assertThat(core(other).<List<String>>with(parts -> parts.erasure().obeyRemovals())).isEmpty();
+    quay.forceToErase(other, quay.recoveryDevice());
     assertThat(core(other).<List<String>>with(parts -> parts.erasure().obeyRemovals())).hasSize(1);
   }
 

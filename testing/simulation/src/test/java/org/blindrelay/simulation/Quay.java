@@ -10,7 +10,11 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.BiPredicate;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.RevocationEntry;
+import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -26,6 +30,7 @@ import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.Store;
 import org.blindrelay.sync.Frames;
 import org.blindrelay.wire.Frame;
@@ -179,6 +184,22 @@ final class Quay {
       }
     }
     core(to).run(() -> core(to).removals().bearWitness());
+  }
+
+  Core recoveryDevice() {
+    String kit = core(admin).with(parts -> parts.administration().exportRecoveryKey());
+    return Core.recover(new MemoryEngine(), new Random(1), 1, kit);
+  }
+
+  /** Has a tablet hear a revocation that asks it to erase even unsent work. */
+  void forceToErase(Tablet tablet, Core by) {
+    Revoke order = new Revoke(tablet.id, RevocationEntry.Erase.ALWAYS, 0, 1, List.of());
+    RevocationEntry entry =
+        RevocationEntry.sign(
+            by.organization(), by.signer(), Credential.decode(by.credential()), 9, order);
+    core(admin).run(() -> core(admin).revocations().queue(List.of(entry)));
+    upToDate(admin);
+    assertThat(sync(tablet).upToDate()).isFalse();
   }
 
   /** Decides the map with which the operator confirms a restore. */

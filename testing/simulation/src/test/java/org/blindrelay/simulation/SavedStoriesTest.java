@@ -232,7 +232,7 @@ class SavedStoriesTest {
 
   @Test
   void anOrderToEraseSparesARemovalThatWasNeverSent() {
-    assertThat(revokeAnnaAfterSheRemovesBen(Erase.UNLESS_UNSENT)).isEmpty();
+    assertThat(revokeAnnaAfterSheRemovesBen()).isEmpty();
     assertThat(anna.status().notices())
         .anyMatch(one -> one.contains("removal of " + quay.ben.name));
   }
@@ -256,26 +256,38 @@ class SavedStoriesTest {
   void anErasureSaysHowManyChangesWereNotKnownToBeSaved() {
     quay.edit(quay.ben, space, 2);
     quay.meet(quay.ben, quay.anna);
-    core(quay.admin).with(parts -> parts.revoker().revoke(quay.anna.name, Erase.UNLESS_UNSENT));
-    quay.upToDate(quay.admin);
-    quay.sync(quay.anna);
+    quay.forceToErase(quay.anna, quay.recoveryDevice());
 
     assertThat(anna.<List<String>>with(parts -> parts.erasure().obeyRemovals()))
         .anyMatch(one -> one.contains("may be unsaved (2)") && one.contains(quay.ben.name));
   }
 
   @Test
+  void anAdministratorsForcedOrderErasesNoUnsentWork() {
+    quay.edit(quay.anna, space, 1);
+    quay.forceToErase(quay.anna, core(quay.admin));
+
+    assertThat(anna.revocations().list().isRevoked(quay.anna.id)).isTrue();
+    assertThat(anna.<List<String>>with(parts -> parts.erasure().obeyRemovals())).isEmpty();
+
+    quay.forceToErase(quay.anna, quay.recoveryDevice());
+    assertThat(anna.<List<String>>with(parts -> parts.erasure().obeyRemovals())).hasSize(1);
+  }
+
+  @Test
   void aForcedOrderToEraseNamesIt() {
-    assertThat(revokeAnnaAfterSheRemovesBen(Erase.ALWAYS))
+    revokeAnnaAfterSheRemovesBen();
+    quay.forceToErase(quay.anna, quay.recoveryDevice());
+    assertThat(anna.<List<String>>with(parts -> parts.erasure().obeyRemovals()))
         .anyMatch(one -> one.contains("erased"))
         .anyMatch(one -> one.contains("removal of " + quay.ben.name));
   }
 
-  private List<String> revokeAnnaAfterSheRemovesBen(Erase erase) {
+  private List<String> revokeAnnaAfterSheRemovesBen() {
     core(quay.admin).grant(space, Map.of(quay.anna.name, Role.ADMIN));
     List.of(quay.admin, quay.anna).forEach(quay::upToDate);
     anna.remove(space, quay.ben.name);
-    core(quay.admin).with(parts -> parts.revoker().revoke(quay.anna.name, erase));
+    core(quay.admin).with(parts -> parts.revoker().revoke(quay.anna.name, Erase.UNLESS_UNSENT));
     quay.upToDate(quay.admin);
     assertThat(quay.sync(quay.anna).upToDate()).isFalse();
     return anna.with(parts -> parts.erasure().obeyRemovals());

@@ -23,10 +23,15 @@ final class ErasureRoutes {
   }
 
   void addTo(Routes routes) {
-    routes.add("POST", ERASURE + "/plan", call -> of(call).plan(names(call.fields(DOCUMENTS))));
+    routes.add("POST", ERASURE + "/plan", this::plan);
     routes.add("POST", ERASURE + "/request", this::request);
     routes.add("POST", ERASURE + "/withdraw", this::withdraw);
     routes.add("POST", ERASURE + "/confirm", this::confirm);
+  }
+
+  private Object plan(Call call) throws IOException {
+    List<String> names = names(call.fields(DOCUMENTS));
+    return names.isEmpty() ? of(call).planPending() : of(call).plan(names);
   }
 
   private Object request(Call call) throws IOException {
@@ -35,7 +40,12 @@ final class ErasureRoutes {
   }
 
   private Object withdraw(Call call) throws IOException {
-    of(call).withdraw(names(call.fields(DOCUMENTS)));
+    List<String> names = names(call.fields(DOCUMENTS));
+    if (names.isEmpty()) {
+      of(call).withdrawAll();
+    } else {
+      of(call).withdraw(names);
+    }
     return Map.of();
   }
 
@@ -43,8 +53,12 @@ final class ErasureRoutes {
     Fields body = call.fields(DOCUMENTS, "confirm", "recovery", "passphrase");
     Unlock unlock =
         body.text("passphrase").map(words -> Unlock.passphrase(words.toCharArray())).orElse(null);
-    return of(call)
-        .confirm(names(body), body.requiredText("confirm"), body.requiredText("recovery"), unlock);
+    List<String> names = names(body);
+    String code = body.requiredText("confirm");
+    String recovery = body.requiredText("recovery");
+    return names.isEmpty()
+        ? of(call).confirmPending(code, recovery, unlock)
+        : of(call).confirm(names, code, recovery, unlock);
   }
 
   /**

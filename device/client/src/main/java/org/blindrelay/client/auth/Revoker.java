@@ -42,6 +42,11 @@ public final class Revoker {
   public List<String> revoke(String name, Erase erase) {
     directory.requireAdministrator();
     PublicKey device = meant(name);
+    if (erase == Erase.ALWAYS && !auth.identity.id().equals(root)) {
+      throw new BlindrelayException(
+          "Only the recovery key can have unsent work erased, so nothing was revoked. Revoke the"
+              + " device without forcing that, and repeat this where 'recovery use' was run.");
+    }
     if (device.equals(auth.identity.id())) {
       throw new BlindrelayException("A device cannot revoke itself. Ask another administrator.");
     }

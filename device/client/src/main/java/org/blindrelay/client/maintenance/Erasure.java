@@ -118,12 +118,15 @@ public final class Erasure {
 
   /**
    * A shipmate's word is not enough, since the cluster may yet find the revocation late. Nor is the
-   * host's, which could pass off a thief's late one.
+   * host's, which could pass off a thief's late one. Only the recovery key has unsent work erased.
    */
   private Erase askedByRevocation() {
     Erase asked = Erase.NO;
     for (RevocationEntry entry : auth.trust.list().revocationsOf(auth.identity.id())) {
       Erase erase = ((RevocationEntry.Revoke) entry.content()).erase();
+      if (erase == Erase.ALWAYS && !entry.issuer().equals(auth.organization.recovery().id())) {
+        erase = Erase.UNLESS_UNSENT;
+      }
       if (erase.compareTo(asked) > 0
           && !auth.revocations.unacked().contains(entry)
           && !auth.trust.list().judged(entry).isLate()) {
@@ -134,28 +137,24 @@ public final class Erasure {
   }
 
   /**
-   * A revoked device can confirm nothing, and hand nothing on. Nor is it the last copy of what the
-   * cluster or a shipmate gave it, so only its own edits and decisions count.
+   * A revoked device can confirm nothing, so what the cluster gave it does not count. A shipmate's
+   * unacked work does, since that shipmate may have been lost.
    */
   private boolean isAllSent(Hash space, boolean revoked) {
     return revoked
         ? changesOutsideBundles(space) == 0
-            && !(auth.outbox.holdsUnacked(space) && hasOwnUnsaved(space))
+            && !(auth.outbox.holdsUnacked(space) && hasUnsavedWork(space))
         : isAllSaved(space);
   }
 
-  private boolean hasOwnUnsaved(Hash space) {
+  private boolean hasUnsavedWork(Hash space) {
     return auth.outbox.saved().unsavedPositions(space).stream()
         .mapToObj(position -> auth.verifiedStore.item(space, position))
         .filter(
             item ->
-                auth.identity
-                    .id()
-                    .equals(
-                        item instanceof AttachmentHeader header
-                                && !auth.outbox.attachments().lacksParts(header)
-                            ? header.author()
-                            : LateBundles.authorOf(item)))
+                item instanceof AttachmentHeader header
+                    ? !auth.outbox.attachments().lacksParts(header)
+                    : LateBundles.authorOf(item) != null)
         .anyMatch(
             item ->
                 !(item instanceof Statement record)

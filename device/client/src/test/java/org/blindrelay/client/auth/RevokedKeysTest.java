@@ -370,19 +370,25 @@ class RevokedKeysTest {
     assertThat(admin.<Boolean>with(parts -> parts.trust.doubts(later))).isTrue();
   }
 
-  @Test
-  void aHostCannotHaveWorkErasedOnTheWordOfAKnownThief() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHostCannotHaveWorkErasedOnTheWordOfAKnownThief(boolean known) {
     Core tablet = office.member("tablet", Role.WRITER);
     Core thief = office.administrator("thief");
-    office.write(tablet, "unsent");
+    office.write(admin, "saved");
+    office.carry(admin, tablet);
     admin.with(parts -> parts.revoker().revoke("thief", Erase.NO));
-    inform(tablet);
-    thief.with(parts -> parts.revoker().revoke("tablet", Erase.ALWAYS));
+    if (known) {
+      inform(tablet);
+    }
+    thief.with(parts -> parts.revoker().revoke("tablet", Erase.UNLESS_UNSENT));
     List<RevocationEntry> thiefs = thief.with(parts -> parts.revocations.list().entries());
     tablet.run(() -> tablet.revocations().take(thiefs));
 
-    assertThat(tablet.<List<String>>with(parts -> parts.erasure().obeyRemovals())).isEmpty();
-    assertThat(office.fields(tablet)).containsExactly("unsent");
+    tablet.run(() -> tablet.outbox().saved().vouchForAll(office.space));
+    tablet.with(parts -> parts.erasure().obeyRemovals());
+
+    assertThat(Office.items(tablet, office.space).isEmpty()).isNotEqualTo(known);
   }
 
   private void inform(Core device) {
