@@ -158,6 +158,31 @@ class SentenceConflictTest extends TwoTypists {
   }
 
   @Test
+  void aLaterWordIsNotTakenForADisputedOneThatReadsAlike() {
+    diverge("Gap 1.5 cm.", "Gap 1.3 cm.", "", Style.SPLICE);
+    a.edit(edit -> edit.splice("/t", 0, 0, "Bow 3/4 cm. "));
+    assertThat(texts(only()))
+        .containsOnly("Bow 3/4 cm. 3", "Bow 3/4 cm. Gap 1.3 cm.", "Bow 3/4 cm. ", "Gap 1.3 cm.", "");
+  }
+
+  @Test
+  void aWordingStaysOnOfferWhenItsAuthorTypesOnInAnotherSentence() {
+    List<Device> crew = Device.sharing(3, "{'t':'Gap 12 mm.'}");
+    a = crew.get(0);
+    change(a, "Gap 12 mm deep.", Style.SPLICE);
+    change(crew.get(1), "Gap aft 12 mm.", Style.SPLICE);
+    a.pull(crew.get(1));
+    change(a, "Gap aft 142 mm deep.", Style.SPLICE);
+    change(crew.get(2), "Gap 172 mm.", Style.SPLICE);
+    a.pull(crew.get(2));
+    change(a, a.string("/t") + " Bow ok.", Style.SPLICE);
+    change(crew.get(2), "Gap 172 mm. Bow ok.", Style.SPLICE);
+    a.pull(crew.get(2));
+    change(a, a.string("/t").replace("deep.", "deep,"), Style.SPLICE);
+    assertThat(a.view()).contains("Gap aft 142 mm deep");
+  }
+
+  @Test
   void anErasedSentenceIsOfferedApartFromOneThatWasTypedInItsPlace() {
     diverge("Gap 12 mm.", "Gap 1 mm.", "", Style.SPLICE);
     change(a, "Bow ok.", Style.SPLICE);

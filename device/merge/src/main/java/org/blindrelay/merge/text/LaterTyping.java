@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.text.WordDiff.Splice;
@@ -18,6 +20,13 @@ import org.blindrelay.merge.text.WordDiff.Splice;
 final class LaterTyping {
   /** In a longer passage only whole sentences are carried over, since comparing words is slow. */
   private static final int MAX_COMPARED = 1 << 14;
+
+  /** One of {@link Words#split}, and the index of its first character. */
+  private record Word(int index, String text) {
+    int length() {
+      return text.codePointCount(0, text.length());
+    }
+  }
 
   private final Transcript transcript;
   private final History history;
@@ -44,7 +53,7 @@ final class LaterTyping {
     String own = transcript.text(union(wording, continued));
     String now = transcript.text(present);
     List<Splice> owned = WordDiff.fromEnd(base, own);
-    List<Splice> splices = new ArrayList<>(WordDiff.fromEnd(base, now));
+    List<Splice> splices = laterSplices(union(merged, continued));
     splices.removeIf(
         later -> owned.stream().anyMatch(s -> s.from() < later.to() && later.from() < s.to()));
     splices.addAll(0, owned);
@@ -61,6 +70,54 @@ final class LaterTyping {
     return keepsNewSentences && written.containsAll(Words.split(result))
         ? result
         : withNewSentences(wording);
+  }
+
+  /** By the very characters of the words, since a later word may read like an older one. */
+  private List<Splice> laterSplices(BitSet base) {
+    Map<Word, Integer> offsets = new HashMap<>();
+    int length = 0;
+    for (Word word : words(base)) {
+      offsets.put(word, length);
+      length += word.length();
+    }
+    List<Splice> splices = new ArrayList<>();
+    List<Word> now = words(present);
+    Word end = new Word(transcript.size(), "");
+    offsets.put(end, length);
+    now.add(end);
+    StringBuilder typed = new StringBuilder();
+    int done = 0;
+    for (int i = 0; i < now.size(); i++) {
+      Word word = now.get(i);
+      int at = offsets.getOrDefault(word, -1);
+      boolean followsEdit = at > done || typed.length() > 0;
+      // A rewritten phrase is one splice, though it kept the spaces between its words.
+      if (at < 0
+          || (followsEdit
+              && word.text.equals(" ")
+              && offsets.getOrDefault(now.get(i + 1), -1) != at + 1)) {
+        typed.append(word.text);
+        continue;
+      }
+      if (followsEdit) {
+        splices.add(new Splice(done, at, typed.toString()));
+      }
+      typed.setLength(0);
+      done = at + word.length();
+    }
+    return splices;
+  }
+
+  private List<Word> words(BitSet shown) {
+    List<Word> words = new ArrayList<>();
+    int[] indexes = shown.stream().toArray();
+    int at = 0;
+    for (String text : Words.split(transcript.text(shown))) {
+      Word word = new Word(indexes[at], text);
+      words.add(word);
+      at += word.length();
+    }
+    return words;
   }
 
   /** The wording exactly, and the whole sentences that were typed around it or into it. */

@@ -90,17 +90,29 @@ public final class Wordings {
     if (before.isEmpty()) {
       return false;
     }
-    boolean isMixed = before.stream().anyMatch(earlier -> gainedOthersKeys(side, earlier));
-    return all.stream()
-        .anyMatch(next -> continues(next, side) && (isMixed || !gainedOthersKeys(next, side)));
+    BitSet mixed = new BitSet();
+    before.forEach(earlier -> mixed.or(gained(side, earlier, false)));
+    return all.stream().anyMatch(next -> continues(next, side) && supersedes(next, side, mixed));
   }
 
-  private boolean gainedOthersKeys(Side later, Side earlier) {
+  /** Others' keys may have come only into sentences that were mixed, and that it typed on in. */
+  private boolean supersedes(Side next, Side side, BitSet mixed) {
+    BitSet own = gained(next, side, true);
+    BitSet others = gained(next, side, false);
+    return transcript.sentences(shownIn(next.version)).stream()
+        .filter(sentence -> sentence.hasAny(others))
+        .allMatch(sentence -> sentence.hasAny(mixed) && sentence.hasAny(own));
+  }
+
+  /** The characters that only the later side shows: its author's own, or else the others'. */
+  private BitSet gained(Side later, Side earlier, boolean areOwn) {
     BitSet gained = shownIn(later.version);
     gained.andNot(shownIn(earlier.version));
     int node = later.version.latest();
-    return gained.stream()
-        .anyMatch(i -> !history.haveOneAuthor(node, transcript.runAt(i).inserter()));
+    for (int i = gained.nextSetBit(0); i >= 0; i = gained.nextSetBit(i + 1)) {
+      gained.set(i, history.haveOneAuthor(node, transcript.runAt(i).inserter()) == areOwn);
+    }
+    return gained;
   }
 
   /** Whether one author only typed on from one side to the other, as between two live syncs. */
