@@ -59,6 +59,17 @@ class OverwrittenTextTest extends TwoTypists {
   }
 
   @Test
+  void anEmptyStringIsOfferedBesideTheTypingThatItStranded() {
+    start("{'t':'Plate 12 mm'}");
+    a.edit(edit -> edit.set("/t", ""));
+    change(b, "Plate 15 mm", Style.SPLICE);
+    merged();
+    assertThat(texts(only())).containsOnly("5", "", "Plate 15 mm");
+    change(a, "5 mm", Style.SPLICE);
+    assertThat(texts(only())).containsOnly("5 mm", "", "Plate 15 mm");
+  }
+
+  @Test
   void anErasureIsOfferedWhenOnlyAnEqualStringOutlivesTheRemoval() {
     start("{}");
     a.put("{'t':'Crack 120 mm'}");

@@ -162,7 +162,8 @@ class SentenceConflictTest extends TwoTypists {
     diverge("Gap 1.5 cm.", "Gap 1.3 cm.", "", Style.SPLICE);
     a.edit(edit -> edit.splice("/t", 0, 0, "Bow 3/4 cm. "));
     assertThat(texts(only()))
-        .containsOnly("Bow 3/4 cm. 3", "Bow 3/4 cm. Gap 1.3 cm.", "Bow 3/4 cm. ", "Gap 1.3 cm.", "");
+        .containsOnly(
+            "Bow 3/4 cm. 3", "Bow 3/4 cm. Gap 1.3 cm.", "Bow 3/4 cm. ", "Gap 1.3 cm.", "");
   }
 
   @Test
@@ -296,6 +297,18 @@ class SentenceConflictTest extends TwoTypists {
     boolean wasOffered = a.view().contains("Gap 3/8.");
     merged();
     assertThat(a.view().contains("Gap 3/8.")).isEqualTo(wasOffered);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Gap 1.5 cm., Gap 1.3 cm., '', 1", "12, 8, 9, 0"})
+  void retypingALoneFigureSettlesItOnlyIfThereWasNoMore(
+      String base, String first, String second, int conflicts) {
+    diverge(base, first, second, Style.SPLICE);
+    change(a, "7", Style.SPLICE);
+    merged();
+    assertThat(a.conflicts())
+        .hasSize(conflicts)
+        .allSatisfy(conflict -> assertThat(texts(conflict)).contains(first));
   }
 
   @Test

@@ -19,7 +19,9 @@ import org.blindrelay.merge.crdt.TextOrigins;
 import org.blindrelay.merge.crdt.TextReview;
 import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.crdt.ValueType;
+import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.graph.Ids;
 import org.blindrelay.merge.text.Clash;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +131,9 @@ final class ValueConflict {
   }
 
   private void addRemoved(Removed removed, Map<Integer, JsonElement> own) {
+    slot.writes().stream()
+        .filter(write -> wasLeftEmpty(write, own.keySet()))
+        .forEachOrdered(write -> values.add(outcomes.value(new JsonPrimitive(""), write.node())));
     if (own.values().stream().noneMatch(version -> isFragmentOf(version, removed.value()))) {
       values.add(outcomes.value(removed.value(), removed.editor()));
     }
@@ -136,6 +141,20 @@ final class ValueConflict {
     if (slot.writes().isEmpty()) {
       values.add(outcomes.removal(removed.remover()));
     }
+  }
+
+  /** Whether it wrote an empty string, which nobody spliced until typing was stranded in it. */
+  private boolean wasLeftEmpty(Slot.Write write, Set<Integer> splices) {
+    if (origins == null
+        || !origins.showsStranded()
+        || write.value().type() != ValueType.TEXT
+        || slot.text().sequence().contains(Ids.seed(write.node()))) {
+      return false;
+    }
+    Frontier stranded = Frontier.of(origins.stranded.stream().mapToInt(Integer::intValue), history);
+    return splices.stream()
+        .filter(splice -> history.saw(splice, write.node()))
+        .allMatch(stranded::isSeenBy);
   }
 
   /** The remover may have erased most of a text first. */

@@ -68,7 +68,22 @@ public final class Settlements {
     }
     IntStream erasers = said.stream().flatMapToInt(run -> IntStream.of(run.erasers));
     return Frontier.of(erasers.filter(dispute::isSeenBy), history).branches().stream()
-        .anyMatch(eraser -> said.stream().noneMatch(run -> run.showsIn(eraser)));
+        .filter(eraser -> said.stream().noneMatch(run -> run.showsIn(eraser)))
+        .anyMatch(eraser -> !retypedARemnant(eraser.latest(), dispute));
+  }
+
+  /** Whether a change replaced a lone word that was left of several. That is a correction. */
+  private boolean retypedARemnant(int change, Dispute dispute) {
+    // What replaces a character is typed beside it, and so may lie just outside the dispute.
+    Range sentences = dispute.extent(transcript, dispute.merge());
+    List<Run> disputed = transcript.runs(dispute.from(), dispute.to(), dispute.merge());
+    return disputed.stream()
+            .filter(run -> run.hasSplice(splice -> splice == change))
+            .flatMapToInt(this::codePoints)
+            .allMatch(Words::isLetterOrDigit)
+        && transcript.overlapping(sentences.from(), sentences.to()).stream()
+            .anyMatch(run -> run.inserter() == change)
+        && disputed.stream().flatMapToInt(this::codePoints).anyMatch(Sentences::isBlank);
   }
 
   /** Whether someone has made it read as one author left it, even if they then typed on. */
@@ -77,8 +92,10 @@ public final class Settlements {
   }
 
   private boolean isBlank(Run run) {
-    return IntStream.range(run.from, run.to)
-        .map(transcript::codePointAt)
-        .allMatch(Sentences::isBlank);
+    return codePoints(run).allMatch(Sentences::isBlank);
+  }
+
+  private IntStream codePoints(Run run) {
+    return IntStream.range(run.from, run.to).map(transcript::codePointAt);
   }
 }
