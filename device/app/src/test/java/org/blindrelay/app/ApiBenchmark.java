@@ -100,6 +100,8 @@ class ApiBenchmark {
           api.get(DOC);
           api.ok("POST", SPACE + "/query", "{'order_by': 'date', 'limit': 50, 'select': []}");
         });
+    time("undo", "POST", DOC + "/undo", "");
+    time("redo", "POST", DOC + "/redo", "");
     JsonElement heads = api.get(DOC).get("heads");
     api.ok("POST", DOC + "/edits", "{" + SPLICE + "}");
     time(
@@ -107,8 +109,6 @@ class ApiBenchmark {
         "POST",
         DOC + "/edits",
         "{'seen': " + heads + ", " + SPLICE + "}");
-    time("undo", "POST", DOC + "/undo", "");
-    time("redo", "POST", DOC + "/redo", "");
     time("history", "GET", DOC + "/history", "");
     time(
         "past version", "GET", DOC + "/history/" + heads.getAsJsonArray().get(0).getAsString(), "");
