@@ -159,3 +159,20 @@ Nothing was changed for this: half of a read is printing the conflicts' texts.
 | A long document's read after the removal of a member who wrote nothing. A state with nothing held stays good while no bundle of it is held. | 547 ms | 73 ms |
 
 `put` already returned at once for an equal list. A page of history still reads all of it (0.4 to 0.7 s), since its answer has the total and the tips. The hashes of a list's ids were not touched.
+
+## Figures that had outlived three releases
+
+Several tables in the manual dated from before 0.1.0. They were taken again at 21608461, as the middle one of three runs on an otherwise idle machine.
+Most old ones came from a busy machine, and the cores differ, so only the bytes compare directly.
+
+| Figure | Before 0.1.0 | At 21608461 |
+| --- | --: | --: |
+| The slowest query's median, on 100,000 documents | 6.5 ms | 3.5 ms |
+| Fetching a document of 100,000 changes | 90 ms, 51 KB | 38 ms, 36 KB |
+| Applying 100,000 field edits | 37 ms | 53 ms (36 to 66) |
+| Removing one member of 40,000 | 5.4 s | 6.6 s |
+| Granting 40,000 | 8.6 s | 11.4 s |
+| A member's sync with nothing to do | 3,329 B | 4,159 B |
+
+In one run of three, a member's first sync of that space moved 6.1 MB instead of 3.2. The cause was not sought.
+`ApiBenchmark` no longer ran to its end, since it undid an edit that was in conflict. It now undoes first.
