@@ -8,12 +8,14 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.gson.JsonPrimitive;
 import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -84,7 +86,7 @@ public final class QueryBench {
       ImportOptions options = ImportOptions.defaults().withNameAt("/id");
       importMs = millis(() -> space.importJsonLines(new ByteArrayInputStream(lines), options));
     }
-    long documentBytes = home.resolve("store.db").toFile().length();
+    long documentBytes = storeBytes(home);
     progress.accept("Indexing, then querying");
     QueryBench bench;
     long indexMs;
@@ -96,7 +98,7 @@ public final class QueryBench {
       bench.timeSearches();
       listMs = millis(() -> expect(bench.space.documents().size(), documents));
     }
-    long indexBytes = home.resolve("store.db").toFile().length() - documentBytes;
+    long indexBytes = storeBytes(home) - documentBytes;
     long reopenMs = millis(() -> reopenAndQuery(home, documents));
     return new Result(
         documents, importMs, indexMs, documentBytes, indexBytes, bench.timings, listMs, reopenMs);
@@ -237,5 +239,11 @@ public final class QueryBench {
     if (!found.equals(expected)) {
       throw new BlindrelayException("a query gave " + found + " instead of " + expected);
     }
+  }
+
+  /** The rows and the files of large bodies, without SQLite's log. */
+  private static long storeBytes(Path home) {
+    File[] files = home.toFile().listFiles((dir, name) -> name.matches("store\\.db|bodies\\..*"));
+    return Arrays.stream(Objects.requireNonNull(files)).mapToLong(File::length).sum();
   }
 }
