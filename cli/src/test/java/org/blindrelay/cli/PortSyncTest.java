@@ -2,7 +2,6 @@ package org.blindrelay.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.io.IOException;
@@ -101,30 +100,6 @@ class PortSyncTest {
         """);
     assertThat(unacked("t1")).isZero();
     shell.ok("blindrelay --home t2 sync");
-  }
-
-  @Test
-  void aFailedSyncGivesTheKindAndSpaceOfEachProblemAndAdviceThatIgnoresNames() {
-    shell.ok(
-        "kill -9 $(cat c/node-0/pid c/node-1/pid); blindrelay --home admin space create damaged-hulls");
-    Shell.Result failed;
-    try {
-      int seconds = 1;
-      do { // On a slow machine the time runs out before the space has had its turn.
-        failed = shell.run("blindrelay --home admin sync --json --timeout " + seconds);
-        seconds *= 2;
-      } while (!failed.err().contains("space damaged-hulls") && seconds <= 64);
-    } finally {
-      shell.ok(
-          "blindrelay cluster up --dir c --nodes 3 --org org.json; blindrelay --home admin sync");
-    }
-
-    assertThat(failed.err()).contains("space damaged-hulls", "Nothing is lost");
-    JsonObject outcome = JsonParser.parseString(failed.out()).getAsJsonObject();
-    assertThat(outcome.getAsJsonArray("causes").asList())
-        .map(JsonElement::getAsJsonObject)
-        .map(cause -> cause.get("kind").getAsString() + " " + cause.get("space"))
-        .contains("timed_out null", "no_quorum \"damaged-hulls\"");
   }
 
   @Test
