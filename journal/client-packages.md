@@ -47,6 +47,7 @@ Public signatures still name `Engine` (in `Platform`, for Android), `Receipt` an
 
 `sync` left out "Nothing is lost" if any message contained "damaged", and messages quote space names, so a space called `damaged-hulls` changed the advice.
 `ClusterSync` and two of the simulation's checks matched on words too.
+Our first test killed two nodes, and never got as far as naming a space, since a lone node soon admits no device. `FailedSyncTest` uses a quota, and fails with the old line.
 
 | Option | Why not |
 | --- | --- |
