@@ -312,6 +312,8 @@ final class FigureStory implements Stories.Story {
       Set<String> others = before.offered(cell);
       old.wrote.getOrDefault(cell, List.of()).forEach(others::remove);
       others.removeIf(value -> !ledger.wasWritten(cell, value));
+      // A sentence that had run into its neighbour, and still reads so, was not taken.
+      others.removeIf(value -> before.shown.embeds(cell, value) && after.shown.embeds(cell, value));
       require(
           ledger.wasReplaced(device, cell) || after.offered(cell).containsAll(others),
           "undo took others' work",

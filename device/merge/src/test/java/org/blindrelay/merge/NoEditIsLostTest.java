@@ -88,7 +88,7 @@ class NoEditIsLostTest {
   private final List<String> typed = new ArrayList<>();
 
   static IntStream seeds() {
-    IntStream onceFailed = IntStream.of(1167, 1253, 4067, 5140);
+    IntStream onceFailed = IntStream.of(1167, 1253, 4067, 4292, 5140, 6210, 6519);
     return IntStream.concat(
         IntStream.range(0, 150 * Integer.getInteger("merge.seeds", 1)), onceFailed);
   }

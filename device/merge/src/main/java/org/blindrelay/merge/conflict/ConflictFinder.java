@@ -410,7 +410,7 @@ public final class ConflictFinder {
 
   private void reportGone(
       Path path, String pointer, int index, Removed removed, Map<Integer, JsonElement> own) {
-    unseen.offered(path, removed.slot());
+    unseen.offered(path, removed);
     List<Conflict.Value> values = new ArrayList<>();
     values.add(outcomes.removal(removed.remover()));
     values.add(outcomes.value(removed.value(), removed.editor()));
@@ -422,7 +422,7 @@ public final class ConflictFinder {
   private void examineShown(AtSlot at, @Nullable Removed removed, Map<Integer, JsonElement> own) {
     ValueConflict whole = new ValueConflict(at, removed, own, blind, history);
     if (removed != null && whole.offersRemoved) {
-      unseen.offered(at.path(), removed.slot());
+      unseen.offered(at.path(), removed);
     }
     TextReview review = at.review();
     if (!report(whole.kind(), at.path(), at.pointer(), -1, whole.values) && review != null) {

@@ -30,12 +30,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slot as it would be had it not been removed
  * @param value that, as it is offered
+ * @param typed the slots whose texts are offered: that one, or if it mixes any, its authors' own
  * @param isChanged whether that, or one of its {@link OwnVersions}, differs from what a remover
  *     saw, or was chosen or put back meanwhile
  * @param position where a list item last stood
  */
 record Removed(
-    Slot slot, JsonElement value, boolean isChanged, int editor, int remover, long position) {
+    Slot slot,
+    JsonElement value,
+    List<Slot> typed,
+    boolean isChanged,
+    int editor,
+    int remover,
+    long position) {
 
   /** A list item that is gone. Null if no change in effect made or removed it. */
   static @Nullable Removed item(
@@ -141,7 +148,14 @@ record Removed(
         own.size() < Clash.MAX_SIDES
             ? UnmixedValue.of(slot, place, kept, editor, history)
             : slot.toJson();
-    return new Removed(slot, value, isChanged, editor, remover, position);
+    List<Slot> typed = new ArrayList<>();
+    if (Json.equal(value, slot.toJson())) {
+      typed.add(slot);
+    } else {
+      own.keySet()
+          .forEach(last -> typed.add(slotIn(Frontier.of(last, history), place, steps, history)));
+    }
+    return new Removed(slot, value, typed, isChanged, editor, remover, position);
   }
 
   /** Whether an edit that the remover lacked left another value. Of very many, one may have. */
@@ -185,12 +199,19 @@ record Removed(
   /** The value at the place in a version. */
   static @Nullable JsonElement valueIn(
       IntPredicate version, Path place, List<Step> steps, History history) {
-    return valueAfter(place, Step.holding(steps, step -> !version.test(step.node())), history);
+    return valueOf(slotIn(version, place, steps, history));
+  }
+
+  private static Slot slotIn(IntPredicate version, Path place, List<Step> steps, History history) {
+    return replay(place, Step.holding(steps, step -> !version.test(step.node())), history);
   }
 
   /** The value that these steps alone leave at the place. */
   static @Nullable JsonElement valueAfter(Path place, List<Step> steps, History history) {
-    Slot slot = replay(place, steps, history);
+    return valueOf(replay(place, steps, history));
+  }
+
+  private static @Nullable JsonElement valueOf(Slot slot) {
     return slot.isVisible() ? slot.toJson() : null;
   }
 

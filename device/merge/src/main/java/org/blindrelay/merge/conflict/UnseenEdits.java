@@ -56,6 +56,10 @@ final class UnseenEdits {
   private final History history;
   private final State state;
   private final Map<Path, List<Slot>> offered = new HashMap<>();
+
+  /** The same for typing: a rebuilt value that mixes texts is offered without that mix. */
+  private final Map<Path, List<Slot>> offeredTexts = new HashMap<>();
+
   private final Map<Unerased, Sequence> unerased = new HashMap<>();
   private final Map<Container, Set<Integer>> increments = new HashMap<>();
 
@@ -66,7 +70,16 @@ final class UnseenEdits {
 
   /** Notes a rebuilt value that is among a place's outcomes. */
   void offered(Path place, Slot slot) {
+    offered(place, slot, List.of(slot));
+  }
+
+  void offered(Path place, Removed removed) {
+    offered(place, removed.slot(), removed.typed());
+  }
+
+  private void offered(Path place, Slot slot, List<Slot> typed) {
     offered.computeIfAbsent(place, unused -> new ArrayList<>()).add(slot);
+    offeredTexts.computeIfAbsent(place, unused -> new ArrayList<>()).addAll(typed);
   }
 
   /** The outcomes that are lacking at or below a place, in the same order on every device. */
@@ -189,8 +202,10 @@ final class UnseenEdits {
     if (has(state.value.slot(String.valueOf(target.prefix(1).key)), 1, edit, true)) {
       return true;
     }
+    Map<Path, List<Slot>> slots =
+        edit.step.operation().kind() == Kind.TYPE ? offeredTexts : offered;
     for (Path path = target; path.length > 0; path = path.prefix(path.length - 1)) {
-      for (Slot slot : offered.getOrDefault(path, List.of())) {
+      for (Slot slot : slots.getOrDefault(path, List.of())) {
         if (has(slot, path.length, edit, false)) {
           return true;
         }
@@ -312,6 +327,14 @@ final class UnseenEdits {
    */
   private List<Step> opened(List<Step> steps, Step edit) {
     Path target = edit.target();
+    Set<Long> adopted = new HashSet<>();
+    for (Step step : steps) {
+      if (step.operation().kind() == Kind.ADOPT
+          && step.target().equals(target)
+          && history.saw(edit.node(), step.node())) {
+        adopted.add(step.operation().place().element());
+      }
+    }
     List<Step> changed = Step.holding(steps, step -> removesItemOf(target, step));
     changed.replaceAll(
         step -> {
@@ -321,7 +344,8 @@ final class UnseenEdits {
           if ((write.kind() != Kind.SET && write.kind() != Kind.INSERT && write.kind() != Kind.KEEP)
               || step.target().shared(target) < length
               || needed == null
-              || write.value().type() == needed) {
+              || write.value().type() == needed
+              || (needed == ValueType.TEXT && adopted.contains(Ids.seed(step.node())))) {
             return step;
           }
           Value empty = needed == ValueType.NUMBER ? Value.number("0") : Value.mark(needed);
