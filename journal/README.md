@@ -68,6 +68,7 @@ The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) ha
 - [Slow, frozen, cut-off and wiped nodes in a storm](faults-in-a-storm.md)
 - [The surge on the new data path](surge-at-full-size.md)
 - [Four fleets on 48 servers](four-fleets.md)
+- [15,000 tablets that stay online](tablets-that-stay-online.md)
 - [The two storms, side by side](side-by-side-storms.md)
 
 ## Storage
