@@ -33,6 +33,11 @@ public final class ClusterDiscovery implements Link.Listener {
 
     Random random();
 
+    /** How much longer than usual to rest after asking at every address. */
+    default long extraRestMillis() {
+      return 0;
+    }
+
     /** That node of that map is up. The map may be the seeker's own. */
     void found(ClusterMap map, int node);
   }
@@ -91,7 +96,8 @@ public final class ClusterDiscovery implements Link.Listener {
     Link link = dialer.dial(addresses.remove(), null, new LoopListener(loop, this));
     links.put(link, Hash.ZERO);
     link.send(Wire.mapRequest(seeker.map(), 0).build());
-    timer = loop.after(dialEveryMillis + (addresses.isEmpty() ? REST_MILLIS : 0), this::dialNext);
+    long rest = addresses.isEmpty() ? REST_MILLIS + seeker.extraRestMillis() : 0;
+    timer = loop.after(dialEveryMillis + rest, this::dialNext);
   }
 
   private void hangUp(Link link) {

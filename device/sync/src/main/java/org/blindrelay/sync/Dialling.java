@@ -2,6 +2,7 @@ package org.blindrelay.sync;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,6 +35,10 @@ final class Dialling {
   private static final int MAX_RETRY_MILLIS = 500;
   private static final int OUTAGE_FRACTION = 32;
   private static final int MAX_RESUMED_OUTAGE_MILLIS = 10_000;
+  private static final Duration MAX_WAIT_AFTER_DROP = Duration.ofSeconds(16);
+
+  /** A pass of the search dials many nodes, so it rests for so many of those waits. */
+  private static final int WAITS_BETWEEN_SEARCHES = 8;
 
   record Attempt(Rotation.Turn turn, long startedAt, Frame hello) {
     int node() {
@@ -49,6 +54,7 @@ final class Dialling {
   private final Link.Listener listener;
   private final Consumer<Link> retire;
   private final ClusterDiscovery clusterDiscovery;
+  private final BackOff afterDrops;
   private final Map<Link, Attempt> attempts = new LinkedHashMap<>();
 
   /** The nodes that it has insisted on in vain since one last took it. */
@@ -58,6 +64,7 @@ final class Dialling {
   private int unopened;
   private int hedges;
   private int failuresInARow;
+  private long waitAfterDrop;
   private long offlineSince;
   private long syncingSince;
   private boolean hasLink;
@@ -75,6 +82,8 @@ final class Dialling {
     this.retire = retire;
     this.rotation = new Rotation(host);
     this.syncingSince = loop.nowMillis();
+    this.afterDrops =
+        new BackOff(Duration.ofMillis(MIN_RETRY_MILLIS), MAX_WAIT_AFTER_DROP, host.random());
     this.clusterDiscovery = new ClusterDiscovery(new Search(), loop, dialer, SCOUT_EVERY_MILLIS);
   }
 
@@ -107,6 +116,12 @@ final class Dialling {
     new ArrayList<>(attempts.keySet()).forEach(this::abandon);
     unopened = 0;
     hedges = 0;
+    forgetDrops();
+  }
+
+  private void forgetDrops() {
+    waitAfterDrop = 0;
+    afterDrops.reset();
   }
 
   boolean isAttempt(Link link) {
@@ -150,9 +165,16 @@ final class Dialling {
     Attempt attempt = attempts.get(link);
     if (attempt != null) {
       abandon(link);
-      // Such an attempt costs little, and waiting should add only a fraction to an outage.
+      if (link.bytesSent() > 0) {
+        // It was dropped in its handshake. A swamped node does that to make room for the next
+        // caller, so a fleet that came straight back would never let a handshake finish.
+        waitAfterDrop = afterDrops.nextMillis();
+      } else {
+        forgetDrops();
+      }
+      // Any other attempt costs little, and waiting should add only a fraction to an outage.
       long fraction = (loop.nowMillis() - offlineSince) / OUTAGE_FRACTION;
-      dialIn(Math.min(countFailure(), MIN_RETRY_MILLIS + fraction));
+      dialIn(Math.max(waitAfterDrop, Math.min(countFailure(), MIN_RETRY_MILLIS + fraction)));
     }
     return attempt;
   }
@@ -259,6 +281,11 @@ final class Dialling {
     @Override
     public Random random() {
       return host.random();
+    }
+
+    @Override
+    public long extraRestMillis() {
+      return WAITS_BETWEEN_SEARCHES * waitAfterDrop;
     }
 
     @Override

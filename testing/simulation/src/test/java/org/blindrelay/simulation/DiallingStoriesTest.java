@@ -11,9 +11,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.simulation.machine.Weather;
+import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.sync.LiveSync;
+import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
 import org.blindrelay.wire.Refusal;
@@ -204,6 +210,56 @@ class DiallingStoriesTest {
       quay.upToDate(quay.anna);
 
       assertThat(last().at - over).isBetween(0L, outage / 10);
+    }
+  }
+
+  @Test
+  void aDeviceThatIsDroppedInEveryHandshakeDialsSeldomAndGetsThroughAfterwards() {
+    setOut(8);
+    long over = quay.scheduler.now() + 240 * SECOND;
+    List<Long> dropped = new ArrayList<>();
+    Tablet.Run run = quay.anna.run();
+    Loop loop = run.newSyncLoop(() -> {});
+    ClusterSync.Environment usual = new Witness(run).environment(loop);
+    Dialer swamped =
+        (address, tlsPin, listener) -> {
+          if (quay.scheduler.now() >= over) {
+            return usual.dialer().dial(address, tlsPin, listener);
+          }
+          dropped.add(quay.scheduler.now());
+          Link link = new InHandshake();
+          loop.after(200, () -> listener.closed(link, "the other side closed the link"));
+          return link;
+        };
+    var environment =
+        new ClusterSync.Environment(loop, swamped, usual.lastReading(), usual.wallClock());
+    loop.execute(() -> new LiveSync(run.core, environment, new SyncObserver() {}));
+
+    quay.scheduler.sleep(260 * SECOND);
+
+    assertThat(dropped).filteredOn(at -> at > over - 200 * SECOND).hasSizeBetween(12, 60);
+    assertThat(links.get(0).at - over).isBetween(0L, 17 * SECOND);
+  }
+
+  /** A connection that has sent its part of the handshake. */
+  private static final class InHandshake implements Link {
+    @Override
+    public void send(Frame frame) {}
+
+    @Override
+    public void finish() {}
+
+    @Override
+    public void abort() {}
+
+    @Override
+    public long bytesSent() {
+      return 300;
+    }
+
+    @Override
+    public long bytesReceived() {
+      return 0;
     }
   }
 
