@@ -117,6 +117,7 @@ The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) ha
 - [Strings that become text, counters that are reset, and held edits](merge-rules.md)
 - [Conflicts for garbled text and for edits to removed things](conflicts-for-text-and-removals.md)
 - [Text conflicts are judged by the sentence](sentence-conflicts.md)
+- [Tracing every report of the Figures stories](figures-reports.md)
 - [The merge module's packages](merge-packages.md)
 - [The client's packages, its API and its errors](client-packages.md)
 - [One schema for a device's private rows](private-row-schema.md)

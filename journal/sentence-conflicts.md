@@ -125,7 +125,7 @@ It also did not count going back as replacing (93082290).
 
 ## Reports that are left
 
-In none of these does an edit go that nobody replaced, and the judge was left as strict as it is.
+These were all put down to the judge at the time, but for rows-10. [Several were the product's after all](figures-reports.md), which has the list as it stands.
 
 | Seeds | What the judge objects to |
 | --- | --- |

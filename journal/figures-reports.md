@@ -1,0 +1,68 @@
+# Tracing every report of the Figures stories
+
+## The problem
+
+The bar for 0.4.0 is 100,000 fresh stories that lose, garble and double nothing without a conflict. [Earlier runs](sentence-conflicts.md) had left a few reports in each 100,000,
+and had put most of them down to the judge. Read again, step by step, several of those were the product's.
+
+## The runs
+
+Each seed was run with and without row ids, unless the table says otherwise. A seed that failed both ways counts once.
+
+| Code | Seeds | Reports | The product's | The judge's |
+| --- | --- | --: | --: | --: |
+| Before these fixes | 100,000 from 200,000,000 | 3 | 2 | 1 |
+| f110dbef, with [rows-10](bugs/rows-10-two-remove-different-copies-of-a-row.md) and [holds-8](bugs/holds-8-a-redo-of-a-held-edit-does-nothing.md) | 200,000 from 201,000,000 | 6 | 3 | 3 |
+| The fixes of 5abfce9b, just before it | 400,000 from 202,000,000, without ids | 6 | 2 | 4 |
+| cdf219b0 | 100,000 from 203,000,000 | 1 | 1 | 0 |
+| e216aa1c | 100,000 from 204,000,000 | 1 | 0 | 1 |
+| **b400b7d7** | **100,000 from 205,000,000** | **0** | 0 | 0 |
+
+On b400b7d7, 50,000 seeds of `AtSeaTest` from 206,000,000, run both ways, gave no report either.
+One clean run does not show that nothing is left: the three runs before it still found three faults of the product in 600,000 seeds.
+
+## The product's faults
+
+| Seeds | Fault | Rule now |
+| --- | --- | --- |
+| 201038037, 201075567 | Going back compared whole texts by words, and rebuilt an unchanged sentence from its neighbour's. A shipmate's erasure of it was then neither applied nor offered. | A sentence that both texts have once stays as it is. Only the words between such sentences are compared. |
+| 200061717, 74096124, 97070336 | Undoing a plain value beside its rival ended the conflict of the row around it, whose outcomes differed elsewhere too. | That undo is refused while an object or list around it has a conflict. |
+| 97040074 | A removed row was offered if its last edit took another back. One more write, which changed nothing, ended the offer. | It is offered if any edit that the remover lacked left another value. More than 16 such edits are not compared, and count as one that did. |
+| 202000580 | An undo restored a sentence that a shipmate had brought back elsewhere in the text. | An undo is refused if it would repeat a sentence more often than the text does now, or did before the edit. |
+| AtSea's 43231747 | One goes back to a removed row, declines its original, and undoes the going back. The row was gone. | No undo removes a row that has been chosen since. |
+| 200005417, 201019324, 202142357, 95047657, 203069677 | An author's wording stopped being offered. | These went with the last fixes of [text conflicts](sentence-conflicts.md). |
+
+**A rule that was too wide.** For 43231747 I first refused every undo inside a chosen row. `RestoredRowTest.anObjectThatIsRemovedFromOneCopyStaysRemoved` failed at 60 seeds:
+removing a copy chooses the other, and so barred undoing one's own earlier edits there. Only the row's removal is refused now.
+
+## Beside held edits
+
+To check holds-8, I ran 12,000 seeds of `NoEditIsLostTest.amongAllOfThem`, which CI runs 150 of. Three lost a typed letter. Seed 4292 had passed before that day's fixes; 6210 and 6519 had not.
+
+- A removed value is offered without its mixed texts. But `UnseenEdits` counted all typing in the mix as offered, and beside held edits no author's version had it.
+  Typing now counts only in the versions that are really offered.
+- To rebuild an edit whose containers are held, `UnseenEdits` makes each write on its path into an empty container. That also emptied the string which the author had typed in. An adopted string now stays.
+
+With both fixes, those 12,000 seeds pass, and as many of `amongHoldsAndAdmissions`. CI runs the three.
+
+## The judge's faults
+
+Three excuses were added. With the first two, and without the product's fixes, the judge still reported the six seeds of the first three faults above.
+
+| Seeds | What it objected to | Excuse |
+| --- | --- | --- |
+| 200041284, 73042091, 73076986, 74003090 | An act in one copy of a row was taken for the author of the mix in the other. | A value that no act introduced is not owed. |
+| 201078329, 98063140 | An undo of a value that stood in one copy's conflict changed nothing that showed. | The undo may be exact in an outcome. |
+| 76007199, and a step of 204017780 | A user had chosen a text in which two sentences ran together. The judge parts them only while there is a conflict, so ending an unrelated one seemed to take them. | A sentence that is run on before the undo and after it was not taken. |
+
+These seeds still give a report. Each was traced, no edit goes that nobody replaced, and the judge was left as strict as it is.
+
+| Seeds | What it objects to |
+| --- | --- |
+| 74097881, 202137480, 204017780 | An exact undo in a text whose sentences run together by the user's choice. |
+| 201084205, 202017367 | A choice drops a fragment that the judge had read as part of the sentence before it. |
+| 72082221, 75063704 | It takes a fragment that follows a sentence for a part of it. |
+| 99017964 | The user erases what is left of a sentence, which is too short for the judge to take it for one. |
+| 201043186, 202220290 | It cannot tell two copies of a row apart. |
+
+Seed 202221976 objected that a sentence was lost which showed, run into its neighbour. It passes since the text fixes.
