@@ -26,6 +26,8 @@ Each is one run in a fresh clone, on two cores of a 32-core AMD EPYC VM that oth
 | First try, with the libraries already downloaded | 10 min 38 s |
 | Without seven more classes, and with 250 MB of libraries to download from a nearby mirror | 9 min 24 s, for 3,777 tests |
 
+The slow tier's 944 tests then passed in 40 minutes, on four such cores with two test JVMs.
+
 The first try had missed `AdminCommandsTest` (69 s), whose file still had its former name. I had also taken classes with real servers to cost the same on two cores
 as on 32. They take two to three times as long.
 
@@ -36,8 +38,10 @@ In a copy with one module and stubs for the release scripts, `.ci/run` failed fo
 
 A second pass of Maven costs time, since a module's slow tests no longer overlap with the compiling of others. Two changes make up for that:
 
-- `RestoredClusterTest` took 348 s, mostly waiting, and `fleet`, `chaos` and `cli` all waited for it. It is now two classes.
+- `RestoredClusterTest` took 348 s, mostly waiting, and `fleet`, `chaos` and `cli` all waited for it. It is now two classes, of 178 and 202 s.
   With more, the fault tests would start while the sweeps and the browser still fill the machine.
 - The three earlier releases are built beside the new one, while no test runs.
+
+The second pass at first compiled most modules again, since protobuf regenerates its sources. With incremental compilation off it compiles nothing, and takes 24 s besides its tests.
 
 The check for skipped tests piped `find -exec grep -l {} +` into `grep`. With very many reports, one batch without a match would have failed the pipe and hidden a skip. It now tests each file.
