@@ -104,6 +104,11 @@ public final class Gateway {
     revocations.lease.renew();
   }
 
+  /** The node was frozen or cut off, and has begun to catch up. Any thread may call. */
+  public void cameBack() {
+    reception.cameBack();
+  }
+
   /** Sends a device on if it should take another gateway, and says so. Any thread may call. */
   public boolean turnsAway(Hello hello, Link link) {
     if (reception.sendsOn(hello)) {

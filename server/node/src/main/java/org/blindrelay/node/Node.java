@@ -45,6 +45,7 @@ public final class Node {
     this.environment = environment;
     this.shards = new Shards(config, environment, maps, revocations);
     this.neighbours = new Neighbours(config, environment, maps, shards);
+    shards.standing.whenBack(neighbours.gateway::cameBack);
     shards.open(
         engine,
         neighbours::sendSoon,

@@ -233,6 +233,14 @@ final class Follower {
             });
   }
 
+  /** Counts as caught up only once a poll from now on has been answered in full. */
+  void catchUpAgain() {
+    caughtUp = false;
+    caughtUpWithSound = false;
+    forgetPolls();
+    pollNow();
+  }
+
   /** As {@link #poll}, and the peer replies even if it has nothing new. */
   void pollNow() {
     missed = true;

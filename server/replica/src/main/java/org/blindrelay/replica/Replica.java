@@ -285,7 +285,15 @@ final class Replica implements ColdKeeper.Owner {
     return resumed;
   }
 
-  /** Whether it has resumed, and may still lack something that was acked without it. */
+  /** It goes on voting, but is behind until it has read a peer's feed to its present end. */
+  void catchUpAgain() {
+    if (isVoting() && !behind && !followers.isEmpty()) {
+      setBehind(true);
+      followers.forEach(Follower::catchUpAgain);
+    }
+  }
+
+  /** Whether it has been away, and may still lack something that was acked without it. */
   boolean isBehind() {
     return behind;
   }
@@ -404,6 +412,7 @@ final class Replica implements ColdKeeper.Owner {
       giveWay();
       return;
     }
+    shard.heardFromPeer();
     Consumer<Frame.Builder> reply =
         message ->
             unstampedReply.accept(

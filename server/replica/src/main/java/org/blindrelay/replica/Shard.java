@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class Shard {
   private static final int BUSY_RETRY_MILLIS = 500;
 
+  /** Peers announce at least every 4 s, and every 2 s while devices write. */
+  private static final int OUT_OF_TOUCH_MILLIS = 5000;
+
   /** With eight shards, at most an eighth of the heap, and of what the JVM allows outside it. */
   private static final long LOG_TAIL_BYTES =
       Math.min(24L << 20, Runtime.getRuntime().maxMemory() / 64);
@@ -75,6 +78,7 @@ final class Shard {
   final ReplicaManager seats;
   final Lanes lanes;
   private long deviceRequests;
+  private long outOfTouchAt = Long.MAX_VALUE;
 
   /** Set before any replica is made, if at all. */
   @Nullable ColdTier cold;
@@ -99,6 +103,16 @@ final class Shard {
   /** Publishes a report once what it claims is durable. */
   void report(PartitionReport report) {
     disk.whenDurable(() -> host.standing.put(report));
+  }
+
+  /** A long silence of all peers means that this node was frozen or cut off, and missed writes. */
+  void heardFromPeer() {
+    long now = loop.nowMillis();
+    if (now > outOfTouchAt) {
+      seats.replicas().forEach(Replica::catchUpAgain);
+      host.standing.cameBack();
+    }
+    outOfTouchAt = now + OUT_OF_TOUCH_MILLIS;
   }
 
   /** Starts to scrub the replicas that vote. Call it from the loop. */

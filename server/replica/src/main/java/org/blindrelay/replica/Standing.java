@@ -20,10 +20,11 @@ public final class Standing {
   /** Where the map makes this node a replica. A newcomer is not one yet. */
   private List<Integer> seats = List.of();
 
-  /** The partitions whose replicas have resumed, and are still fetching what they missed. */
+  /** The partitions whose replicas have been away, and are still fetching what they missed. */
   private final Set<Integer> behind = new HashSet<>();
 
   private volatile boolean caughtUp;
+  private volatile Runnable whenBack = () -> {};
   private boolean announcedVote;
   private boolean announced;
 
@@ -62,6 +63,15 @@ public final class Standing {
     }
   }
 
+  /** The task runs on a shard's loop, each time that it hears a peer after a long silence. */
+  public void whenBack(Runnable task) {
+    whenBack = task;
+  }
+
+  void cameBack() {
+    whenBack.run();
+  }
+
   private void update() {
     boolean votes = seats.stream().allMatch(this::votesIn);
     caughtUp = votes && behind.isEmpty();
@@ -73,7 +83,7 @@ public final class Standing {
     }
   }
 
-  /** Whether it votes everywhere, and holds all that was acked before it started. */
+  /** Whether it votes everywhere, and holds all that was acked while it was away. */
   public boolean isCaughtUp() {
     return caughtUp;
   }

@@ -17,6 +17,8 @@ class QuotaStoriesTest {
   QuotaStoriesTest() {
     quay.world.tablets.forEach(quay::upToDate);
     quay.world.quotaBytes = QUOTA;
+    quay.world.scrubs =
+        false; // The simulated scrub would reclaim a slow upload's parts in seconds.
     quay.world.servers.forEach(Server::configure);
     quay.world.servers.forEach(Server::restartNow);
     quay.awaitVoting();

@@ -6,11 +6,14 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Objects;
 import org.blindrelay.wire.Read;
@@ -92,6 +95,49 @@ class RestartStoriesTest {
     assertThat(quay.scheduler.await(10 * SECOND, restarted::isCaughtUp)).isTrue();
     quay.scheduler.sleep(100 * MILLI);
     assertThat(restarted.disk().bodies()).containsAll(third.disk().bodies());
+  }
+
+  @Test
+  void aNodeThatWasFrozenIsNoGatewayUntilItHasWhatItMissed() {
+    restarted.program().pauseUntil(quay.scheduler.now() + 10 * SECOND);
+    quay.scheduler.sleep(8 * SECOND);
+    quay.loses =
+        (from, frame) ->
+            from.other().program().equals(restarted.program())
+                && (frame.hasPut() || frame.hasObjects());
+    save();
+    quay.scheduler.sleep(5 * SECOND);
+
+    assertThat(restarted.isCaughtUp()).isFalse();
+    assertThat(syncsThroughRestarted()).isZero();
+
+    quay.loses = (from, frame) -> false;
+
+    assertThat(quay.scheduler.await(10 * SECOND, restarted::isCaughtUp)).isTrue();
+    assertThat(syncsThroughRestarted()).isPositive();
+    assertThat(restarted.disk().bodies()).containsAll(third.disk().bodies());
+  }
+
+  @Test
+  void aQuietNodeWithOneDeadPeerStaysCaughtUp() {
+    dead.kill(NEVER);
+
+    assertThat(quay.scheduler.await(60 * SECOND, () -> !third.isCaughtUp())).isFalse();
+  }
+
+  private int syncsThroughRestarted() {
+    Set<Program> served = new HashSet<>();
+    var lost = quay.loses;
+    quay.loses =
+        (from, frame) -> {
+          if (frame.hasAnswer() && from.program().equals(restarted.program())) {
+            served.add(from.other().program());
+          }
+          return lost.test(from, frame);
+        };
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.world.servers.forEach(server -> served.remove(server.program()));
+    return served.size();
   }
 
   @Test
