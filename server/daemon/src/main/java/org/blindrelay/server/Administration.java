@@ -198,7 +198,8 @@ public final class Administration {
                   ("some partitions still wait: "
                           + trouble.reason()
                           + ". Vouching needs two running")
-                      + " replicas whose stores are not restored, new or damaged; see 'cluster status'");
+                      + " replicas whose stores are not restored, new or damaged. In a cluster of"
+                      + " three, neither may be fenced; see 'cluster status'");
             }
           }
           return status.waiting() == 0 && (late || status.canChangeMap());
