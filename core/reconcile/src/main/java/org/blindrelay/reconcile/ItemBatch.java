@@ -44,8 +44,9 @@ final class ItemBatch {
   private final SpaceStore space;
   private final boolean recheck;
   private final boolean withParts;
-  private final List<Objects> frames = new ArrayList<>();
+  private final List<Bodies> frames = new ArrayList<>();
   private Objects.Builder frame = Objects.newBuilder();
+  private Bodies bodies = new Bodies();
   private boolean ofItems = true;
   private List<Integer> offsets = List.of();
   private PartsElsewhere elsewhere = PartsElsewhere.NONE;
@@ -71,7 +72,7 @@ final class ItemBatch {
   }
 
   /** The reply to a Get. */
-  static List<Objects> get(
+  static List<Bodies> get(
       VerifiedStore verifiedStore, Hash space, Get request, PartsElsewhere elsewhere) {
     List<Hash> items = Wire.hashes(request.getItems());
     List<Hash> parts = Wire.hashes(request.getParts());
@@ -95,7 +96,7 @@ final class ItemBatch {
    * The items that follow a listing, which is told of them. It stops at one that does not fit. If
    * all do, and all their attachments too, those come last.
    */
-  static List<Objects> stream(
+  static List<Bodies> stream(
       VerifiedStore verifiedStore,
       Ask ask,
       List<LogEntry> entries,
@@ -169,16 +170,19 @@ final class ItemBatch {
     return left >= 0;
   }
 
-  private List<Objects> finish() {
+  private List<Bodies> finish() {
     endFrame();
     if (trailingParts > 0) {
-      frames.replaceAll(each -> each.toBuilder().setTrailingParts(trailingParts).build());
+      frames.forEach(
+          each -> each.rest = each.rest.toBuilder().setTrailingParts(trailingParts).build());
     }
     return frames;
   }
 
   private void endFrame() {
-    frames.add((ofItems ? frame.setItemsOf(Wire.bytes(space.id())) : frame).build());
+    bodies.rest = (ofItems ? frame.setItemsOf(Wire.bytes(space.id())) : frame).build();
+    frames.add(bodies);
+    bodies = new Bodies();
   }
 
   /**
@@ -231,18 +235,18 @@ final class ItemBatch {
       addFragments(index, id, encoded);
       return;
     }
-    Objects.Body.Builder body = Objects.Body.newBuilder().setIndex(index);
     if (encoded != null) {
       makeRoom(encoded.length);
-      body.setEncoded(Wire.bytes(encoded));
-    } else if (space.isDamaged(id)) {
+      bodies.add(index, encoded);
+      return;
+    }
+    Objects.Body.Builder body = Objects.Body.newBuilder().setIndex(index);
+    if (space.isDamaged(id)) {
       body.setDamaged(true).setGivenUp(space.isGivenUp(id));
       body.setAccess(space.knows(id) && space.isRecord(space.position(id)));
     }
-    if (encoded == null) {
-      elsewhere.explain(id, body);
-    }
-    frame.addBodies(body);
+    elsewhere.explain(id, body);
+    bodies.moveTo(frame).addBodies(body);
   }
 
   private void addFragments(int index, Hash id, byte[] encoded) {
