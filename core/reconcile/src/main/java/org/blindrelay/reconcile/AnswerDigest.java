@@ -136,7 +136,7 @@ public final class AnswerDigest {
     return ofRoot(MerkleTree.rootFromPath(leaf, place.getIndex(), place.getCount(), path));
   }
 
-  public static Hash ofRoot(Hash root) {
+  private static Hash ofRoot(Hash root) {
     return Domain.ANSWER_WITH_RECEIPTS.begin().id(root).hash();
   }
 }

@@ -44,9 +44,8 @@ final class ItemBatch {
   private final SpaceStore space;
   private final boolean recheck;
   private final boolean withParts;
-  private final List<Bodies> frames = new ArrayList<>();
+  private final List<Objects> frames = new ArrayList<>();
   private Objects.Builder frame = Objects.newBuilder();
-  private Bodies bodies = new Bodies();
   private boolean ofItems = true;
   private List<Integer> offsets = List.of();
   private PartsElsewhere elsewhere = PartsElsewhere.NONE;
@@ -72,7 +71,7 @@ final class ItemBatch {
   }
 
   /** The reply to a Get. */
-  static List<Bodies> get(
+  static List<Objects> get(
       VerifiedStore verifiedStore, Hash space, Get request, PartsElsewhere elsewhere) {
     List<Hash> items = Wire.hashes(request.getItems());
     List<Hash> parts = Wire.hashes(request.getParts());
@@ -96,7 +95,7 @@ final class ItemBatch {
    * The items that follow a listing, which is told of them. It stops at one that does not fit. If
    * all do, and all their attachments too, those come last.
    */
-  static List<Bodies> stream(
+  static List<Objects> stream(
       VerifiedStore verifiedStore,
       Ask ask,
       List<LogEntry> entries,
@@ -170,19 +169,16 @@ final class ItemBatch {
     return left >= 0;
   }
 
-  private List<Bodies> finish() {
+  private List<Objects> finish() {
     endFrame();
     if (trailingParts > 0) {
-      frames.forEach(
-          each -> each.rest = each.rest.toBuilder().setTrailingParts(trailingParts).build());
+      frames.replaceAll(each -> each.toBuilder().setTrailingParts(trailingParts).build());
     }
     return frames;
   }
 
   private void endFrame() {
-    bodies.rest = (ofItems ? frame.setItemsOf(Wire.bytes(space.id())) : frame).build();
-    frames.add(bodies);
-    bodies = new Bodies();
+    frames.add((ofItems ? frame.setItemsOf(Wire.bytes(space.id())) : frame).build());
   }
 
   /**
@@ -235,18 +231,18 @@ final class ItemBatch {
       addFragments(index, id, encoded);
       return;
     }
+    Objects.Body.Builder body = Objects.Body.newBuilder().setIndex(index);
     if (encoded != null) {
       makeRoom(encoded.length);
-      bodies.add(index, encoded);
-      return;
-    }
-    Objects.Body.Builder body = Objects.Body.newBuilder().setIndex(index);
-    if (space.isDamaged(id)) {
+      body.setEncoded(Wire.bytes(encoded));
+    } else if (space.isDamaged(id)) {
       body.setDamaged(true).setGivenUp(space.isGivenUp(id));
       body.setAccess(space.knows(id) && space.isRecord(space.position(id)));
     }
-    elsewhere.explain(id, body);
-    bodies.moveTo(frame).addBodies(body);
+    if (encoded == null) {
+      elsewhere.explain(id, body);
+    }
+    frame.addBodies(body);
   }
 
   private void addFragments(int index, Hash id, byte[] encoded) {

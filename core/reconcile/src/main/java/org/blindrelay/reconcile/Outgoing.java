@@ -24,10 +24,6 @@ public interface Outgoing {
   }
 
   static Outgoing of(Frame frame) {
-    Outgoing forwarded = Requests.forwarded(frame);
-    if (forwarded != null) {
-      return forwarded;
-    }
     return new Outgoing() {
       @Override
       public int size() {

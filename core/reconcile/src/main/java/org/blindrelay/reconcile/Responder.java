@@ -23,6 +23,7 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.FrameOrBuilder;
 import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Objects;
 import org.blindrelay.wire.Place;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.TreeNodes;
@@ -37,7 +38,7 @@ public final class Responder {
   public record Budget(int ids, int streamBytes) {}
 
   /** A listing, and the frames of bodies that go after it. */
-  public record Listed(Listing.Builder listing, List<Bodies> stream) {
+  public record Listed(Listing.Builder listing, List<Objects> stream) {
     Listed(Listing.Builder listing) {
       this(listing, List.of());
     }
@@ -140,8 +141,8 @@ public final class Responder {
                 verifiedStore, ask, entries, Math.min(bytes, ItemBatch.MAX_STREAM_BYTES), listing));
   }
 
-  private static void send(List<Bodies> frames, Consumer<Frame.Builder> reply) {
-    frames.forEach(objects -> reply.accept(Frame.newBuilder().setObjects(objects.toMessage())));
+  private static void send(List<Objects> frames, Consumer<Frame.Builder> reply) {
+    frames.forEach(objects -> reply.accept(Frame.newBuilder().setObjects(objects)));
   }
 
   private Listing.Builder turnAway(Hash id, PublicKey device) {

@@ -56,10 +56,6 @@ public final class Wire {
 
   /** Parses a frame, whose byte strings are views of the array. */
   public static Frame frame(byte[] bytes) {
-    Frame request = Requests.read(bytes);
-    if (request != null) {
-      return request;
-    }
     CodedInputStream in = input(bytes(bytes));
     try {
       Frame frame = Frame.parseFrom(in);

@@ -110,13 +110,6 @@ final class Workers {
     }
   }
 
-  /** The calling job has slept, and may have been taken for stuck. It needs no stand-in now. */
-  void resume() {
-    synchronized (lock) {
-      ((Worker) Thread.currentThread()).activate();
-    }
-  }
-
   /** Ends the wait in the selector, if there is one. */
   void interruptSelector() {
     Runnable call;

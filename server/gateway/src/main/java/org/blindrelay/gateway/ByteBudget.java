@@ -13,7 +13,6 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.reconcile.InFlight;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.reconcile.Outgoing;
 import org.blindrelay.reconcile.Reply;
 import org.blindrelay.reconcile.ReplySize;
 import org.blindrelay.reconcile.Responder;
@@ -209,7 +208,7 @@ final class ByteBudget {
   }
 
   void sent(int node, Frame request) {
-    int bytes = Outgoing.of(request).size();
+    int bytes = request.getSerializedSize();
     uploads.sent(node, request, bytes > Wire.MAX_LIGHT_BYTES ? bytes : 0);
     replies.sent(node, request, ReplySize.of(request));
   }

@@ -4,7 +4,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Mailbox;
-import org.blindrelay.reconcile.Outgoing;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
 
@@ -66,7 +65,7 @@ final class Lanes {
     return frame.hasRelease()
         || frame.getRead().getLeaseMs() > 0
         || frame.getRead().getWatch()
-        || (frame.getPut().getAlone() && Outgoing.of(frame).size() <= Wire.MAX_LIGHT_BYTES);
+        || (frame.getPut().getAlone() && frame.getSerializedSize() <= Wire.MAX_LIGHT_BYTES);
   }
 
   private void queueUrgent(Runnable task) {

@@ -31,7 +31,7 @@ final class Leases {
 
   private final Loop loop;
   private final NodeEvents events;
-  private final Map<Hash, Shown> bySpace = new HashMap<>();
+  private final Map<Hash, Set<Lease>> bySpace = new HashMap<>();
   private final Map<ByteString, Set<Lease>> byNonce = new HashMap<>();
   private final Map<PublicKey, TokenBucket> allowances = new LruMap<>(MAX_REMEMBERED_DEVICES);
 
@@ -39,31 +39,19 @@ final class Leases {
     final PublicKey reader;
     final ByteString nonce;
 
-    final List<Shown> shown = new ArrayList<>();
+    /** For each space, how far the answer showed its log. */
+    final Map<Hash, Long> shown;
+
     final long expiresAt;
     final List<Runnable> onEnd = new ArrayList<>();
     Loop.@Nullable Timer expiry;
     long stallingSince;
 
-    Lease(PublicKey reader, ByteString nonce, long expiresAt) {
+    Lease(PublicKey reader, ByteString nonce, Map<Hash, Long> shown, long expiresAt) {
       this.expiresAt = expiresAt;
       this.reader = reader;
       this.nonce = nonce;
-    }
-  }
-
-  /** How far an answer showed a space's log. A space's are a ring, around one with no lease. */
-  private static final class Shown {
-    final Hash space;
-    final long position;
-    final @Nullable Lease lease;
-    Shown older = this;
-    Shown newer = this;
-
-    Shown(Hash space, long position, @Nullable Lease lease) {
-      this.space = space;
-      this.position = position;
-      this.lease = lease;
+      this.shown = shown;
     }
   }
 
@@ -80,17 +68,8 @@ final class Leases {
 
   /** Takes a lease on spaces whose logs an answer showed up to the given positions. */
   void take(PublicKey reader, ByteString nonce, Map<Hash, Long> shown, long millis) {
-    Lease lease = new Lease(reader, nonce, loop.nowMillis() + millis);
-    shown.forEach(
-        (space, position) -> {
-          Shown ring = bySpace.computeIfAbsent(space, id -> new Shown(id, 0, null));
-          Shown added = new Shown(space, position, lease);
-          added.older = ring.older;
-          added.newer = ring;
-          ring.older.newer = added;
-          ring.older = added;
-          lease.shown.add(added);
-        });
+    Lease lease = new Lease(reader, nonce, shown, loop.nowMillis() + millis);
+    shown.keySet().forEach(space -> index(bySpace, space, lease));
     index(byNonce, nonce, lease);
     lease.expiry = loop.after(millis, () -> end(lease));
   }
@@ -105,12 +84,9 @@ final class Leases {
   }
 
   private @Nullable Lease missing(Hash space, long position) {
-    Shown ring = bySpace.get(space);
-    for (Shown one = ring == null ? null : ring.newer;
-        one != null && one.lease != null;
-        one = one.newer) {
-      if (one.position < position) {
-        return one.lease;
+    for (Lease lease : bySpace.getOrDefault(space, Set.of())) {
+      if (lease.shown.getOrDefault(space, 0L) < position) {
+        return lease;
       }
     }
     return null;
@@ -133,14 +109,7 @@ final class Leases {
     if (lease.expiry != null) {
       lease.expiry.cancel();
     }
-    for (Shown one : lease.shown) {
-      one.older.newer = one.newer;
-      one.newer.older = one.older;
-      if (one.older.lease == null && one.newer.lease == null) {
-        bySpace.remove(one.space);
-      }
-    }
-    lease.shown.clear();
+    lease.shown.keySet().forEach(space -> unindex(bySpace, space, lease));
     unindex(byNonce, lease.nonce, lease);
     if (!lease.onEnd.isEmpty()) {
       long now = loop.nowMillis();

@@ -68,7 +68,6 @@ final class Shard {
   final GroupCommit disk;
   final LogTails tails = new LogTails(LOG_TAIL_BYTES);
   final Leases leases;
-  final ReceiptSigner receipts;
   final ReceiptContexts contexts;
   final Watchers watchers;
   final Reservations reservations;
@@ -92,7 +91,6 @@ final class Shard {
     this.loop = loop;
     this.disk = new GroupCommit(engine, syncer, loop);
     this.leases = new Leases(loop, host.events);
-    this.receipts = new ReceiptSigner(loop, host.config.signer());
     this.contexts = new ReceiptContexts(host.revocations);
     this.watchers = new Watchers(loop, disk, new StandbyPushes(loop, host.peers));
     this.reservations = new Reservations(loop);

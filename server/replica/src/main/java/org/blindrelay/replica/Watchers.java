@@ -82,7 +82,7 @@ final class Watchers {
   private final Map<Hash, List<Item>> added = new LinkedHashMap<>();
 
   private final Map<Connection, Watcher> byConnection = new HashMap<>();
-  private final Map<Hash, List<Watcher>> bySpace = new HashMap<>();
+  private final Map<Hash, Set<Watcher>> bySpace = new HashMap<>();
 
   Watchers(Loop loop, GroupCommit disk, StandbyPushes standbyPushes) {
     this.standbyPushes = standbyPushes;
@@ -121,7 +121,7 @@ final class Watchers {
           } else if (pushes
               && watcher.spaces.size() < MAX_SPACES_PER_WATCHER
               && watcher.spaces.add(space)) {
-            bySpace.computeIfAbsent(space, unused -> new ArrayList<>()).add(watcher);
+            bySpace.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(watcher);
           }
         });
   }
@@ -151,7 +151,7 @@ final class Watchers {
   }
 
   private void unindex(Hash space, Watcher watcher) {
-    List<Watcher> others = bySpace.get(space);
+    Set<Watcher> others = bySpace.get(space);
     if (others != null && others.remove(watcher) && others.isEmpty()) {
       bySpace.remove(space);
     }
@@ -177,7 +177,7 @@ final class Watchers {
     Set<PublicKey> authors = new HashSet<>();
     items.forEach(item -> authors.add(authorOf(item)));
     List<ReplyBody> usual = encode(items, MAX_BATCH);
-    for (Watcher watcher : List.copyOf(bySpace.getOrDefault(space, List.of()))) {
+    for (Watcher watcher : List.copyOf(bySpace.getOrDefault(space, Set.of()))) {
       if (new Responder(verifiedStore, watcher.device).mayRead(space)) {
         boolean isUsual = watcher.takesBatches && !authors.contains(watcher.device);
         List<ReplyBody> pushes = isUsual ? usual : encodeFor(watcher, items);

@@ -405,15 +405,7 @@ final class Writes {
       receipt.setContext(replica.shard.contexts.of(replica, space.id()));
     }
     Hash digest = ReceiptDigests.receiptDigest(config.map().cluster(), receipt);
-    Runnable send =
-        () ->
-            reply.accept(
-                Frame.newBuilder().setReceipt(withStored ? receipt.setStored(stored) : receipt));
-    if (put.getWithContext()) { // A device of 0.3.0 cannot follow a path.
-      replica.shard.receipts.sign(digest, receipt, send);
-    } else {
-      receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
-      send.run();
-    }
+    receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
+    reply.accept(Frame.newBuilder().setReceipt(withStored ? receipt.setStored(stored) : receipt));
   }
 }
