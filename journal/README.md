@@ -42,6 +42,7 @@ The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) ha
 - [A flatter data path](flat-data-path.md)
 - [A native verifier first](native-verifier.md)
 - [What a busy node's CPU still goes on](node-cpu.md)
+- [The rest of the flat data path gains nothing](rest-of-the-flat-path.md)
 - [The optimizing compiler for SHA-256 alone](optimizing-compiler.md)
 - [A heap that grows in a storm](heap-in-a-storm.md)
 - [What a sync costs its device](device-sync-cost.md)

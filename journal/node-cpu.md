@@ -96,7 +96,7 @@ Those, with loading and linking, are 5 to 6 ms. A node that is killed in the sto
 
 ## Not built
 
-The gains are estimates from the profile, of about 97 ms.
+The gains are estimates from the profile, of about 97 ms. Five of these were [tried later](rest-of-the-flat-path.md).
 
 | Idea | At most, ms | Why not |
 | --- | --: | --- |
