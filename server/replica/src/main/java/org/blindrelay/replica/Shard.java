@@ -142,7 +142,7 @@ final class Shard {
   }
 
   private void read(Frame frame, List<Ask> asks, DeviceReplies reply, JointAnswer answer) {
-    deviceRequests++;
+    noteDeviceRequest(frame);
     refusing(
         () ->
             new Reads(this, standingDevice(frame), frame, answer.idsPerShard, reply)
@@ -151,6 +151,14 @@ final class Shard {
           reply.accept(refusal);
           answer.add(List.of());
         });
+  }
+
+  /** A storm can hold announcements up for seconds, so other gateways' requests count as well. */
+  private void noteDeviceRequest(Frame frame) {
+    deviceRequests++;
+    if (!frame.getDevice().isEmpty() && frame.getNode() != host.config.self()) {
+      heardFromPeer();
+    }
   }
 
   private PublicKey standingDevice(Frame frame) {
@@ -196,7 +204,7 @@ final class Shard {
     } else if (frame.hasReplica()) {
       reply.accept(Refused.wrongEpoch().frame());
     } else {
-      deviceRequests++;
+      noteDeviceRequest(frame);
       refusing(() -> serve(frame, reply), reply);
     }
   }

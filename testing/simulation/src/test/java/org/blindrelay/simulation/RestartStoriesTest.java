@@ -125,6 +125,29 @@ class RestartStoriesTest {
     assertThat(quay.scheduler.await(60 * SECOND, () -> !third.isCaughtUp())).isFalse();
   }
 
+  @Test
+  void aNodeThatGetsEveryUploadIsNotBehindBecauseAnnouncementsAreLate() {
+    Set<Program> gateways = new HashSet<>();
+    quay.loses =
+        (from, frame) -> {
+          if (frame.hasPut() && Quay.sends(quay.anna, from)) {
+            gateways.add(from.other().program());
+          }
+          return frame.hasNews() || frame.hasReplica();
+        };
+    for (int second = 0; second < 8; second++) {
+      save();
+      quay.scheduler.sleep(SECOND);
+    }
+    save();
+    List<Server> others = new ArrayList<>(quay.world.servers);
+    others.removeIf(server -> gateways.contains(server.program()));
+    quay.loses = (from, frame) -> frame.hasFeed();
+    quay.scheduler.sleep(4 * SECOND);
+
+    assertThat(others).isNotEmpty().allMatch(Server::isCaughtUp);
+  }
+
   private int syncsThroughRestarted() {
     Set<Program> served = new HashSet<>();
     var lost = quay.loses;
