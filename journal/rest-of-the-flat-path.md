@@ -74,3 +74,4 @@ The goal needs half of "the rest", or nearly all of sockets and TLS. What has pa
 Live acks' p99 of 533 ms pulls the other way. Rounds of 20 ms [gave 471 in a replay](node-cpu.md#all-together), for a sixth more CPU. They were left at 30 on one core, since a node of four has 7.5 and meets that goal.
 
 **The relay benchmark still has no ratio from a quiet machine.** A time limit of mine ended its three runs there. Beside them, on four cores, Jazz's downloads took 50, 53 and 53 ms, with 17.5, 19.3 and 18.8 ms of server CPU.
+One pair at b75a0e3a, on the same four cores of the busy machine, gave 18.4 ms against Jazz's 35.8, and 8.4 ms of server CPU against 12.2. Those ratios, 0.51 and 0.69, both miss 0.5.
