@@ -23,6 +23,8 @@ final class Strand implements Loop {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
   private boolean submitted;
+  static int n;
+  final String qn = "q" + n, tn = "t" + n++;
 
   Strand(Workers workers, Alarms alarms) {
     this.workers = workers;
@@ -32,7 +34,8 @@ final class Strand implements Loop {
   @Override
   public void execute(Runnable task) {
     synchronized (tasks) {
-      tasks.add(task);
+      long q = System.nanoTime();
+      tasks.add(() -> { long b = System.nanoTime(); task.run(); org.blindrelay.host.X.note(tn, System.nanoTime() - b); org.blindrelay.host.X.note(qn, (b - q) / 1000000); });
       if (submitted) {
         return;
       }
