@@ -83,8 +83,7 @@ final class ChannelLink extends FramedLink {
   /** It was accepted, and has yet to send a frame. */
   private boolean stranger;
 
-  private boolean opened, full, isPeer;
-  static final int XD = org.blindrelay.host.X.get("DRAIN", 1);
+  private boolean opened;
   private boolean released;
   private int unpacedBytes;
   private volatile long firstSentNanos = System.nanoTime();
@@ -200,7 +199,6 @@ final class ChannelLink extends FramedLink {
       reactor.greet(this::greet);
     } else if ((operations & SelectionKey.OP_READ) != 0) {
       read();
-      for (int i = 1; i < XD && isPeer && full && !released && key.isValid() && (key.interestOps() & SelectionKey.OP_READ) != 0; i++) read();
     }
     if ((operations & SelectionKey.OP_WRITE) != 0) {
       want(SelectionKey.OP_WRITE, false);
@@ -216,7 +214,6 @@ final class ChannelLink extends FramedLink {
   }
 
   private void read() throws IOException {
-    full = false;
     long room = stranger ? STRANGER_READ_BYTES : mayRead();
     if (room == 0) {
       want(SelectionKey.OP_READ, false);
@@ -230,15 +227,14 @@ final class ChannelLink extends FramedLink {
       return;
     }
     countReceived(count);
-    full = in.position() == in.capacity();
-    if (full) {
+    if (in.position() == in.capacity()) {
       reactor.readAgainSoon();
     }
     in.flip();
     while (decrypt(in)) {}
     unread = in.hasRemaining() ? new byte[in.remaining()] : NONE;
     in.get(unread);
-    if (unpacedBytes >= (isPeer ? XD : 1) * PACE_BYTES) {
+    if (unpacedBytes >= PACE_BYTES) {
       unpacedBytes = 0;
       want(SelectionKey.OP_READ, false);
       pace.execute(() -> reactor.execute(() -> want(SelectionKey.OP_READ, true)));
@@ -368,7 +364,6 @@ final class ChannelLink extends FramedLink {
       reactor.roundLength.shookHands(System.nanoTime() - firstSentNanos);
     }
     stranger = false;
-    isPeer |= frame == null || frame.getHello().hasNode();
     unpacedBytes += weight;
   }
 

@@ -35,7 +35,7 @@ final class Reactor implements Loop {
   private static final int READ_BYTES = 256 << 10;
 
   /** Bounds how long a crowd of new connections can hold up the links that are open. */
-  private static final int GREETINGS_PER_TURN = org.blindrelay.host.X.get("GREET", 8);
+  private static final int GREETINGS_PER_TURN = 8;
 
   private record DiskTask(Executor disk, Runnable task) {}
 
@@ -64,7 +64,6 @@ final class Reactor implements Loop {
   private long roundEndNanos;
 
   private boolean moreToRead;
-  long lastR = System.nanoTime();
 
   /** A task must not throw. If one does, {@code onFailure} is told, and the process must end. */
   Reactor(int cores, Consumer<Throwable> onFailure) {
@@ -176,18 +175,15 @@ final class Reactor implements Loop {
     }
     roundEndNanos = System.nanoTime() + roundLength.nanos(nowMillis());
     moreToRead = false;
-    long t0 = System.nanoTime(); org.blindrelay.host.X.note("round", (t0 - lastR) / 1000000); lastR = t0;
     for (int i = 0; i < ready.size(); i++) {
       if (ready.get(i).isValid()) {
         ((Runnable) ready.get(i).attachment()).run();
       }
     }
     ready.clear();
-    long t1 = System.nanoTime(); org.blindrelay.host.X.note("tread", t1 - t0); org.blindrelay.host.X.note("greets", greetings.size());
     for (int i = 0; i < GREETINGS_PER_TURN && !greetings.isEmpty(); i++) {
       greetings.remove().run();
     }
-    org.blindrelay.host.X.note("tgreet", System.nanoTime() - t1);
     alarms.ring(); // After reading, so that a pause of this node is not taken for a peer's silence.
     runTasks();
     afterTheLoops(this::sync);

@@ -23,8 +23,6 @@ final class Strand implements Loop {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
   private boolean submitted;
-  static int n;
-  final String qn = "q" + n, tn = "t" + n++;
 
   Strand(Workers workers, Alarms alarms) {
     this.workers = workers;
@@ -34,8 +32,7 @@ final class Strand implements Loop {
   @Override
   public void execute(Runnable task) {
     synchronized (tasks) {
-      long q = System.nanoTime();
-      tasks.add(() -> { long b = System.nanoTime(); task.run(); org.blindrelay.host.X.note(tn, System.nanoTime() - b); org.blindrelay.host.X.note(qn, (b - q) / 1000000); });
+      tasks.add(task);
       if (submitted) {
         return;
       }

@@ -68,13 +68,6 @@ final class Admission {
     return true;
   }
 
-  void rejoin(Waiter waiter, long since) {
-    Ticket ticket = new Ticket(since, ++lastNumber, waiter);
-    tickets.put(waiter, ticket);
-    line.add(ticket);
-    advance(line.size() == 1 ? 1 : 0);
-  }
-
   void leave(Waiter waiter) {
     Ticket ticket = tickets.remove(waiter);
     if (ticket != null) {
@@ -90,7 +83,6 @@ final class Admission {
   /** A sync has begun, or ceased, to wait for replicas. */
   void setBusy(boolean now) {
     busy += now ? 1 : -1;
-    org.blindrelay.host.X.note("busy", busy);
     advance(0);
   }
 
@@ -112,7 +104,6 @@ final class Admission {
     while (!line.isEmpty() && busy < places) {
       Waiter first = line.first().waiter;
       leave(first);
-      org.blindrelay.host.X.note("line", line.size());
       first.admit();
     }
     admitting = false;

@@ -75,8 +75,6 @@ final class ByteBudget {
     void retry();
   }
 
-  static final int XW = org.blindrelay.host.X.get("UPWIN", 8192) * 1024;
-  java.util.function.BooleanSupplier congested = () -> true;
   private final Loop loop;
   private final int self;
   private final long budget;
@@ -153,7 +151,7 @@ final class ByteBudget {
   }
 
   private boolean awaitsNodes(Frame request) {
-    int window = request.getPut().getBacklog() ? backlogWindowBytes : congested.getAsBoolean() ? XW : UPLOAD_WINDOW_BYTES;
+    int window = request.getPut().getBacklog() ? backlogWindowBytes : UPLOAD_WINDOW_BYTES;
     IntPredicate uploadsWait = node -> uploads.at(node) >= window;
     IntPredicate repliesWait = node -> node != self && replies.at(node) >= REPLY_WINDOW_BYTES;
     try {
@@ -212,7 +210,6 @@ final class ByteBudget {
   void sent(int node, Frame request) {
     int bytes = request.getSerializedSize();
     uploads.sent(node, request, bytes > Wire.MAX_LIGHT_BYTES ? bytes : 0);
-    org.blindrelay.host.X.note("upKB", uploads.at(node) / 1024);
     replies.sent(node, request, ReplySize.of(request));
   }
 

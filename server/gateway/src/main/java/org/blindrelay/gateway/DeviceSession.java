@@ -347,7 +347,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     }
     setPulses();
     gateway.events.took(Measure.ADMISSION_WAIT, loop.nowMillis() - syncingSince);
-    mayTakePlace = true; drain(); mayTakePlace = false;
+    drain();
   }
 
   private void arrivalIsLate() {
@@ -418,25 +418,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     if (queue.lack != ByteBudget.Lack.NOTHING) {
       return false;
     }
-    if (XP > 0 && !mayTakePlace && relay.lacksPlace() && isHeavy(frame)) {
-      if (!awaitsPlace) {
-        awaitsPlace = true;
-        loop.execute(() -> { if (isAdmitted() && awaitsPlace) gateway.admission.rejoin(again, syncingSince - 1000000); else awaitsPlace = false; });
-      }
-      return false;
-    }
     queue.removeFirst();
     allowance.spend(RequestCost.ofRequest(frame), loop.nowMillis());
     route(frame);
     return true;
-  }
-
-  static final int XP = org.blindrelay.host.X.get("PLACE", 0);
-  private boolean awaitsPlace, mayTakePlace;
-  private final Admission.Waiter again = () -> { awaitsPlace = false; mayTakePlace = true; drain(); mayTakePlace = false; };
-
-  private static boolean isHeavy(Frame f) {
-    return (isBulk(f) && !f.getPut().getBacklog()) || f.hasList();
   }
 
   private void unthrottle() {

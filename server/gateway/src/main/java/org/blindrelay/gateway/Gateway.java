@@ -39,7 +39,7 @@ public final class Gateway {
   private static final int MAX_BACKLOG_MILLIS = 50;
 
   /** With no queue anywhere, a reply takes less than this and a few fsyncs. */
-  private static final int MAX_REPLY_MILLIS = org.blindrelay.host.X.get("REPLY", 100);
+  private static final int MAX_REPLY_MILLIS = 100;
 
   private static final int FSYNCS_PER_REPLY = 4;
 
@@ -87,8 +87,6 @@ public final class Gateway {
             nodes::isSuspect,
             this::spares);
     this.replyTimes = new ReplyTimes();
-    int xa = org.blindrelay.host.X.get("ADAPT", 0);
-    if (xa > 0) room.congested = () -> replyTimes.medianMillis(loop.nowMillis()) > xa || !keepsUp();
     this.reception = new Reception(loop, nodes::isCaughtUp);
     this.revocations =
         new RevocationService(

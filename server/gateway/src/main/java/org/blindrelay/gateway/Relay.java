@@ -212,8 +212,6 @@ final class Relay {
     live = now;
   }
 
-  boolean lacksPlace() { return !busy && !live; }
-
   private void updateBusy() {
     if (busy != (!live && (keepsPlace || !awaited.isEmpty()))) {
       busy = !busy;

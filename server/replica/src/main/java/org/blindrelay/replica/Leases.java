@@ -119,7 +119,6 @@ final class Leases {
           .computeIfAbsent(
               lease.reader, unused -> new TokenBucket(STALLING_SHARE, STALLING_BURST_MILLIS, now))
           .spend((double) charged, now);
-      org.blindrelay.host.X.note("stall", now - lease.stallingSince);
       events.took(Measure.LEASE_STALL, now - lease.stallingSince);
       lease.onEnd.forEach(Runnable::run);
     }
