@@ -67,6 +67,7 @@ The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) ha
 - [Preparing for 1,200 servers and 1,000 workers](a-thousand-machines.md)
 - [The busy storm at full size](busy-at-full-size.md)
 - [Slow, frozen, cut-off and wiped nodes in a storm](faults-in-a-storm.md)
+- [A thawed node, live edits in an overload, and 15,000 followers](thaws-and-live-edits.md)
 - [The surge on the new data path](surge-at-full-size.md)
 - [Four fleets on 48 servers](four-fleets.md)
 - [15,000 tablets that stay online](tablets-that-stay-online.md)
