@@ -8,7 +8,7 @@ A restarted node sends devices on, is spared and copies slowly until it is level
 | How it finds out | Verdict |
 | --- | --- |
 | A timer that rings late | Argued only. It would miss a node that was cut off. |
-| A shard hears a peer's replica after 5 s of silence from all (66b730e4) | **Wrong.** Quiet replicas speak every 4 s, and a sudden overload can delay that by a second. Four of 12 replays below lost a link in the storm's first two seconds, which I take to be devices being sent on. |
+| A shard hears a peer's replica after 5 s of silence from all (66b730e4) | **Wrong.** Quiet replicas speak every 4 s, and a sudden overload can delay that by a second. Four of 13 replays below lost a link in the storm's first two seconds, which I take to be devices being sent on. |
 | **The same, and other gateways' requests count as hearing** (e39c99f0) | Kept. None of five replays lost a link. A freeze of under 5 s may go unnoticed. |
 
 | `frozen.json`, seed 52817, one run each on two VMs; p99, ms | a1e1cdab | e39c99f0 |
