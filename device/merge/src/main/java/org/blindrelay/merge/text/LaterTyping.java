@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.text.WordDiff.Splice;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries what was typed in a {@link Clash} after a merge over to an author's wording, so that
@@ -32,21 +33,29 @@ final class LaterTyping {
   private final History history;
   private final BitSet merged;
   private final BitSet present;
+  private final List<Range> sentencesNow;
 
-  LaterTyping(BitSet merged, BitSet present, Transcript transcript, History history) {
+  LaterTyping(BitSet merged, BitSet present, List<Range> sentencesNow, Transcript transcript, History history) {
+    this.sentencesNow = sentencesNow;
     this.transcript = transcript;
     this.history = history;
     this.merged = merged;
     this.present = present;
   }
 
-  /** The wording of a change's author, with the later edits of all words that it did not change. */
-  String withAllEdits(BitSet wording, int node) {
-    if (merged.equals(present)) {
-      return transcript.text(wording);
-    }
+  /**
+   * The wording of a change's author with the later edits of all words that it did not change, if
+   * they fit, and then with only the later sentences.
+   */
+  List<String> carriedOverTo(BitSet wording, int node) {
+    String edited = merged.equals(present) ? transcript.text(wording) : withAllEdits(wording, node);
+    String exact = withNewSentences(wording);
+    return edited == null ? List.of(exact) : List.of(edited, exact);
+  }
+
+  private @Nullable String withAllEdits(BitSet wording, int node) {
     if (Math.max(merged.cardinality(), present.cardinality()) > MAX_COMPARED) {
-      return withNewSentences(wording);
+      return null;
     }
     BitSet continued = continuedWords(wording, node);
     String base = transcript.text(union(merged, continued));
@@ -69,7 +78,7 @@ final class LaterTyping {
                     sentences.containsAll(Sentences.in(transcript.text(present, sentence))));
     return keepsNewSentences && written.containsAll(Words.split(result))
         ? result
-        : withNewSentences(wording);
+        : null;
   }
 
   /** By the very characters of the words, since a later word may read like an older one. */
@@ -121,10 +130,12 @@ final class LaterTyping {
   }
 
   /** The wording exactly, and the whole sentences that were typed around it or into it. */
-  String withNewSentences(BitSet wording) {
+  private String withNewSentences(BitSet wording) {
     Deque<Range> waiting = newSentences(union(merged, wording));
-    Set<String> had = new HashSet<>(Sentences.in(transcript.text(wording)));
-    waiting.removeIf(sentence -> had.contains(transcript.text(present, sentence).trim()));
+    if (!waiting.isEmpty()) {
+      Set<String> had = new HashSet<>(Sentences.in(transcript.text(wording)));
+      waiting.removeIf(sentence -> had.contains(transcript.text(present, sentence).trim()));
+    }
     StringBuilder text = new StringBuilder();
     boolean followsNew = false;
     for (Range own : transcript.sentences(wording)) {
@@ -183,7 +194,7 @@ final class LaterTyping {
   /** The sentences that show and have no old letter, and the new empty lines. */
   private Deque<Range> newSentences(BitSet old) {
     Deque<Range> found = new ArrayDeque<>();
-    for (Range sentence : transcript.sentences(present)) {
+    for (Range sentence : sentencesNow) {
       if (isNew(sentence, old)) {
         found.add(sentence);
       }

@@ -46,12 +46,12 @@ public final class Wordings {
     List<Side> sides = sides();
     int latest = clash.disputes.get(0).merge().latest();
     add(transcript.text(present), latest);
+    List<Range> sentences = transcript.sentences(present);
     for (Side side : sides) {
       BitSet own = shownIn(side.version);
-      LaterTyping later = new LaterTyping(merged(side.dispute), present, transcript, history);
+      LaterTyping later = new LaterTyping(merged(side.dispute), present, sentences, transcript, history);
       int node = side.version.latest();
-      add(setApart(later.withAllEdits(own, node), side), node);
-      add(setApart(later.withNewSentences(own), side), node);
+      later.carriedOverTo(own, node).forEach(text -> add(setApart(text, side), node));
     }
     add(brokenAt(seams(clash.disputes.get(clash.disputes.size() - 1))), latest);
     return new ArrayList<>(found.values());
