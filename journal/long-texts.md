@@ -74,3 +74,20 @@ times the cost of a list, and measures seven to eight. With 1,000 turns of 22 li
 
 Two ways to lose the factor were rejected on paper. Skipping a passage because another merge has examined it makes a snapshot depend on which merge arrived first. Remembering verdicts needs a key of
 each nearby splice's branches, which costs about as much as the verdict.
+
+## Three more steps, which did not close it
+
+The times are CPU milliseconds for the script's first read, in three alternating runs on a busy machine. A list took 75 and 108 in two runs, so the script wants about 400.
+The questions are those of ancestry for 200 turns of lines. Checksums of the snapshots and the conflicts were the same after every step, for lines and for short sentences.
+
+| Step, each on top of the last | First read | Questions | Kept |
+| --- | --- | --: | --- |
+| Before (e216aa1c) | 797, 833, 868 | 4,519,058 | |
+| 8. Find the present sentences once for all authors, and build each wording once | 632, 758, 802 | 4,519,058 | Yes. |
+| 9. Let a branch remember its answers from one merge to the next | 605, 629, 741 | 2,253,918 | No. |
+| 10. Remember each verdict by its passage and sides | 544, 582, 664 | 2,131,419 | No. |
+
+Step 9 halves the questions, but its times overlap step 8's. It also fails `IncrementalConflictTest`, whose bound is a share of a replay's questions: 103, where it allows 100.
+Step 10 keeps an entry for every passage that was ever judged, and I had not proved that its key decides the verdict. Even all three leave a text at about six times a list.
+
+Before them, the merges took 57% of the read and the outcomes 26%. To reach four times, an edit must be examined once, and not once for each author. That changes which disputes a snapshot holds, so it is a change of the rule.

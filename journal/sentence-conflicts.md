@@ -123,13 +123,38 @@ So one clean run proved little. A few stories in 100,000 still fail, and those t
 The judge's four were mended. It missed a word that an undo typed without its space (33020599), and the stop that an outcome adds to an unfinished sentence (93008431, 93062625).
 It also did not count going back as replacing (93082290).
 
+## The runs after note-17
+
+AtSea's judge was not changed. Half of each run's stories have ids.
+
+| Commit | AtSea's seeds | Reports |
+| --- | --- | --- |
+| a1e1cdab, before the fixes, with ids only | 4,000 from 41,000,000 | 0 |
+| The fixes of note-14 and note-17, before afa8de4c, with ids only | 10,000 from 41,000,000 | 0 |
+| afa8de4c | 100,000 from 42,000,000 | 0 |
+| c73b444e | 400,000 from 43,000,000 | 1 (43231747) |
+| c73b444e | 500,000 from 44,000,000 | 0 |
+| e216aa1c | 100,000 from 45,000,000 | 0 |
+
+The other faults below are from Figures. Two came from 40,000 stories with ids from 102,000,000, just before their fixes; 6,000 from 101,000,000 had been clean.
+Each fix has a test that failed without it.
+
+| Seed | Fault | Fix |
+| --- | --- | --- |
+| 43231747 | A user declines a removed row because going back has put a copy there, and then undoes the going back. | That undo is refused (cdf219b0). |
+| 200005417 | A shipmate's new sentence changed which space began a disputed one. An earlier edit then read as a repair, and an author's wording went off offer. | A splice is a repair only if it was one in its own version too. |
+| 201019324 | A version was left out as a mere step in its author's typing, though that went on in another sentence. | `Wordings` asks this of each sentence. |
+| 95047657 | An outcome put an author's wording inside a later sentence, because a `3` there read like the disputed `3`. | `LaterTyping` pairs words by their characters' identity, not by their spelling. |
+| 95047657, 102031361, 202142357 | Retyping the one digit that a merge had left counted as erasing the sentence, and settled its conflict. This had been put down to the judge. | Replacing a lone word in one splice settles nothing, unless the passage was only a word. Erasing it first and then typing still does. |
+| 102002720 | A text that was overwritten with the empty string was not offered empty. The fix of note-14 caused this: I took the deleted outcome to be always among the authors' versions, but those come only from splices. | `ValueConflict` offers that write. |
+
 ## Reports that are left
 
 These were all put down to the judge at the time, but for rows-10. [Several were the product's after all](figures-reports.md), which has the list as it stands.
 
 | Seeds | What the judge objects to |
 | --- | --- |
-| 95047657, and earlier 72082221, 73042091, 73066859, 73093402, 74003090, 74097881, 75063704, 76007199 | It takes a fragment that follows a sentence for a part of it. In the first, the user retypes a lone digit that was all the merge had left, which settles the conflict as erasing does. One outcome there had put a sentence inside a later one, beside the author's exact version. |
+| 72082221, 73042091, 73066859, 73093402, 74003090, 74097881, 75063704, 76007199 | It takes a fragment that follows a sentence for a part of it. |
 | 99091251 ([rows-10](bugs/rows-10-two-remove-different-copies-of-a-row.md)) | Two copies of a row without an id were kept, and one was then changed. Two people each remove one of what are now different rows, and both go. |
 | 99017964 | The user erases what is left of a sentence, which is too short for the judge to take it for one. |
 | 73076986, 74036643, 98063140 | It cannot tell two copies of a row apart. |

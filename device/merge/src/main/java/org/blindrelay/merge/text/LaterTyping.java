@@ -35,7 +35,12 @@ final class LaterTyping {
   private final BitSet present;
   private final List<Range> sentencesNow;
 
-  LaterTyping(BitSet merged, BitSet present, List<Range> sentencesNow, Transcript transcript, History history) {
+  LaterTyping(
+      BitSet merged,
+      BitSet present,
+      List<Range> sentencesNow,
+      Transcript transcript,
+      History history) {
     this.sentencesNow = sentencesNow;
     this.transcript = transcript;
     this.history = history;
@@ -76,9 +81,7 @@ final class LaterTyping {
             .allMatch(
                 sentence ->
                     sentences.containsAll(Sentences.in(transcript.text(present, sentence))));
-    return keepsNewSentences && written.containsAll(Words.split(result))
-        ? result
-        : null;
+    return keepsNewSentences && written.containsAll(Words.split(result)) ? result : null;
   }
 
   /** By the very characters of the words, since a later word may read like an older one. */

@@ -49,7 +49,8 @@ public final class Wordings {
     List<Range> sentences = transcript.sentences(present);
     for (Side side : sides) {
       BitSet own = shownIn(side.version);
-      LaterTyping later = new LaterTyping(merged(side.dispute), present, sentences, transcript, history);
+      LaterTyping later =
+          new LaterTyping(merged(side.dispute), present, sentences, transcript, history);
       int node = side.version.latest();
       later.carriedOverTo(own, node).forEach(text -> add(setApart(text, side), node));
     }
