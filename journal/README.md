@@ -169,6 +169,7 @@ The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) ha
 - [Showing that the simulation's checks can fail](planted-faults.md)
 - [Checking the promises after the sync path was rebuilt](promises-check.md)
 - [Recorded runs of 0.3.0](recorded-runs.md)
+- [Recorded runs of 0.4.0](recorded-runs-of-0.4.0.md)
 - [Seeing the reported faults in release 96df573](release-faults.md)
 - [A second reading of the checks that 0.4.0 changed](second-reading-of-changed-checks.md)
 - [Checks that were weaker than their promises](stricter-checks.md)
