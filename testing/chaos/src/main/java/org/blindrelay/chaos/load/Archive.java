@@ -145,8 +145,13 @@ final class Archive implements AutoCloseable {
     } else if (memo.exists()) {
       erase(List.of(memo.name()));
     } else if (random.nextBoolean()) {
-      erase(List.of());
+      erasePending();
     }
+  }
+
+  private void erasePending() {
+    Erasures erasures = registrar.space(NAME).erasures();
+    erasures.confirmPending(erasures.planPending().code(), homes.recoveryKey(), null);
   }
 
   private void erase(List<String> names) {
@@ -167,7 +172,7 @@ final class Archive implements AutoCloseable {
       write(clerks.get(0), new Random(0));
       all.forEach(device -> requireSync(device, limit));
       erase(List.of(memo(registrar, newest.get()).name()));
-      erase(List.of());
+      erasePending();
       requireSync(registrar, limit);
       for (int number = 0; number <= newest.get(); number++) {
         Topic memo =
