@@ -135,6 +135,7 @@ AtSea's judge was not changed. Half of each run's stories have ids.
 | c73b444e | 400,000 from 43,000,000 | 1 (43231747) |
 | c73b444e | 500,000 from 44,000,000 | 0 |
 | e216aa1c | 100,000 from 45,000,000 | 0 |
+| 2b67447f | 100,000 from 46,000,000 | 0 |
 
 The other faults below are from Figures. Two came from 40,000 stories with ids from 102,000,000, just before their fixes; 6,000 from 101,000,000 had been clean.
 Each fix has a test that failed without it.
@@ -147,6 +148,10 @@ Each fix has a test that failed without it.
 | 95047657 | An outcome put an author's wording inside a later sentence, because a `3` there read like the disputed `3`. | `LaterTyping` pairs words by their characters' identity, not by their spelling. |
 | 95047657, 102031361, 202142357 | Retyping the one digit that a merge had left counted as erasing the sentence, and settled its conflict. This had been put down to the judge. | Replacing a lone word in one splice settles nothing, unless the passage was only a word. Erasing it first and then typing still does. |
 | 102002720 | A text that was overwritten with the empty string was not offered empty. The fix of note-14 caused this: I took the deleted outcome to be always among the authors' versions, but those come only from splices. | `ValueConflict` offers that write. |
+| 103037649 | Two people each type in a text and undo that, while a third overwrites it. After one more splice, listing the conflicts threw `IndexOutOfBoundsException`, as it did at a1e1cdab. | A passage in which no side shows anything is no dispute. |
+
+That seed was one of three reports in 100,000 Figures stories from 103,000,000, on 2b67447f. In the other two, 103026517 and 103058939, a user keeps a mix in which two sentences run together,
+and a later undo or redo is exact. The judge reads such sentences in two ways, and was left as it is.
 
 ## Reports that are left
 

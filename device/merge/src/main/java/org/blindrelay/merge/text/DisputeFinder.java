@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.blindrelay.merge.graph.EditGraph;
@@ -69,10 +70,13 @@ public final class DisputeFinder {
       List<Run> runs =
           isLong ? unshared.within(passage) : transcript.runs(passage.from(), passage.to(), merge);
       List<Frontier> sides = sides(last(runs, merge), branches);
+      // Sides that only typed in an overwritten text, and erased that, show nothing to dispute.
+      Predicate<Run> isSaid = run -> sides.stream().anyMatch(run::showsIn);
       if (sides.size() > 1
+          && !transcript.allRuns(passage.from(), passage.to(), merge, isSaid.negate())
           && new SentenceRule(transcript, runs, isLong, merge, remembering(sides), history)
               .isBroken()) {
-        Range said = transcript.trim(passage, merge, run -> sides.stream().anyMatch(run::showsIn));
+        Range said = transcript.trim(passage, merge, isSaid);
         found.add(new Dispute(said.from(), said.to(), sides));
       }
     }
