@@ -9,13 +9,20 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.Member;
+import org.blindrelay.client.SignOff;
+import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.SnapshotInfo;
+import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.merge.UndoRefusedException;
@@ -30,19 +37,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What each release wrote must open whole. The archives come from resources/stored/make. */
 @Tag("slow")
 class StoredFormatsTest {
-  private static final Pattern STORED_PORT = Pattern.compile(":1740(\\d)\"");
+  private static final Pattern STORED_PORT = Pattern.compile("(?<=127\\.0\\.0\\.1):\\d+(\\d)\"");
 
   @TempDir Path dir;
 
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   void aReleasesDevicesAndServersStillWork(String release) throws IOException {
+    assertStillWorks(release, StoredFormatsTest::assertHasTheSurvey);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.4.0"})
+  void soDoItsFormsSignOffsPeopleAndErasures(String release) throws IOException {
+    assertStillWorks(
+        release,
+        device -> {
+          assertHasTheSurvey(device);
+          assertHasTheSecondSpace(device.space("boreas"));
+        });
+  }
+
+  private void assertStillWorks(String release, Consumer<Device> assertWhole) throws IOException {
     unpack(release, LocalCluster.freeBasePort());
     LocalCluster cluster =
         LocalCluster.open(dir.resolve("c"), LocalCluster.Options.defaults().withOwned(true));
     try (Device writer = open("writer");
         Device newcomer = open("newcomer")) {
-      assertHasTheSurvey(writer);
+      assertWhole.accept(writer);
       assertThat(writer.status().unackedChanges()).isEqualTo(1);
 
       // The archives have one store of three, which might have missed an acked change.
@@ -51,7 +73,7 @@ class StoredFormatsTest {
           .isEqualTo(Confirmation.Outcome.SIGNED);
       cluster.up();
       sync(newcomer, cluster);
-      assertHasTheSurvey(newcomer);
+      assertWhole.accept(newcomer);
       assertThat(newcomer.space("aurora").documents()).containsExactly("survey");
 
       sync(writer, cluster);
@@ -98,6 +120,39 @@ class StoredFormatsTest {
     assertThat(survey.snapshots()).filteredOn(each -> each.author().equals("writer")).hasSize(1);
     ByteArrayOutputStream photo = new ByteArrayOutputStream();
     survey.attachment("photo", photo);
+    assertThat(photo.toString(StandardCharsets.UTF_8)).isEqualTo("photo bytes");
+  }
+
+  private static void assertHasTheSecondSpace(Space space) {
+    assertThat(space.documents()).containsExactly("report");
+    assertThat(space.document("medical").isErased()).isTrue();
+    assertThat(space.members())
+        .filteredOn(each -> "inspector".equals(each.person()))
+        .map(Member::name)
+        .containsExactlyInAnyOrder("writer", "newcomer");
+    assertThat(space.approvers()).containsExactly("writer");
+
+    Document report = space.document("report");
+    assertThat(report.warnings()).isEmpty();
+    assertThat(report.read().get("mm").getAsInt()).isZero();
+    assertThat(report.form()).map(Form::id).contains(space.forms().get("plate").id());
+    assertThat(report.problems()).map(Form.Problem::pointer).containsExactly("/mm");
+    assertThat(report.history()).isNotEmpty().allMatch(each -> each.writtenAt() != null);
+    assertThat(report.attachmentInfo())
+        .map(AttachmentInfo::status)
+        .containsExactly(AttachmentInfo.Status.SAVED);
+    assertThat(report.preview("photo").orElseThrow())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo("preview bytes");
+
+    SignOffs signOffs = report.signOffs();
+    SignOff signed = signOffs.current();
+    assertThat(signOffs.state()).isEqualTo(SignOff.State.AMENDED);
+    assertThat(signed.person()).isEqualTo("inspector");
+    assertThat(signed.reason()).isEqualTo("Fit to sail");
+    assertThat(report.readAt(signed.heads()).get("mm").getAsInt()).isEqualTo(12);
+    ByteArrayOutputStream photo = new ByteArrayOutputStream();
+    signOffs.attachment(signed.id(), "photo", photo);
     assertThat(photo.toString(StandardCharsets.UTF_8)).isEqualTo("photo bytes");
   }
 
