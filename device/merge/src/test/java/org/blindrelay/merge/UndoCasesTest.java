@@ -172,6 +172,63 @@ class UndoCasesTest extends TwoDevices {
         });
   }
 
+  // K27
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void aRowThatBothBroughtBackSurvivesWhenEachRemovesOneCopy(int copy, boolean byChoice) {
+    inEachOrder(
+        TANK,
+        () -> {
+          List.of(a, b).forEach(each -> each.undo(each.edit(edit -> edit.remove("/l/0"))));
+          merged();
+          assertThat(a.conflicts()).hasSize(2);
+          if (byChoice) {
+            a.resolve(a.conflicts().get(0), 1);
+            b.resolve(b.conflicts().get(copy), 1);
+          } else {
+            a.edit(edit -> edit.remove("/l/0"));
+            b.edit(edit -> edit.remove("/l/" + copy));
+          }
+          assertThat(List.of(a.view(), b.view())).containsOnly(TANK + " []");
+          merged();
+          if (copy != 0) {
+            a.choose("Plate 125 mm");
+          }
+          assertThat(merged()).isEqualTo(TANK);
+        });
+  }
+
+  // K28
+  @Test
+  void aShipmatesWorkInADocumentWhoseCreationIsUndoneIsOffered() {
+    start("{'vessel':'WRONG SHIP'}");
+    b.edit(edit -> edit.set("/hull", "CRACKED"));
+    a.undo(a.document.heads());
+    merged();
+    assertThat(b.document.isDeleted()).isTrue();
+    b.choose("CRACKED");
+    merged();
+    assertThat(a.document.isDeleted()).isFalse();
+    assertThat(a.view()).isEqualTo("{'hull':'CRACKED'} []");
+  }
+
+  @Test
+  void aChoiceOfARowWhoseInsertionWasUndoneBringsItWholeAndIsNotUndone() {
+    inEachOrder(
+        "{'l':[]}",
+        () -> {
+          Change insertion = a.put("{'l':[{'count':9,'id':'F1','text':'crack'}]}");
+          merged();
+          a.undo(insertion);
+          b.edit(edit -> edit.increment("/l/0/count", 1));
+          merged();
+          assertThat(b.undo(b.choose("crack"))).isNull();
+          assertThat(b.refusal).isEqualTo(Reason.MADE_IN_CONFLICT);
+          merged();
+          assertThat(a.view()).isEqualTo("{'l':[{'count':10,'id':'F1','text':'crack'}]} []");
+        });
+  }
+
   // hull-2
   @Test
   void aFigureThatWasTypedInARowThatAnUndoRestoredIsOfferedAsTyped() {
