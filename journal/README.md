@@ -172,4 +172,5 @@ The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) ha
 - [Recorded runs of 0.4.0](recorded-runs-of-0.4.0.md)
 - [Seeing the reported faults in release 96df573](release-faults.md)
 - [A second reading of the checks that 0.4.0 changed](second-reading-of-changed-checks.md)
+- [Checking 0.4.0 against earlier bugs and earlier data](release-check-0.4.0.md)
 - [Checks that were weaker than their promises](stricter-checks.md)
