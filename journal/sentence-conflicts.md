@@ -136,6 +136,7 @@ AtSea's judge was not changed. Half of each run's stories have ids.
 | c73b444e | 500,000 from 44,000,000 | 0 |
 | e216aa1c | 100,000 from 45,000,000 | 0 |
 | 2b67447f | 100,000 from 46,000,000 | 0 |
+| 76beddde, after the last fix | 100,000 from 47,000,000 | 0 |
 
 The other faults below are from Figures. Two came from 40,000 stories with ids from 102,000,000, just before their fixes; 6,000 from 101,000,000 had been clean.
 Each fix has a test that failed without it.
@@ -152,6 +153,9 @@ Each fix has a test that failed without it.
 
 That seed was one of three reports in 100,000 Figures stories from 103,000,000, on 2b67447f. In the other two, 103026517 and 103058939, a user keeps a mix in which two sentences run together,
 and a later undo or redo is exact. The judge reads such sentences in two ways, and was left as it is.
+
+On 76beddde, 100,000 Figures stories from 104,000,000 had one report, 104028365, which is **open as note-18**. One user erases `not` in a sentence that is all that a removal left of a note.
+Meanwhile that sentence's author takes it back and overwrites the note. The overwrite shows, and the erasure is in no conflict. Its cause is not traced.
 
 ## Reports that are left
 
