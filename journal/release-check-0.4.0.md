@@ -5,8 +5,8 @@ I found no loss, and no false value that lacks a conflict. One cost and one wait
 
 ## The scripts of earlier bugs
 
-Earlier testers left 200 scripts, which are not in this repository. In a run that was not my own, 175 held. Of the other 25, 13 had failed at 0.3.0 already.
-I judged the other 12, and the two of the 13 that this release claims to fix. I ran mended copies at 05343073, or 66b730e4 for K33. For hull-2, hull-4 and the idle sync I read the first run's output.
+Earlier testers left 200 scripts, which are not in this repository. In a run that was not my own, 175 held. Of the other 25, 14 were known to fail at 0.3.0.
+I judged the other 11, and the two of the 14 that this release claims to fix. I ran mended copies at 05343073, or 66b730e4 for K33. For hull-2, hull-4 and the idle sync I read the first run's output.
 
 ### Outdated by the new undo
 
@@ -51,7 +51,7 @@ Unfollowing is fixed (`ManySpacesStoriesTest.anUnfollowedSpaceCostsNoMoreAndItsL
 ## What earlier releases stored
 
 Each of 0.1.0, 0.2.0 and 0.3.0 made a fresh cluster of three with seven devices. It had attachments from 0 bytes to 3 MB, a conflict, undos and a redo, a deleted document, held edits with a photo, and unsent work.
-I then compared 0.4.0's export with the earlier release's own, attachments included. All were equal:
+At ac3fdd46 I compared 0.4.0's export with the earlier release's own, attachments included. All were equal:
 
 - on the upgraded devices, offline, where the conflicts, the held bundles and the history's length were the same too;
 - on a new device that read the upgraded nodes, and in a second run, three nodes that were restored from the earlier release's backups;
@@ -68,7 +68,7 @@ The test also passes with the clock 40 days ahead or 300 days behind, which matt
 Four nodes went from 0.3.0 to 66b730e4, one at a time, and one of them by `kill -9`. Then one was killed, and stayed dead until it was fenced.
 Meanwhile three tablets on 0.3.0 wrote to 12 spaces, with a photo on every 20th document. After each sync, each compared the values and photos of all that was acked before it began.
 
-In that one run, all 5,365 syncs were up to date, and none lacked an acked edit. New tablets of both releases then read all 5,365.
+All 5,365 syncs were up to date, and none lacked an acked edit. New tablets of both releases then read all 5,365. A second run, to ac3fdd46, gave the same for 4,789.
 Once a member had 0.4.0, a tablet on 0.3.0 was told to upgrade, and still saved an edit and a photo. `release/mixed-fleet` passed from 0.3.0 too.
 
 ## A fresh clone
