@@ -176,3 +176,20 @@ Most old ones came from a busy machine, and the cores differ, so only the bytes 
 
 In one run of three, a member's first sync of that space moved 6.1 MB instead of 3.2. The cause was not sought.
 `ApiBenchmark` no longer ran to its end, since it undid an edit that was in conflict. It now undoes first.
+
+## Seven changes that are not in 0.4.0
+
+These were built, but never timed on a quiet machine, and so were left out. The figures are single runs on four cores of a busy one.
+
+| Change | What was seen |
+| --- | --- |
+| Keep a catalog's entries of up to 256 bytes in its B+ tree, in place of a row each | With the next change, the first list of 100,000 reports went from 1.17 to 0.96 times that of f9c3d0b0, and a new device's from 1.26 to 1.04. |
+| Derive keys with the platform's HMAC | Deriving fell from 7% of an import's samples to 1%. Import went from 1.10 to 0.91 in wall time, and from 1.21 to 1.01 in the caller's CPU. Export stayed at 0.75. |
+| Multiply a list's ids by an odd constant before they are hashed | Not measured alone |
+| Gather a reply in pieces, in place of a growing string | With the last change, the long report's first five reads after an edit went from between 128 and 184 ms to between 82 and 158. |
+| Index a document's findings by place, since each guessed row searched them all | Between 106 and 145 ms. Guessed rows stayed at about 30% of the finder, so the search was a wrong guess. |
+| Name each author of a document's conflicts once | It was 12% of building the answer. Not timed. |
+| Answer `readAt` of the present heads from the loaded document, while tests replay through `readVersions` | Not timed |
+
+A third of the first list is then the rows from a document's id to its number, whose keys are random.
+A page of history takes 0.3 to 1 s: 31% describes changes that are not on the page, 25% decrypts, 13% reads bundles and 11% orders. Only a kept total and tips would end that.

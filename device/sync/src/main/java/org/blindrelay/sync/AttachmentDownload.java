@@ -35,10 +35,10 @@ final class AttachmentDownload {
   /** So many fit in one reply, whatever sizes their headers claim. */
   private static final int MAX_PARTS_PER_GET = 64;
 
-  private static final int ASK_AGAIN_MILLIS = 100;
+  static final int ASK_AGAIN_MILLIS = 100;
 
   /** Longer than a node waits for both its buckets. */
-  private static final int MAX_TRIES = 600;
+  static final int MAX_TRIES = 600;
 
   /** Hears how it goes. */
   interface Events {

@@ -62,6 +62,7 @@ public final class Lookups implements AutoCloseable {
   private long replies;
   private boolean timedOut;
   private boolean missedAny;
+  private boolean isPending;
 
   /** {@code runUntil} runs the loop on the calling thread, until a condition holds. */
   public Lookups(
@@ -146,14 +147,28 @@ public final class Lookups implements AutoCloseable {
     atAnyGateway(
         () -> {
           for (int i = 0; i < replicas.size() && !lacking.isEmpty(); i++) {
-            int turn = i;
-            await(() -> get(replicas.get(turn), parts, lacking, accept), lacking::isEmpty);
+            getWhilePending(i, parts, lacking, accept);
           }
         },
         lacking::isEmpty);
     if (!lacking.isEmpty()) {
       throw new FormatException(
           "no replica sent a good copy of " + lacking.iterator().next().brief());
+    }
+  }
+
+  /** Stays with a replica for as long as it says that parts are on their way from its buckets. */
+  private void getWhilePending(
+      int turn, boolean parts, Set<Hash> lacking, BiPredicate<Hash, byte[]> accept) {
+    for (int tries = 0; tries < AttachmentDownload.MAX_TRIES; tries++) {
+      isPending = false;
+      await(() -> get(replicas.get(turn), parts, lacking, accept), lacking::isEmpty);
+      if (!isPending || lacking.isEmpty()) {
+        return;
+      }
+      AtomicBoolean isDue = new AtomicBoolean();
+      loop.after(AttachmentDownload.ASK_AGAIN_MILLIS, () -> isDue.set(true));
+      runUntil.accept(isDue::get);
     }
   }
 
@@ -170,7 +185,10 @@ public final class Lookups implements AutoCloseable {
             check(
                 body.getIndex() >= 0 && body.getIndex() < asked.size(), "an object not asked for");
             Hash id = asked.get(body.getIndex());
-            if (lacking.contains(id) && accept.test(id, body.getEncoded().toByteArray())) {
+            if (parts && body.getPending()) {
+              isPending = true;
+              trouble = "node " + node + " waits for its cold tier";
+            } else if (lacking.contains(id) && accept.test(id, body.getEncoded().toByteArray())) {
               lacking.remove(id);
             }
             last = body.getIndex() == asked.size() - 1;

@@ -7,6 +7,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogTails;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.Store;
+import org.blindrelay.sync.Lookups;
 import org.blindrelay.sync.SyncProblem;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Tag;
@@ -83,6 +85,30 @@ class ColdStoriesTest {
     assertReads(quay.ben);
     assertThat(bucketReads() - before).as("each pack once").isLessThan(9_800_000);
     assertThat(world.counts).doesNotContainKeys(alert("FAULTS"), alert("BAD_COPIES"));
+  }
+
+  @Test
+  void aFetchOnDemandWaitsForTheBuckets() {
+    photograph(PHOTO_BYTES, PHOTO_BYTES);
+    awaitCold();
+    List<ByteString> chunks = chunks();
+    List<ByteString> fetched = new ArrayList<>();
+    Tablet.Run run = quay.ben.run();
+
+    try (Lookups cluster =
+        new Lookups(
+            run.core,
+            run.newSyncLoop(() -> {}),
+            done -> quay.scheduler.await(30 * SECOND, done),
+            world.network.dialer(run.program),
+            space,
+            Duration.ofSeconds(20))) {
+      cluster.get(
+          chunks.stream().map(body -> Part.decode(body.toByteArray()).id()).toList(),
+          true,
+          (id, bytes) -> Part.isEncodingOf(id, bytes) && fetched.add(ByteString.copyFrom(bytes)));
+    }
+    assertThat(fetched).containsExactlyInAnyOrderElementsOf(chunks);
   }
 
   @ParameterizedTest
