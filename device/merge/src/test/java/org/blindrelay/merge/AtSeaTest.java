@@ -45,4 +45,12 @@ class AtSeaTest {
     wrong.addProperty("notes", shown);
     assertThatThrownBy(() -> ledger.check(wrong, List.of())).hasMessageStartingWith(fault);
   }
+
+  @Test
+  void aDoubledWordIsNoticedBeforeALaterChoiceCanExcuseIt() {
+    WordLedger ledger = new WordLedger();
+    JsonObject wrong = new JsonObject();
+    wrong.addProperty("notes", ledger.newWord(new Act(false), "/notes").repeat(2));
+    assertThatThrownBy(() -> ledger.show(wrong, List.of())).hasMessageStartingWith("doubled");
+  }
 }

@@ -119,7 +119,7 @@ final class CellLedger {
       }
       if (!view.isDisputed(cell)) {
         List<String> shown = view.shown.get(cell);
-        require(shown.size() < 2 || wereBothKept(cell, known), "doubled", cell);
+        require(shown.size() <= copiesAllowed(cell, known, view), "doubled", cell);
         checkUndisputed(cell, shown, writes);
       }
       for (Act write : last(writes)) {
@@ -181,11 +181,14 @@ final class CellLedger {
             >= last.stream().mapToInt(act -> act.was.get(cell).size()).min().orElseThrow();
   }
 
-  private static boolean wereBothKept(String cell, List<Act> known) {
+  /** As many as a user has picked, or one in each copy of its row, which is judged by itself. */
+  private static int copiesAllowed(String cell, List<Act> known, CellView view) {
+    String row = cell.replaceFirst("/(mm|note).*", "");
+    int rows = row.equals(cell) ? 1 : Math.max(1, view.shown.get(row).size());
     return known.stream()
         .filter(act -> act.kind == Kind.PICK)
-        .flatMap(act -> act.wrote.entrySet().stream())
-        .anyMatch(write -> cell.startsWith(write.getKey()) && write.getValue().size() > 1);
+        .mapToInt(act -> act.wrote.getOrDefault(cell, List.of()).size())
+        .reduce(rows, Math::max);
   }
 
   /** The values of one of a cell's last writes that must show or be offered. */
@@ -193,11 +196,7 @@ final class CellLedger {
     List<Act> last = last(writes);
     List<String> owed = new ArrayList<>(write.wrote.get(cell));
     boolean onlyConfirms = owed.equals(write.was.get(cell));
-    boolean revertsInRemoved =
-        write.kind != Kind.EDIT
-            && !write.was.get(cell).isEmpty()
-            && last.stream().anyMatch(rival -> rival.wrote.get(cell).isEmpty());
-    if (onlyConfirms || revertsInRemoved) {
+    if (onlyConfirms) {
       return List.of();
     }
     // An act in one copy of a row is not the author of what a merge had made in the other.

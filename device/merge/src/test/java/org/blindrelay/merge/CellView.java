@@ -27,12 +27,27 @@ final class CellView {
     exact.add(shown);
     all.add(shown);
     for (Conflict conflict : conflicts) {
-      for (Conflict.Value value : conflict.values()) {
-        if (!value.removed() || conflict.index() < 0) {
-          add(Deletion.valueWith(document.state(), conflict, value));
+      for (int choice = 0; choice < conflict.values().size(); choice++) {
+        if (!declinesRow(conflict, choice)) {
+          add(valueWith(document, conflict, choice));
         }
       }
     }
+  }
+
+  /** The report as it should read once this outcome is chosen. */
+  static JsonObject valueWith(Document document, Conflict conflict, int choice) {
+    if (declinesRow(conflict, choice)) {
+      return document.value();
+    }
+    JsonObject value =
+        Deletion.valueWith(document.state(), conflict, conflict.values().get(choice));
+    dropRemoved(value);
+    return value;
+  }
+
+  private static boolean declinesRow(Conflict conflict, int choice) {
+    return conflict.values().get(choice).removed() && conflict.index() >= 0;
   }
 
   /** The cells of another version of the report. */
@@ -82,7 +97,6 @@ final class CellView {
   }
 
   private void add(JsonObject outcome) {
-    dropRemoved(outcome);
     Cells cells = new Cells(outcome, rowKey);
     exact.add(cells);
     all.add(cells);

@@ -2,6 +2,7 @@ package org.blindrelay.merge;
 
 import static org.blindrelay.merge.CellLedger.require;
 
+import com.google.gson.JsonObject;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -177,6 +178,7 @@ final class FigureStory implements Stories.Story {
         List.of(),
         Rollback.confirmed(then),
         "goes back to act " + ledger.acts.indexOf(version));
+    require(device.document.value().equals(then.value()), "went back inexactly", "");
   }
 
   private void choose(Device device, Random random) {
@@ -190,7 +192,28 @@ final class FigureStory implements Stories.Story {
     String place = writesWhole ? cellAt(conflict.pointer(), device) : null;
     Resolution edit = new Resolution(conflict.id(), choice, device.log.values()::forEach);
     String what = "chooses " + conflict.values().get(choice).value() + " at " + conflict.pointer();
+    List<JsonObject> offered = resultsOfChoosing(device.document, conflict, choice);
     act(device, Kind.PICK, place, List.of(conflict), edit, what);
+    require(offered.contains(device.document.value()), "not as chosen", conflict.pointer());
+  }
+
+  /** A removed row returns as a new one, or in place of one with its id. */
+  private static List<JsonObject> resultsOfChoosing(
+      Document document, Conflict conflict, int choice) {
+    List<JsonObject> results = new ArrayList<>();
+    results.add(CellView.valueWith(document, conflict, choice));
+    if (conflict.index() >= 0
+        && conflict.values().get(choice).value() instanceof JsonObject row
+        && row.has("id")) {
+      for (int i = 0; i < document.length("/tanks"); i++) {
+        JsonObject result = document.value();
+        JsonObject replaced = result.getAsJsonArray("tanks").set(i, row).getAsJsonObject();
+        if (row.get("id").equals(replaced.get("id"))) {
+          results.add(result);
+        }
+      }
+    }
+    return results;
   }
 
   private String cellAt(String pointer, Device device) {
@@ -313,7 +336,10 @@ final class FigureStory implements Stories.Story {
       old.wrote.getOrDefault(cell, List.of()).forEach(others::remove);
       others.removeIf(value -> !ledger.wasWritten(cell, value));
       // A sentence that had run into its neighbour, and still reads so, was not taken.
-      others.removeIf(value -> before.shown.embeds(cell, value) && after.shown.embeds(cell, value));
+      if (!Cells.isFragment(cell)) {
+        others.removeIf(
+            value -> before.shown.embeds(cell, value) && after.shown.embeds(cell, value));
+      }
       require(
           ledger.wasReplaced(device, cell) || after.offered(cell).containsAll(others),
           "undo took others' work",

@@ -139,7 +139,9 @@ final class WordLedger {
 
   /** Call it after every step, or a later choice would excuse a text that had no conflict. */
   void show(JsonObject value, List<Conflict> conflicts) {
-    requireWholeWords(calmTexts(value, conflicts));
+    List<String> calmTexts = calmTexts(value, conflicts);
+    requireWholeWords(calmTexts);
+    requireNoDoubles(calmTexts);
     fragmentsIn(value).forEach(shownFragments::add);
     // Only a text conflict says that its outcomes are mixed.
     conflicts.stream()
@@ -172,11 +174,25 @@ final class WordLedger {
     calmTexts.forEach(text -> require(keptFragments.contains(fragmentsOf(text)), "garbled", text));
   }
 
+  private void requireNoDoubles(List<String> calmTexts) {
+    List<String> calm = words(calmTexts);
+    births.forEach(
+        (word, birth) -> {
+          long copies =
+              rowsKeptTwice.contains(birth.row())
+                  ? calmTexts.stream().filter(text -> text.contains(word)).count()
+                  : 1;
+          boolean isDoubled = Collections.frequency(calm, word) > copies;
+          require(!isDoubled || keptTwice.contains(word), "doubled", word);
+        });
+  }
+
   /** Throws unless the document is right, given every act. */
   void check(JsonObject value, List<Conflict> conflicts) {
     List<String> offered = words(List.of(value, Device.offers(conflicts)));
     List<String> calmTexts = calmTexts(value, conflicts);
     requireWholeWords(calmTexts);
+    requireNoDoubles(calmTexts);
     List<String> calm = words(calmTexts);
     List<Act> standing = acts.stream().filter(act -> act.stands).toList();
     births.forEach(
@@ -186,12 +202,6 @@ final class WordLedger {
           boolean isGone =
               !birth.act.stands || standing.stream().anyMatch(act -> act.removed.contains(word));
           require(!isDue || offered.contains(word), "lost", word);
-          long copies =
-              rowsKeptTwice.contains(birth.row())
-                  ? calmTexts.stream().filter(text -> text.contains(word)).count()
-                  : 1;
-          boolean isDoubled = Collections.frequency(calm, word) > copies;
-          require(!isDoubled || keptTwice.contains(word), "doubled", word);
           require(!isGone || !calm.contains(word) || restored.contains(word), "returned", word);
         });
   }
