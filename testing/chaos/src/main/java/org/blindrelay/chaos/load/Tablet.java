@@ -50,6 +50,7 @@ final class Tablet implements AutoCloseable {
   private final Supplier<Device> opener;
   private final Map<String, Long> recordedItems = new HashMap<>();
   private final Map<Hash, Long> reportedAt = new ConcurrentHashMap<>();
+  private final Map<Hash, Long> accessStoredAt = new ConcurrentHashMap<>();
   private final AttachmentWatch attachments;
   private Device device;
   private @Nullable Subscription subscription;
@@ -150,9 +151,14 @@ final class Tablet implements AutoCloseable {
 
   private void checkAttachments(long upToDateAt, String spaceName, Space space) {
     List<String> lacked = attachments.lackedAt(upToDateAt, Internals.core(device), space.id());
-    if (!lacked.isEmpty() && space.role() != null) {
+    if (!lacked.isEmpty() && wasMemberAt(upToDateAt, space)) {
       record.add(new Event.Viewed(upToDateAt, name, spaceName, "complete sync", lacked));
     }
+  }
+
+  /** A grant that is pushed just after a sync has ended was no part of that sync's claim. */
+  private boolean wasMemberAt(long moment, Space space) {
+    return space.role() != null && accessStoredAt.getOrDefault(space.id(), moment) <= moment;
   }
 
   void syncWith(Tablet peer) {
@@ -225,6 +231,9 @@ final class Tablet implements AutoCloseable {
       @Override
       public void stored(Item item) {
         reportedAt.putIfAbsent(item.id(), record.now());
+        if (item.topics().contains(Topic.ACCESS)) {
+          accessStoredAt.put(item.space(), record.now());
+        }
       }
     };
   }
