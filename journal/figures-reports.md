@@ -66,3 +66,5 @@ These seeds still give a report. Each was traced, no edit goes that nobody repla
 | 201043186, 202220290 | It cannot tell two copies of a row apart. |
 
 Seed 202221976 objected that a sentence was lost which showed, run into its neighbour. It passes since the text fixes.
+
+[A second reading](second-reading-of-changed-checks.md#the-merge-judges) went through these seeds and all the excuses, and tightened both judges.

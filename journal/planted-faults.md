@@ -94,6 +94,22 @@ Two took more than the 600 seeds that CI runs.
 | `removal-needs-its-heads` | 565 |
 | `demotion-holds-at-once` | 636 |
 
+## At 66b730e4
+
+After the client's packages were reorganized, all 60 patches still applied. These 26 were run, and each was caught within 200 seeds, by one that passes without its patch.
+
+| Faults | First seeds, in the same order |
+| --- | --- |
+| `ack-from-one-replica`, `background-never-retries`, `bulk-gets-no-receipts`, `changed-log-moves-cursor` | 1, 51, 1, 31 |
+| `complete-before-fsync`, `caches-keep-the-document`, `feed-misses-written-spaces`, `lease-never-expires-for-reader` | 1, 300000000, 4, 80 |
+| `no-lease`, `query-is-an-ack`, `read-from-one-replica`, `roster-removes-nobody` | 1, 2, 1, 1 |
+| `saved-without-its-photos`, `stream-stands-for-both`, `unsaved-photos-evicted`, `ack-before-fsync` | 38, 59, 4, 2 |
+| `announcement-always-held`, `catch-up-from-one-peer`, `change-before-dependency`, `covered-work-not-offered` | 101, 16, 59, 158 |
+| `erased-item-is-taken-again`, `parts-stay`, `stored-items-stay-whole`, `fenced-votes-count` | 300000152, 300000000, 300000000, 200000002 |
+| `in-sync-with-an-unfenced-peer`, `in-sync-without-copying` | 200000024, 200000000 |
+
+The other 34 were neither compiled nor run, for lack of time. Of the 18 in `device/client` and `device/sync`, that leaves `brief-for-unlisted-items`, `demotion-holds-at-once`, `removal-needs-its-heads`.
+
 ## Which were run at which commit
 
 On the product of aedeb80d, with the checks of cf8d30df, `testing/simulation/plant` caught all 41 [planted faults](planted-faults.md): the 32 of the protocol by seed 562, and the
@@ -133,3 +149,20 @@ The voters' finer rules, for returning with an old disk, rest on the `membership
 
 A log that is flushed but not fsynced was planted on separate machines. One power cut of all three
 servers gave 17 violations.
+
+### Before 0.4.0
+
+These ran on 342cfdf4 with the fix of be444f64, without which `chaos --extras` cannot finish. Two to four runs shared four busy cores.
+
+`chaos --extras --moves --nodes 5`, with seed 1300515702 and nothing planted, had no violation in 2,690 changes and 914 completed syncs.
+At 66b730e4, the studies' trials `Handles`, `VoyageBundle` and `PhotoQuota` each exited with 0. In `Handles`, no node had more than 1,310 handles open for 600 tablets.
+
+All 11 patches of `testing/chaos/planted` applied. Nine were caught in their first run, by the checks in the table above. Two took a second run:
+
+- `vote-at-once` was **not caught** at first, and then by `CATCH_UP`. The seed does not fix the timing, so one clean run does not rule that fault out.
+- `fetch-drops-the-tail` was reported under `VIEWS` for the unrelated reason below. The script shows only each check's first violation, so that run does not count. The second had the right violation and no other.
+
+**A false alarm of the checker.** In two of those runs, a subscribed guest's complete sync "lacked parts of the acked attachment". The checker asked whether the guest was a member only after the sync had returned.
+By then a new grant could have been pushed, and the space's headers had come before their parts. The records of those two runs were not kept, so their cause is inferred.
+With nothing planted, and a pause of up to 15 s before that question, one run gave the same report twice. Each grant had been made 8 to 11 s after the sync ended.
+The check now leaves out a space whose access records changed on the device after the sync's end. With the same pause it gave no report, though two grants fell in it.

@@ -125,3 +125,57 @@ Reading found no way to break P4. A replica leases each space that it calls unch
   That is outside P4's fault model, and a whole hash would close it for 16 bytes a listing.
 - **Two reads share one lease.** A device in many spaces, of which some change in every round, proves "up to date" only up to a round trip of about 1.8 s, not 3.5. Beyond that it ends "current as of".
 - **The background phase `UP_TO_DATE` outlasts renewals that prove nothing,** also if the link has since become too slow for a lease. Only `upToDateAsOf` and a sync's own result carry P4.
+
+## From a1e1cdab to bab2d96d
+
+Someone who wrote none of it read every difference in existing tests, `testing/`, `known-bugs/`, `workloads/` and `.ci/run`, apart from imports and tags. New test files were not read for strictness.
+
+### The merge judges
+
+These excuses could have hidden a real fault. All but the last are older than this range.
+
+| Judge | What it would have let through | Now |
+| --- | --- | --- |
+| Figures | Anything that a choice or a going back lost or garbled, since it took the result for what the user wrote. | The report must equal the chosen outcome, or the old version. A removed row may replace one with its `id`. |
+| Figures | The loss of what an undo, a choice or a going back wrote beside a shipmate's removal. | That excuse is gone. |
+| Figures | Any doubling in a row, for ever, once two copies of it had been kept. | A value may show once in each copy, or as often as a user picked it. |
+| AtSea | A word that was doubled with no conflict, if any choice came later, even an unrelated one. | It looks for doubles after every step. |
+| Figures | An undo that took a fragment such as `5`, if some sentence of the note had a 5. | Only a labelled sentence counts as run on. |
+
+The stricter judges found nothing. Figures passed its pinned seeds and 10,000 from 207,005,000 on be444f64, and AtSea its pinned seeds and 5,000 from 208,000,000 on 66b730e4, each with and without ids.
+The runs of 100,000 stories all used the looser judges.
+
+The other two [new excuses](figures-reports.md#the-judges-faults) stay. A value that no act introduced is nobody's work, and that excuse needs a cell with two values.
+An undo that is exact in an outcome must still show the old value. I tried to require two values in that outcome, but 98063140 is a right undo with only one.
+
+These remain loose:
+
+- Figures does not look for garbles or doubles in a disputed cell, or in a conflict's outcomes. It only requires that each last write is offered. A fragment counts as offered if any sentence of its note contains it.
+- AtSea looks for losses only at the end, and trusts what a choice or a going back takes away. A word that was once restored, or kept twice, may return or double for the rest of the story.
+
+### The ten seeds that still give a report
+
+I replayed and read [each](figures-reports.md#the-judges-faults). None loses, garbles or doubles anything without a conflict. Two show results that a user would not expect:
+
+- **201043186.** Two people each keep a different copy of a row. Each deletes or overwrites the note in the other copy, and then removes that copy. The conflict offers both rows as their removers left them.
+  So a sentence that both still saw in their own copy is in no outcome, and only the history has it. The judge's objection is fair, though each copy of the sentence was deleted by someone who saw it.
+- **99017964.** Two people go back to the same version, and the merge reads `Sbcm.` where both had `Sb pitted at 3/4 cm.` A conflict offers the right text.
+
+### The two tiers
+
+JUnit's dry run at 66b730e4, with the `android` profile, listed 1,440 tests in the quick tier and 495 in the slow one. None is in both, and together they are the 1,935 of `-Dtier=all`.
+A dry run does not expand parameterized tests, but every class named `*Test` had a report. Two test methods of a1e1cdab are gone by name, and both were renamed.
+
+### The rest
+
+| Change | Verdict |
+| --- | --- |
+| An undo over a held value is refused | As strict. The held value must still stay out. |
+| `Calm` and `Witness` match kinds, not words | As strict. `MISSING_KEY` has one source, whose message had the old words. |
+| Forced erasure needs the recovery key | The rule changed on purpose. Each story has both the refusal and the erasure, or a control. |
+| `QuotaStoriesTest` runs without the scrub | Looser, and it stays. The simulated grace is under 0.5 s, where a node's is set in days. Its limits are the same. An upload that is slower than the grace may never end. |
+| `ColdStoriesTest` condemns packs itself in one story | That story no longer shows who condemns them. The stories of real erasures do. |
+| `RestoredClusterTest` is split | The same lines, in three files. |
+| `QueryBench` counts the files of bodies, and `AppStatusTest` wants "as of" | Stricter. |
+
+No existing workload file changed.
