@@ -64,12 +64,18 @@ The fencing stories try to make a quorum of a node that missed an ack and one th
 | e8021147 | All | 47 | 39,992 | 19,419 (17,856) | 179,759 | 5 failed fetches, and story 8. No scenario reached its final readings, four of them by the recorder's fault. |
 | b400b7d7 | All | 49 | 35,202 | 18,065 (17,025) | 87,985 | 2 failed fetches |
 | e39c99f0 | Stories 2 to 5, 7 and 8, on five nodes | 6 | 9,336 | 4,779 (4,594) | 22,999 | Nothing |
+| f8daa52e | Story 1 and an emptied bucket, on four nodes | 2 | 5,257 | 2,638 (2,547) | 12,386 | Nothing, but the recorder failed as it made the bucket again. |
+| ac3fdd46 | All | 49 | 33,524 | 17,096 (16,044) | 86,100 | 1 failed fetch |
 
-A run of all scenarios takes ten minutes. Three clusters at a time shared four saturated cores, so no time here is a measurement.
+A run of all scenarios takes ten minutes. Three clusters at a time shared four saturated cores, so no time here is a measurement. About one sync in ten is given under half a second, so that many break off.
+
+The run at ac3fdd46 had 51 power cuts of a node and 27 of devices, and each lost writes. It had 650 attachments, 507 fetches, 781 undos, 99 sign-offs, 84 rosters, 190 erased documents, 160 comparisons of the feed,
+and 516 complete syncs of 64 spaces or more. Of its readings, 2,034 were `text_saved`, 5,597 followed a background sync without a lease, and 12,799 showed another device's change that was acked during the sync.
 
 ## The checker can fail
 
 After each scenario it plants 23 to 26 faults in copies of the record, one at a time, and gives no verdict unless it catches each. It also gives none if a feature was never used. It caught all of them in each finished scenario above.
+In two records at ac3fdd46, one plant first found no reading to alter. It now takes any reading with an unsaved photo, and those records were judged again.
 
 Two real faults outside the assumptions were caught too, at e39c99f0. With an fsync that lies, a power cut left acked changes on one disk. With a vouch for an old disk, which the manual forbids, the checker reported 54 breaches of P4, and devices gave proof of the loss.
 
@@ -77,7 +83,7 @@ Two real faults outside the assumptions were caught too, at e39c99f0. With an fs
 
 **A cold photo could not be fetched on demand.** `fetchAttachment` failed within a second, with "no replica answered", while both buckets were up. A node that must ask a bucket replies that the part is pending.
 A sync asks again, but `Lookups.get` took that reply for a lack. Buckets on loopback mostly answer within the node's 25 ms, so the record had it only a few times.
-With buckets 100 ms away and no fault, `doc attachment --fetch` of 10 MB failed three times, and the fourth try worked.
+With buckets 100 ms away and no fault, `doc attachment --fetch` of 10 MB failed three times, and the fourth try worked. Since d663d31e the first try works.
 
 **`cluster vouch` does not resume a cluster of three whose fenced node is one of the two that return** (story 8). Nothing serves until the dead node starts or is declared lost, and no answer is wrong.
 That follows from [a known cost of fencing](fencing.md), but the manual's section on power cuts made no exception, and the command blames restored or damaged stores.
@@ -88,6 +94,11 @@ That follows from [a known cost of fencing](fencing.md), but the manual's sectio
 - Photos were "saved too soon" beside the lying host, whose proxy did not yet slow the thin link.
 - On five nodes, story 8's `cluster vouch` gave up after its 15 s, with the same misleading message, and the cluster served 5 s later. With less load on the cores it succeeded.
 - A reboot beside a fence once took 44 s to serve, while the recorder's own devices starved the nodes of CPU. The devices now run at a lower priority.
+
+## Left unexplained
+
+In two scenarios at ac3fdd46, the device on the thin link went from `on_device` straight to `saved`, though its text was often acked before its photo could have crossed. That errs on the safe side.
+Others edit the same document, so my guess is that it held their edits from one replica only.
 
 ## Not covered
 
