@@ -66,6 +66,7 @@ The fencing stories try to make a quorum of a node that missed an ack and one th
 | e39c99f0 | Stories 2 to 5, 7 and 8, on five nodes | 6 | 9,336 | 4,779 (4,594) | 22,999 | Nothing |
 | f8daa52e | Story 1 and an emptied bucket, on four nodes | 2 | 5,257 | 2,638 (2,547) | 12,386 | Nothing, but the recorder failed as it made the bucket again. |
 | ac3fdd46 | All | 49 | 33,524 | 17,096 (16,044) | 86,100 | 1 failed fetch |
+| d663d31e | Faults, again after the fetch was mended | 16 | 8,159 | 4,218 (4,049) | 20,884 | Nothing. All 114 fetches worked. |
 
 A run of all scenarios takes ten minutes. Three clusters at a time shared four saturated cores, so no time here is a measurement. About one sync in ten is given under half a second, so that many break off.
 
@@ -86,7 +87,7 @@ A sync asks again, but `Lookups.get` took that reply for a lack. Buckets on loop
 With buckets 100 ms away and no fault, `doc attachment --fetch` of 10 MB failed three times, and the fourth try worked. Since d663d31e the first try works.
 
 **`cluster vouch` does not resume a cluster of three whose fenced node is one of the two that return** (story 8). Nothing serves until the dead node starts or is declared lost, and no answer is wrong.
-That follows from [a known cost of fencing](fencing.md), but the manual's section on power cuts made no exception, and the command blames restored or damaged stores.
+That follows from [a known cost of fencing](fencing.md), but the manual's section on power cuts made no exception, as it now does. The command still blames restored or damaged stores.
 
 ## False alarms and wrong guesses
 
