@@ -1,8 +1,5 @@
 package org.blindrelay.secrets;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.InvalidKeyException;
-import javax.crypto.Mac;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -23,8 +20,6 @@ import org.bouncycastle.crypto.params.HKDFParameters;
 /** A 256-bit secret, such as an epoch's key. It is only ever used through keys derived from it. */
 public final class ContentKey {
   public static final int BYTES = 32;
-
-  private static final ThreadLocal<Mac> HMAC = ThreadLocal.withInitial(ContentKey::newHmac);
 
   private final byte[] secret;
 
@@ -80,23 +75,12 @@ public final class ContentKey {
     return new SecretKeySpec(derive("aes " + purpose), "AES");
   }
 
-  /** HKDF-Expand with SHA-256, whose first block is one HMAC. The platform's is in hardware. */
+  /** HKDF-Expand with SHA-256. */
   byte[] derive(String label) {
-    Mac hmac = HMAC.get();
-    try {
-      hmac.init(new SecretKeySpec(secret, hmac.getAlgorithm()));
-    } catch (InvalidKeyException e) {
-      throw new IllegalStateException(e);
-    }
-    hmac.update(label.getBytes(UTF_8));
-    return hmac.doFinal(new byte[] {1});
-  }
-
-  private static Mac newHmac() {
-    try {
-      return Mac.getInstance("HmacSHA256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    HKDFBytesGenerator hkdf = new HKDFBytesGenerator(new SHA256Digest());
+    hkdf.init(HKDFParameters.skipExtractParameters(secret, label.getBytes(UTF_8)));
+    byte[] derived = new byte[BYTES];
+    hkdf.generateBytes(derived, 0, BYTES);
+    return derived;
   }
 }

@@ -1,6 +1,5 @@
 package org.blindrelay.app.http;
 
-import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +34,7 @@ public record Pages(List<String> folders, List<String> parents, List<String> fra
           if (in != null) {
             Guard.markAsPage(exchange.getResponseHeaders(), parents, frames);
             String type = Objects.requireNonNull(TYPES.get(file.group(1)));
-            Replies.send(exchange, 200, type, ByteString.readFrom(in));
+            Replies.send(exchange, 200, type, in.readAllBytes());
             return;
           }
         }

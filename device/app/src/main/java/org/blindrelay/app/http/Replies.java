@@ -1,10 +1,5 @@
 package org.blindrelay.app.http;
 
-import java.io.InputStream;
-import java.io.OutputStreamWriter;
-import java.io.BufferedWriter;
-import java.io.Writer;
-import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.FieldNamingPolicy;
@@ -57,14 +52,8 @@ public final class Replies {
     send(exchange, status, JSON, line(value));
   }
 
-  /** It is gathered in pieces, since copying a long one as it grew took longer than printing it. */
-  static ByteString line(Object value) throws IOException {
-    ByteString.Output bytes = ByteString.newOutput();
-    try (Writer text = new BufferedWriter(new OutputStreamWriter(bytes, UTF_8))) {
-      GSON.toJson(value, text);
-      text.write('\n');
-    }
-    return bytes.toByteString();
+  static byte[] line(Object value) {
+    return (json(value) + "\n").getBytes(UTF_8);
   }
 
   /** The server keeps a buffer of twice a connection's longest write. */
@@ -74,18 +63,14 @@ public final class Replies {
     }
   }
 
-  static void send(HttpExchange exchange, int status, String type, ByteString body) throws IOException {
+  static void send(HttpExchange exchange, int status, String type, byte[] body) throws IOException {
     exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
     if (exchange.getRequestMethod().equals("HEAD")) {
       exchange.getRequestBody().close(); // The next call would swallow a failure of this.
       exchange.sendResponseHeaders(status, -1);
     } else {
-      exchange.sendResponseHeaders(status, body.size());
-      InputStream in = body.newInput();
-      byte[] piece = new byte[Math.min(MAX_WRITE_BYTES, body.size())];
-      for (int count = in.read(piece); count > 0; count = in.read(piece)) {
-        exchange.getResponseBody().write(piece, 0, count);
-      }
+      exchange.sendResponseHeaders(status, body.length);
+      write(exchange.getResponseBody(), body, 0, body.length);
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import java.util.HashMap;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
@@ -344,12 +343,11 @@ final class StoredDocument implements Document {
             throw missing();
           }
           List<Conflict> conflicts = new ArrayList<>();
-          Map<PublicKey, String> authors = new HashMap<>();
           for (org.blindrelay.merge.Conflict found : merged.conflicts(past())) {
             List<Conflict.Value> values = new ArrayList<>();
             for (org.blindrelay.merge.Conflict.Value v : found.values()) {
-              String author = authors.computeIfAbsent(v.author(), this::nameOf);
-              values.add(new Conflict.Value(v.value(), v.removed(), author, v.change()));
+              values.add(
+                  new Conflict.Value(v.value(), v.removed(), nameOf(v.author()), v.change()));
             }
             Conflict.Kind kind = Conflict.Kind.valueOf(found.kind().name());
             conflicts.add(new Conflict(found.id(), kind, found.pointer(), found.index(), values));
@@ -455,16 +453,7 @@ final class StoredDocument implements Document {
 
   @Override
   public JsonObject readAt(List<Hash> changes) {
-    return locked(() -> valueIfPresent(changes))
-        .orElseGet(() -> locked(() -> History.of(withHistory())).at(headsOf(changes), spelling()::equals).value());
-  }
-
-  /** Empty unless the document is loaded, and that is the very version which it shows. */
-  private Optional<JsonObject> valueIfPresent(List<Hash> version) {
-    requireHistory();
-    return documents.cache.has(address()) && heads().equals(version)
-        ? Optional.of(viewWhole(merged -> merged.value()))
-        : Optional.empty();
+    return locked(() -> History.of(withHistory())).at(headsOf(changes), spelling()::equals).value();
   }
 
   @Override

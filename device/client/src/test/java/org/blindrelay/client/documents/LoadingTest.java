@@ -50,7 +50,7 @@ class LoadingTest {
         }
       }
       Document report = tablet.report();
-      assertThat(report.json()).isEqualTo(Json.print(Jury.replayed(report)));
+      assertThat(report.json()).isEqualTo(Json.print(report.readAt(report.heads())));
     }
     crew.forEach(author::pullFrom);
     for (Tablet tablet : crew) {
@@ -180,7 +180,7 @@ class LoadingTest {
 
     Document report = reader.report();
     assertThatThrownBy(report::read).hasMessageContaining(second.brief(), "sync to repair");
-    assertThat(Json.print(Jury.replayed(report))).isEqualTo("{\"n\":1}");
+    assertThat(Json.print(report.readAt(report.heads()))).isEqualTo("{\"n\":1}");
     reader.pullFrom(author);
     assertThat(report.json()).isEqualTo("{\"n\":2}");
   }

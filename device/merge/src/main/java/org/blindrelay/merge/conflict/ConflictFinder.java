@@ -79,7 +79,7 @@ public final class ConflictFinder {
   private static final int MAX_WHOLE_VALUES = 16;
 
   private final History history;
-  private final Findings found = new Findings();
+  private final List<Finding> found = new ArrayList<>();
 
   /** The places whose removal is reported, which covers all that was removed inside them. */
   private final Set<Path> removals = new HashSet<>();
@@ -111,7 +111,7 @@ public final class ConflictFinder {
     ConflictFinder finder = new ConflictFinder(state, history, within);
     if (past == null) {
       finder.examineContent(state, null);
-      return ConflictIds.nest(finder.found.all());
+      return ConflictIds.nest(finder.found);
     }
     Steps steps = Steps.of(past, history);
     if (state.isDeleted()) {
@@ -119,14 +119,14 @@ public final class ConflictFinder {
     } else {
       finder.examineContent(state, steps);
     }
-    return ConflictIds.nest(finder.found.all());
+    return ConflictIds.nest(finder.found);
   }
 
   /** Those that a deleted document would have once it is restored. */
   private static List<Finding> beneathDeletion(State state, History history, Past past) {
     ConflictFinder finder = new ConflictFinder(state, history, path -> true);
     finder.examineContent(state, Steps.of(past, history));
-    return finder.found.all();
+    return finder.found;
   }
 
   private void examineContent(State state, @Nullable Steps past) {
@@ -206,8 +206,13 @@ public final class ConflictFinder {
 
   /** Takes back such a report of a place, for the caller to add to. */
   private @Nullable Conflict take(Path path, Predicate<Conflict> fits) {
-    Finding taken = found.takeAt(path, other -> !other.isOfFile() && fits.test(other.conflict()));
-    return taken == null ? null : taken.conflict();
+    for (Finding other : found) {
+      if (other.path().equals(path) && !other.isOfFile() && fits.test(other.conflict())) {
+        found.remove(other);
+        return other.conflict();
+      }
+    }
+    return null;
   }
 
   private void examineDeletion(State state, Steps past, Supplier<List<Finding>> beneath) {
@@ -259,7 +264,7 @@ public final class ConflictFinder {
             : Map.of();
     if (!versions.isEmpty()) {
       List<Conflict.Value> values = outcomes.values(versions);
-      boolean isAlone = !found.hasAnyAt(row.path());
+      boolean isAlone = found.stream().noneMatch(other -> other.path().equals(row.path()));
       offer(site, history.latest(versions.keySet()), values);
       noteGuess(row.path(), isAlone);
     }
@@ -270,7 +275,11 @@ public final class ConflictFinder {
   }
 
   private void noteGuess(Path row, boolean isOnlyCause) {
-    found.replaceAt(row, each -> new Finding(each.conflict(), row, null, isOnlyCause, null));
+    found.replaceAll(
+        each ->
+            each.path().equals(row)
+                ? new Finding(each.conflict(), row, null, isOnlyCause, null)
+                : each);
   }
 
   private void examine(Cover cover, Site site, PathHistory recall) {
@@ -341,7 +350,7 @@ public final class ConflictFinder {
     }
     Set<Value> known = new HashSet<>();
     Attachments.list(state).values().forEach(file -> known.add(file.value()));
-    found.all().stream()
+    found.stream()
         .map(Finding::file)
         .filter(Objects::nonNull)
         .forEach(file -> known.add(file.value()));

@@ -73,27 +73,14 @@ public final class SharedList implements Container {
       this(sequence, new HashMap<>(), new HashMap<>());
     }
 
-    /** Mixes an id one to one. {@link Long#hashCode} would XOR its two halves, which are both small. */
-    private static Long key(long id) {
-      return id * 0x9e3779b97f4a7c15L;
-    }
-
-    @Nullable Item withId(long id) {
-      return byId.get(key(id));
-    }
-
-    @Nullable Item at(long position) {
-      return byPosition.get(key(position));
-    }
-
     void add(Item item) {
-      byId.put(key(item.id), item);
-      byPosition.put(key(item.position), item);
+      byId.put(item.id, item);
+      byPosition.put(item.position, item);
     }
 
     void remove(Item item) {
-      byId.remove(key(item.id));
-      byPosition.remove(key(item.position));
+      byId.remove(item.id);
+      byPosition.remove(item.position);
     }
   }
 
@@ -202,17 +189,17 @@ public final class SharedList implements Container {
   }
 
   public Item itemAt(int index) {
-    return requireNonNull(body.get().at(sequence().idAt(index)));
+    return requireNonNull(body.get().byPosition().get(sequence().idAt(index)));
   }
 
   /** The index of an item that shows. */
   public int indexOf(long id) {
-    return sequence().indexOf(requireNonNull(body.get().withId(id)).position);
+    return sequence().indexOf(requireNonNull(body.get().byId().get(id)).position);
   }
 
   /** The slot of an item that has not been removed, with a value or not. */
   public @Nullable Slot slot(long id) {
-    Item item = body.get().withId(id);
+    Item item = body.get().byId().get(id);
     return item == null ? null : item.slot;
   }
 
@@ -247,7 +234,7 @@ public final class SharedList implements Container {
       noteForOverwrites(position, context);
       return;
     }
-    Item item = body.get().withId(operation.subject());
+    Item item = body.get().byId().get(operation.subject());
     if (item != null && !context.held && context.isAfter(Ids.node(item.position))) {
       remove(item, context);
       add(item.copy(position, item.origin), context);
@@ -262,7 +249,7 @@ public final class SharedList implements Container {
       }
       return;
     }
-    Item item = body.get().withId(id);
+    Item item = body.get().byId().get(id);
     if (item != null) {
       item.slot.apply(operation, steps, context);
       show(item, item.slot.isVisible(), context);
@@ -317,7 +304,7 @@ public final class SharedList implements Container {
    */
   private void forget(long id, Context context) {
     setLostEdits(id, editorsOf(id).unseenBy(context), context);
-    Item item = body.get().withId(id);
+    Item item = body.get().byId().get(id);
     if (item != null) {
       remove(item, context);
     }
@@ -325,14 +312,13 @@ public final class SharedList implements Container {
 
   /** Those of the items, and of the removed ones with lost edits. */
   private List<Long> ids() {
-    List<Long> ids = new ArrayList<>();
-    body.get().byId().values().forEach(item -> ids.add(item.id));
+    List<Long> ids = new ArrayList<>(body.get().byId().keySet());
     ids.addAll(lostEdits.keySet());
     return ids;
   }
 
   private Editors editorsOf(long id) {
-    Item item = body.get().withId(id);
+    Item item = body.get().byId().get(id);
     return item != null ? item.editors : lostEdits.getOrDefault(id, Editors.NONE);
   }
 
@@ -436,7 +422,7 @@ public final class SharedList implements Container {
     List<Item> items = new ArrayList<>();
     for (Span span = sequence().start; span != null; span = span.next) {
       for (int i = 0; i < span.visibleLength(); i++) {
-        items.add(requireNonNull(body.get().at(span.id + i)));
+        items.add(requireNonNull(body.get().byPosition().get(span.id + i)));
       }
     }
     return items;
