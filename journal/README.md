@@ -3,6 +3,8 @@
 Each file records one decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, so a later one may overrule it.
 The [manual](../docs/README.md) describes the present product. [bugs/](bugs/) has a note for each bug, under its name.
 
+Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the project was given, and did not take itself. They are not in this repository.
+
 ## The sync protocol
 
 - [Everything in a space is one kind of thing](one-set-of-items.md)

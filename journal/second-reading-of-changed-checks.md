@@ -179,3 +179,15 @@ A dry run does not expand parameterized tests, but every class named `*Test` had
 | `QueryBench` counts the files of bodies, and `AppStatusTest` wants "as of" | Stricter. |
 
 No existing workload file changed.
+
+## The checker's race in 7bce026b
+
+That commit ends [a false alarm](planted-faults.md#before-040). `chaos` no longer judges a sync's attachments in a space of which the device stored an access record after the sync's end.
+A reader who had not written it judged it from the code alone. **It stays.** It is slightly looser than it need be:
+
+- **A missed grant, edit or attachment header still fails P4.** `Freshness` is unchanged, and takes membership from the recorded acks, not from the device. So a grant that was acked before the sync's end, and stored after it, is still reported.
+- **Any access record excuses, and not only the device's own grant.** So a real lack of parts goes unreported if another member's grant is pushed between the sync's end and its check.
+  That can happen only to the two subscribers, and only for that sync and space. The attachment stays on the watch list, and the next complete sync is judged again.
+
+To escape a whole run, a fault would have to show only in such moments. One that might is a subscriber that has its own new grant in time, claims the space without its parts, and is then pushed a key's record.
+Recording the device's role at each access record would close the gap. That was not built, and `attachments-left-out-in-silence` was last planted before this commit.

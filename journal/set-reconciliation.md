@@ -3,7 +3,7 @@
 ## The problem
 
 Every sync, and every replica that follows a peer, must find the items that it lacks. We built
-arrival logs with a Merkle tree as the fallback, on DESIGN.md's advice and without a measurement.
+arrival logs with a Merkle tree as the fallback, on the advice of the project's starting design and without a measurement.
 That is two mechanisms and a cursor for each source. Either of two others could do the job alone.
 
 | Option | How it works |

@@ -179,7 +179,8 @@ In one run of three, a member's first sync of that space moved 6.1 MB instead of
 
 ## Seven changes that are not in 0.4.0
 
-These were built, but never timed on a quiet machine, and so were left out. The figures are single runs on four cores of a busy one.
+These were built, but never timed on a quiet machine, and so were left out. Their code is in 14aec509, which the next commit reverts.
+The figures are single runs on four cores of a busy one.
 
 | Change | What was seen |
 | --- | --- |

@@ -40,7 +40,7 @@ A live edit and a lease's release overtake the bulk at a shard, but not in the l
 
 **None reached 1 s, and none was kept.** The one run with only the wait for a place was among those that lost a link. The small window is the best lead, but is not safe as it is:
 a backlog of photos counts against the same bytes and may hold 2 MiB, so it would starve text. Twelve runs with real devices gave no report, because I allowed them 130 s and they need more.
-The code is in the commit "Try three ways to keep live edits quick in an overload". Not tried: a second link to each peer for what a shard calls urgent.
+The code is in 3b1189e5, which the next commit reverts. Not tried: a second link to each peer for what a shard calls urgent.
 
 ## Still missed, with nothing tried
 
