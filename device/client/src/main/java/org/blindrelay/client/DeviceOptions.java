@@ -47,7 +47,11 @@ public final class DeviceOptions {
     return new DeviceOptions(sockets, bundleLimit, fsync, lockWait, other);
   }
 
-  /** Signs at most this many changes together. By default only a bundle's size limits it. */
+  /**
+   * Signs at most this many changes together. Set 1 if each change must have a signature of its
+   * own. By default only a bundle's size limits it, since small bundles take several times the CPU
+   * and bytes. See journal/bundle-signatures.md.
+   */
   public DeviceOptions withBundleLimit(int changes) {
     if (changes < 1) {
       throw new BlindrelayException("A bundle limit must be at least 1 change.");
@@ -55,7 +59,10 @@ public final class DeviceOptions {
     return new DeviceOptions(sockets, changes, fsync, lockWait, platform);
   }
 
-  /** Skips fsync, so that a power cut can lose edits. Only for building test data. */
+  /**
+   * Skips fsync, so that no edit waits for the disk, but a power cut can lose edits. Only for
+   * building test data. See journal/storage-engines.md.
+   */
   public DeviceOptions withoutFsync() {
     return new DeviceOptions(sockets, bundleLimit, false, lockWait, platform);
   }

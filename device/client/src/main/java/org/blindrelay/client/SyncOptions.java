@@ -28,7 +28,10 @@ public record SyncOptions(
     return new SyncOptions(timeout, only, leases, listener);
   }
 
-  /** Holds up no writer, and so ends with only a {@link SyncResult#currentAsOf}. */
+  /**
+   * Holds up no writer, which suits a reader that syncs often. It is not the default, since it ends
+   * with only a {@link SyncResult#currentAsOf}, and never up to date. See journal/many-spaces.md.
+   */
   public SyncOptions withoutLeases() {
     return new SyncOptions(timeout, accessOnly, false, listener);
   }

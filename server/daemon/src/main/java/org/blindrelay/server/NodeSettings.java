@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param monitor where to serve metrics and health over HTTP, or null for nowhere
  * @param scrub null if the scrub is off
  * @param capacityBytes the most that placement takes the disk to hold
- * @param cold null if there is no cold tier
+ * @param cold null if there is no cold tier. One keeps old attachments off the disks and out of
+ *     rebuilds and backups. It is off by default, since it needs two buckets, and losing both loses
+ *     those attachments. Turn it on when photos outgrow the disks. See journal/cold-tier.md.
  * @param compactAfterSeconds from the last deletion to when its room is given back
  */
 record NodeSettings(
