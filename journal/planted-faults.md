@@ -96,7 +96,7 @@ Two took more than the 600 seeds that CI runs.
 
 ## At 66b730e4
 
-After the client's packages were reorganized, all 60 patches still applied. These 26 were run, and each was caught within 200 seeds, by one that passes without its patch.
+After the client's packages were reorganized, all 60 patches still applied. These 43 were each caught within 200 seeds, by one that passes without its patch.
 
 | Faults | First seeds, in the same order |
 | --- | --- |
@@ -106,9 +106,14 @@ After the client's packages were reorganized, all 60 patches still applied. Thes
 | `saved-without-its-photos`, `stream-stands-for-both`, `unsaved-photos-evicted`, `ack-before-fsync` | 38, 59, 4, 2 |
 | `announcement-always-held`, `catch-up-from-one-peer`, `change-before-dependency`, `covered-work-not-offered` | 101, 16, 59, 158 |
 | `erased-item-is-taken-again`, `parts-stay`, `stored-items-stay-whole`, `fenced-votes-count` | 300000152, 300000000, 300000000, 200000002 |
-| `in-sync-with-an-unfenced-peer`, `in-sync-without-copying` | 200000024, 200000000 |
+| `in-sync-with-an-unfenced-peer`, `in-sync-without-copying`, `brief-for-unlisted-items`, `brief-takes-no-lease` | 200000024, 200000000, 1, 1 |
+| `former-members-work-refused`, `fsync-covers-later-writes`, `fsync-skips-gathered-writes`, `incarnations-ignored` | 8, 1, 2, 7 |
+| `lease-only-at-the-source`, `receipt-context-stale`, `receipt-signature-unchecked`, `vote-unregistered` | 6, 1, 13, 200000009 |
+| `no-signature-check`, `vote-before-catch-up`, `missing-mark-believed`, `finish-before-lease-cap` | 108, 16, 34, 100000000 |
+| `newcomer-counts-from-one`, `old-quorum-suffices`, `unendorsed-node-accepted` | 100000006, 100000009, 100000022 |
 
-The other 34 were neither compiled nor run, for lack of time. Of the 18 in `device/client` and `device/sync`, that leaves `brief-for-unlisted-items`, `demotion-holds-at-once`, `removal-needs-its-heads`.
+The other 17 were not run to a verdict, for lack of time: `answer-nonce-unsigned`, `copy-from-replicas-that-do-not-vote`, `demotion-holds-at-once`, `finish-without-copying`, `leaver-ignored-when-a-stayer-is-lost`, `mark-believed-for-leases-alone`, `mark-count-ignored`, `mark-one-fsync-late`, `mark-run-ignored`, `new-quorum-suffices`, `old-epoch-accepted`, `old-leases-not-waited-out`, `proof-from-one-receipt`, `registrations-ignored`, `removal-needs-its-heads`, `resumed-leases-not-waited-out`, `two-empty-replicas-vote`.
+Of those, only the faults of demotion and removal are in `device/client`, and none is in `device/sync`.
 
 ## Which were run at which commit
 
@@ -166,3 +171,4 @@ All 11 patches of `testing/chaos/planted` applied. Nine were caught in their fir
 By then a new grant could have been pushed, and the space's headers had come before their parts. The records of those two runs were not kept, so their cause is inferred.
 With nothing planted, and a pause of up to 15 s before that question, one run gave the same report twice. Each grant had been made 8 to 11 s after the sync ended.
 The check now leaves out a space whose access records changed on the device after the sync's end. With the same pause it gave no report, though two grants fell in it.
+At 30b6f9be it still caught `attachments-left-out-in-silence`. A plain run with moves there (seed 935354534) has no verdict: my limit of 400 s ended it during its last move.
