@@ -6,6 +6,7 @@ import java.util.List;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One device removes or overwrites a text while another splices it. */
@@ -116,6 +117,35 @@ class OverwrittenTextTest extends TwoTypists {
     merged();
     assertThat(a.string("/t")).isEqualTo(isRewritten ? "5New." : "5");
     assertThat(Device.offers(a.conflicts())).contains("/t \"" + corrected + "\"");
+  }
+
+  // note-18
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /o/t | {'op':'add','path':'/o/t','value':'Renewed.'} | " Weld sound."
+          /o/t | {'op':'add','path':'/o/t','value':''}         | " Weld sound."
+          /o/t | {'op':'remove','path':'/o/t'}                 | " Weld sound."
+          /o   | {'op':'add','path':'/o','value':7}            | {'t':' Weld sound.'}
+          /o   | {'op':'remove','path':'/o'}                   | {'t':' Weld sound.'}
+          """)
+  void anErasureInARemnantIsOfferedThoughTheOverwriterErasedTheRest(
+      String removed, String overwrite, String offered) {
+    start("{'o':{'t':'Bow ok.'}}");
+    a.edit(edit -> edit.remove(removed));
+    b.edit(edit -> edit.splice("/o/t", 7, 0, " Weld not sound."));
+    a.pull(b);
+    a.edit(edit -> edit.splice("/o/t", 6, 4, ""));
+    b.edit(edit -> edit.splice("/o/t", 7, 16, ""));
+    b.patch(overwrite);
+    String written = b.json();
+    assertThat(merged()).isEqualTo(written);
+    assertThat(only().values()).hasSize(2);
+    a.choose(offered);
+    assertThat(merged()).isEqualTo("{'o':{'t':' Weld sound.'}}");
+    assertThat(b.conflicts()).isEmpty();
   }
 
   @Test

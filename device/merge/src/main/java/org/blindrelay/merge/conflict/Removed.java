@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A value that was removed or overwritten while others edited inside it, rebuilt from its history.
  *
- * @param slot as it would be had it not been removed
+ * @param slot as it would be had it not been removed, or if that is nothing, as an editor left it
  * @param value that, as it is offered
  * @param typed the slots whose texts are offered: that one, or if it mixes any, its authors' own
  * @param isChanged whether that, or one of its {@link OwnVersions}, differs from what a remover
@@ -106,7 +106,14 @@ record Removed(
       Predicate<Step> isLeftOut,
       History history) {
     List<Step> kept = Step.holding(steps, isLeftOut);
-    Slot slot = replay(place, kept, history);
+    Slot merged = replay(place, kept, history);
+    // A remnant has no write, so erasures that each left some of it may together leave no value.
+    Slot slot =
+        editors.stream()
+            .filter(editor -> !merged.isVisible() && own.containsKey(editor))
+            .max(history::compare)
+            .map(editor -> slotIn(Frontier.of(editor, history), place, steps, history))
+            .orElse(merged);
     int remover = steps.stream().filter(removes).map(Step::node).min(history::compare).orElse(-1);
     if (remover < 0 || !slot.isVisible()) {
       return null;
