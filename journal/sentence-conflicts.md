@@ -154,8 +154,8 @@ Each fix has a test that failed without it.
 That seed was one of three reports in 100,000 Figures stories from 103,000,000, on 2b67447f. In the other two, 103026517 and 103058939, a user keeps a mix in which two sentences run together,
 and a later undo or redo is exact. The judge reads such sentences in two ways, and was left as it is.
 
-On 76beddde, 100,000 Figures stories from 104,000,000 had one report, 104028365, which is **open as note-18**. One user erases `not` in a sentence that is all that a removal left of a note.
-Meanwhile that sentence's author takes it back and overwrites the note. The overwrite shows, and the erasure is in no conflict. Its cause is not traced.
+On 76beddde, 100,000 Figures stories from 104,000,000 had one report, 104028365, which was [note-18](bugs/note-18-an-erasure-in-a-remnant.md) and is fixed. One user erases `not` in a sentence that is all that a removal left of a note.
+Meanwhile that sentence's author takes it back and overwrites the note. The overwrite showed, and the erasure was in no conflict.
 
 ## Reports that are left
 
