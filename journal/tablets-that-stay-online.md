@@ -7,3 +7,25 @@ Each simulated follower holds nine file descriptors and seven threads, and our m
 
 That limit binds the nodes too. With it a node takes 4,784 links, where the shipped unit's 65,536 gives 16,384, and a follower holds two. So four of these nodes cannot
 take `followers/online.json` as written. We gave it and `baseline.json` eight servers, and changed nothing else. That is half the links on each node.
+
+## The first run collapsed
+
+Each run had eight servers of two cores, and the followers had 32 machines of two. They all connect in the same instant, as they would when a whole cluster comes back.
+
+At 5abfce9b almost none got through for seven minutes. One node accepted 1.19 million connections in that time, about 2,500 a second, while it held some 1,500. Nodes lost each other, and the map changed eleven times.
+14,767 syncs ran out of time, so the run has 14,768 violations. None is a wrong answer or a loss. A rehearsal with 1,000 followers had shown nothing.
+
+We found the cause by reading. A node keeps at most 1,345 connections that have not yet spoken, and drops the oldest for each newcomer. At that rate each had half a second, which a swamped handshake exceeds.
+A device took the drop for a failure that had cost nobody anything, and dialled again within 500 ms. After five failures it also searched for the cluster, with eight more dials every seven seconds. So the drops made the load that made the drops.
+
+| Option | Verdict |
+| --- | --- |
+| Give each handshake a few seconds, and refuse newcomers meanwhile | Not built. It needs nothing of devices, but 450 idle connections a second would then keep tablets out. |
+| Drop a random one | Not built. Some would finish, but most handshakes would still be wasted. |
+| **A device that is dropped in its handshake backs off, to 16 s, and its search with it** | Kept (05343073). In a story, it dials at most 60 times in 200 s, against 525. An outage in which nothing connects is retried as quickly as before. |
+
+Tablets of 0.3.0 do not back off. And one behind a portal that breaks handshakes may now wait 16 s after it has been let through.
+
+## The second question
+
+Does that end the collapse? The second run has the same machines, followers and rate of arrivals, for eight minutes.
