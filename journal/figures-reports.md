@@ -16,10 +16,12 @@ Each seed was run with and without row ids, unless the table says otherwise. A s
 | The fixes of 5abfce9b, just before it | 400,000 from 202,000,000, without ids | 6 | 2 | 4 |
 | cdf219b0 | 100,000 from 203,000,000 | 1 | 1 | 0 |
 | e216aa1c | 100,000 from 204,000,000 | 1 | 0 | 1 |
-| **b400b7d7** | **100,000 from 205,000,000** | **0** | 0 | 0 |
+| b400b7d7 | 100,000 from 205,000,000 | 0 | 0 | 0 |
+| The fix of [note-18](bugs/note-18-an-erasure-in-a-remnant.md), just before f57ff379 | 100,000 from 105,000,000 | 0 | 0 | 0 |
+| **0f14d1a3**, with that fix | **100,000 from 106,000,000** | **3** | 0 | [3](#the-three-reports-after-note-18) |
 
-On b400b7d7, 50,000 seeds of `AtSeaTest` from 206,000,000, run both ways, gave no report either.
-One clean run does not show that nothing is left: the three runs before it still found three faults of the product in 600,000 seeds.
+On b400b7d7, 50,000 seeds of `AtSeaTest` from 206,000,000, run both ways, gave no report. Nor did 100,000 from 48,000,000 on 0f14d1a3.
+One clean run does not show that nothing is left: note-18 was found after that on b400b7d7, and the three runs before it still found three faults of the product in 600,000 seeds.
 
 ## The product's faults
 
@@ -68,3 +70,13 @@ These seeds still give a report. Each was traced, no edit goes that nobody repla
 Seed 202221976 objected that a sentence was lost which showed, run into its neighbour. It passes since the text fixes.
 
 [A second reading](second-reading-of-changed-checks.md#the-merge-judges) went through these seeds and all the excuses, and tightened both judges.
+
+## The three reports after note-18
+
+Each is reported without the fix of note-18 too. The judge was not changed, so they still fail. They have had no second reading.
+
+| Seed | What the judge objects to | Why no edit is lost |
+| --- | --- | --- |
+| 106015354 | A corrected sentence is lost. | Two outcomes have it whole. A shipmate's stray `-` stands before it in one and after it in the other, and the judge reads that as part of it. |
+| 106019352 | Undoing an overwrite ends a conflict, one of whose outcomes had a sentence that no longer shows. | That outcome was the original text, from someone who had made an edit and undone it. A third user had erased the sentence knowingly. In five variants where an erasure or a correction stands, it is still offered after the undo. |
+| 106030918 | An undo missed. | It is exact: the value goes from 1 back to 7. The row had two copies at the edit, and a shipmate's undo has since removed the other. |

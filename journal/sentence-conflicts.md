@@ -136,7 +136,8 @@ AtSea's judge was not changed. Half of each run's stories have ids.
 | c73b444e | 500,000 from 44,000,000 | 0 |
 | e216aa1c | 100,000 from 45,000,000 | 0 |
 | 2b67447f | 100,000 from 46,000,000 | 0 |
-| 76beddde, after the last fix | 100,000 from 47,000,000 | 0 |
+| 76beddde | 100,000 from 47,000,000 | 0 |
+| 0f14d1a3, after the fix of note-18 | 100,000 from 48,000,000, each with and without ids | 0 |
 
 The other faults below are from Figures. Two came from 40,000 stories with ids from 102,000,000, just before their fixes; 6,000 from 101,000,000 had been clean.
 Each fix has a test that failed without it.
@@ -155,7 +156,7 @@ That seed was one of three reports in 100,000 Figures stories from 103,000,000, 
 and a later undo or redo is exact. The judge reads such sentences in two ways, and was left as it is.
 
 On 76beddde, 100,000 Figures stories from 104,000,000 had one report, 104028365, which was [note-18](bugs/note-18-an-erasure-in-a-remnant.md) and is fixed. One user erases `not` in a sentence that is all that a removal left of a note.
-Meanwhile that sentence's author takes it back and overwrites the note. The overwrite showed, and the erasure was in no conflict.
+Meanwhile that sentence's author takes it back and overwrites the note. The overwrite showed, and the erasure was in no conflict. [The Figures runs since](figures-reports.md#the-runs) had three reports in 200,000 seeds.
 
 ## Reports that are left
 
