@@ -273,6 +273,7 @@ final class Connector implements Link.Listener {
     if (doubt != null && !doubt.stands.getAsBoolean()) {
       settleDoubt();
     }
+    dialling.answered();
     if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
       host.revocations().turnedAway(frame.getRefusal());
       drop(Wire.detail(frame.getRefusal()), true, 0);

@@ -64,10 +64,12 @@ final class Dialling {
   private int unopened;
   private int hedges;
   private int failuresInARow;
+  private int drops;
   private long waitAfterDrop;
   private long offlineSince;
   private long syncingSince;
   private boolean hasLink;
+  private boolean isAnswered;
   private boolean isInsisting;
   private boolean isResting;
   private boolean hasRested;
@@ -83,7 +85,7 @@ final class Dialling {
     this.rotation = new Rotation(host);
     this.syncingSince = loop.nowMillis();
     this.afterDrops =
-        new BackOff(Duration.ofMillis(MIN_RETRY_MILLIS), MAX_WAIT_AFTER_DROP, host.random());
+        new BackOff(Duration.ofMillis(MAX_RETRY_MILLIS), MAX_WAIT_AFTER_DROP, host.random());
     this.clusterDiscovery = new ClusterDiscovery(new Search(), loop, dialer, SCOUT_EVERY_MILLIS);
   }
 
@@ -98,7 +100,8 @@ final class Dialling {
   void restart(long leastMillis) {
     hasLink = false;
     offlineSince = loop.nowMillis();
-    dialIn(Math.max(leastMillis, countFailure()));
+    // A handshake ends for the device before it does for the node, so an open link proves little.
+    dialIn(Math.max(isAnswered ? leastMillis : countDrop(), countFailure()));
   }
 
   void stop() {
@@ -116,12 +119,23 @@ final class Dialling {
     new ArrayList<>(attempts.keySet()).forEach(this::abandon);
     unopened = 0;
     hedges = 0;
-    forgetDrops();
   }
 
-  private void forgetDrops() {
+  /** The gateway has sent a frame, whatever it says. */
+  void answered() {
+    isAnswered = true;
+    drops = 0;
     waitAfterDrop = 0;
     afterDrops.reset();
+  }
+
+  /**
+   * A connection was made, and ended with no answer. A swamped node drops one to make room for the
+   * next, so a fleet that came straight back would never let a handshake finish. Returns the wait.
+   */
+  private long countDrop() {
+    waitAfterDrop = ++drops > ClusterMap.REPLICAS ? afterDrops.nextMillis() : 0;
+    return waitAfterDrop;
   }
 
   boolean isAttempt(Link link) {
@@ -141,6 +155,7 @@ final class Dialling {
         endSearch();
       }
       hasLink = true;
+      isAnswered = false;
       isInsisting = attempt.turn.insists();
       rotation.won(attempt.turn);
       greet(link, attempt);
@@ -165,14 +180,8 @@ final class Dialling {
     Attempt attempt = attempts.get(link);
     if (attempt != null) {
       abandon(link);
-      if (link.bytesSent() > 0) {
-        // It was dropped in its handshake. A swamped node does that to make room for the next
-        // caller, so a fleet that came straight back would never let a handshake finish.
-        waitAfterDrop = afterDrops.nextMillis();
-      } else {
-        forgetDrops();
-      }
-      // Any other attempt costs little, and waiting should add only a fraction to an outage.
+      waitAfterDrop = link.bytesSent() > 0 ? countDrop() : 0;
+      // One that never connected costs little, and waiting should add only a fraction to an outage.
       long fraction = (loop.nowMillis() - offlineSince) / OUTAGE_FRACTION;
       dialIn(Math.max(waitAfterDrop, Math.min(countFailure(), MIN_RETRY_MILLIS + fraction)));
     }

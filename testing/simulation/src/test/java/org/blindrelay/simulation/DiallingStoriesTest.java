@@ -24,6 +24,8 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
 import org.blindrelay.wire.Refusal;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whom a device dials, how soon, and what it says if that gets nowhere. Times are simulated. */
 class DiallingStoriesTest {
@@ -213,8 +215,9 @@ class DiallingStoriesTest {
     }
   }
 
-  @Test
-  void aDeviceThatIsDroppedInEveryHandshakeDialsSeldomAndGetsThroughAfterwards() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeviceThatIsAlwaysDroppedDialsSeldomAndGetsThroughAfterwards(boolean opensFirst) {
     setOut(8);
     long over = quay.scheduler.now() + 240 * SECOND;
     List<Long> dropped = new ArrayList<>();
@@ -228,6 +231,9 @@ class DiallingStoriesTest {
           }
           dropped.add(quay.scheduler.now());
           Link link = new InHandshake();
+          if (opensFirst) {
+            loop.after(100, () -> listener.opened(link, tlsPin == null ? Hash.ZERO : tlsPin));
+          }
           loop.after(200, () -> listener.closed(link, "the other side closed the link"));
           return link;
         };
