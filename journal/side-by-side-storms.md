@@ -61,3 +61,33 @@ Multiplying the two sets' ratios gives 0.56 of a32073fe's server CPU and 0.67 of
 | Device process CPU a device, ms | 124, 124, 113 | 144, 139, 154 | 0.86 |
 
 The bytes sent for each change were 0.99 of a32073fe's.
+
+## fbc95dbe against a1e1cdab
+
+The host kept the second run of fbc95dbe waiting over three times as long as any other.
+
+| `port-dense.json` | fbc95dbe | a1e1cdab | Ratio |
+| --- | --- | --- | --: |
+| Up to date: p50, ms | 79, 85, 70 | 95, 73, 78 | 1.02 |
+| p99 | 406, 513, 331 | 609, 270, 412 | 0.98 |
+| Second sync, p99 | 217, 278, 173 | 379, 121, 213 | 1.02 |
+| Live acks, p99 | 78, 116, 100 | 142, 84, 101 | 0.99 |
+| Server CPU a device, ms | 33.1, 33.0, 29.3 | 35.6, 29.9, 31.2 | 1.06 |
+| Device process CPU a device, ms | 125, 127, 112 | 133, 122, 121 | 1.02 |
+
+| `busy-small.json` | fbc95dbe | a1e1cdab | Ratio |
+| --- | --- | --- | --: |
+| Up to date: p50, ms | 1,007; 966; 962 | 958; 967; 947 | 1.01 |
+| p99 | 2,092; 2,138; 2,128 | 2,219; 2,530; 2,130 | 0.96 |
+| Second sync, p99 | 950; 891; 926 | 967; 982; 914 | 0.96 |
+| Live acks, p99 | 581; 566; 561 | 495; 491; 498 | **1.14** |
+| Server CPU a device, ms | 108, 101, 98 | 103, 94, 92 | **1.08** |
+| Device process CPU a device, ms | 451, 423, 400 | 409, 383, 378 | **1.10** |
+
+In `port-dense.json`, every median lies inside a1e1cdab's range. **Three figures of `busy-small.json` were worse in every pair of runs.**
+Live acks rose by 70 ms, far more than either range, and so miss the goal of 500 ms that a1e1cdab met here. The two CPU figures are less certain, since their ranges overlap.
+The cause was not isolated. [The change for thawed nodes](thaws-and-live-edits.md) (66b730e4) is a suspect, because only this workload pauses a server. Timing it against its parent would tell.
+
+The set took 28 minutes, about 265 s for each run of both workloads, where 15 had been planned. So fbc95dbe was not run beside a32073fe or [the baseline](baseline.md).
+Multiplying by the earlier sets' ratios gives 0.85 of a32073fe's server CPU in `port-dense.json` by way of 479b241e, and 0.90 by way of 7ad6ba7d. In `busy-small.json` it gives 0.60 for the servers and 0.74 for the devices.
+These products assume that the commits between the sets changed nothing.
