@@ -67,6 +67,7 @@ The fencing stories try to make a quorum of a node that missed an ack and one th
 | f8daa52e | Story 1 and an emptied bucket, on four nodes | 2 | 5,257 | 2,638 (2,547) | 12,386 | Nothing, but the recorder failed as it made the bucket again. |
 | ac3fdd46 | All | 49 | 33,524 | 17,096 (16,044) | 86,100 | 1 failed fetch |
 | d663d31e | Faults, again after the fetch was mended | 16 | 8,159 | 4,218 (4,049) | 20,884 | Nothing. All 114 fetches worked. |
+| 0f14d1a3 | All | 49 | 35,145 | 17,964 (16,943) | 88,781 | [Two reports that we take for the checker's](#an-ack-that-came-after-an-erasure) |
 
 A run of all scenarios takes ten minutes. Three clusters at a time shared four saturated cores, so no time here is a measurement. About one sync in ten is given under half a second, so that many break off.
 
@@ -88,6 +89,12 @@ With buckets 100 ms away and no fault, `doc attachment --fetch` of 10 MB failed 
 
 **`cluster vouch` does not resume a cluster of three whose fenced node is one of the two that return** (story 8). Nothing serves until the dead node starts or is declared lost, and no answer is wrong.
 That follows from [a known cost of fencing](fencing.md), but the manual's section on power cuts made no exception, as it now does. The command still blames restored or damaged stores.
+
+## An ack that came after an erasure
+
+At 0f14d1a3 the checker said that a device was up to date with no ack for two of its changes. Their bundle had reached the replicas while a lying gateway spoilt the receipts, and an admin had read that document and erased it.
+Eleven seconds later the author got the ack of that upload, 37 ms before "up to date". The recorder lists an ack by `Bundle.changes()`, which leaves out erased changes, so it listed the other two and not these.
+The author's next reading showed the document as erased. The checker was left as it is.
 
 ## False alarms and wrong guesses
 

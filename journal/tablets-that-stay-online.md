@@ -22,10 +22,28 @@ A device took the drop for a failure that had cost nobody anything, and dialled 
 | --- | --- |
 | Give each handshake a few seconds, and refuse newcomers meanwhile | Not built. It needs nothing of devices, but 450 idle connections a second would then keep tablets out. |
 | Drop a random one | Not built. Some would finish, but most handshakes would still be wasted. |
-| **A device that is dropped in its handshake backs off, to 16 s, and its search with it** | Kept (05343073). In a story, it dials at most 60 times in 200 s, against 525. An outage in which nothing connects is retried as quickly as before. |
+| **A device that is dropped in its handshake backs off, to 16 s, and its search with it** | Built (05343073), but not enough. In a story, it dials at most 60 times in 200 s, against 525. An outage in which nothing connects is retried as quickly as before. |
 
 Tablets of 0.3.0 do not back off. And one behind a portal that breaks handshakes may now wait 16 s after it has been let through.
 
 ## The second question
 
 Does that end the collapse? The second run has the same machines, followers and rate of arrivals, for eight minutes.
+
+It did not. Five minutes on, a node still accepted 3,000 connections a second, and we stopped the run. Our story had modelled the wrong drop. In TLS 1.3 the handshake ends for the device
+before it does for the node, so the device saw its link open, forgot its back-off, and was then dropped. In be112e76 only a frame from a node ends the back-off.
+The first three drops cost no wait, and the waits then start at 500 ms. A story in which each link opens first had 293 dials before that change, and now has at most 60.
+
+| One run each | No followers, 30 minutes | 5abfce9b, 30 minutes | 05343073, stopped | be112e76, 8 minutes |
+| --- | --: | --: | --: | --: |
+| Until the followers were online | | 7 minutes | Over 4 | 94 s |
+| Connections that one node accepted by then | | 1,190,000 | Over 760,000 | Under 210,000 |
+| Violations | 0 | 14,768 | | 0 |
+| Arrivals, p50 / p99, ms | 72 / 279 | 99 / 79,367 | | 118 / 645 |
+| Those that the kill caught, the slowest | 128 | 8,289 | | 4,478 |
+| The largest node's memory, MB | 303 | 2,400 | | 1,007 |
+
+**The goal for arrivals, 1.5 times the p99 without followers, is still missed** after these two attempts. Every wait over 420 ms came in the seconds after the kill, while that node's followers looked for new links.
+No node exited in any run. In the half hour, those that stayed up grew by at most 2% from the minute after the kill to the end.
+
+Not tried: spreading the followers' redials over some seconds, the full half hour with the fix, and four nodes with the shipped limit.
