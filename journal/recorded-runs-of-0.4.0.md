@@ -68,6 +68,7 @@ The fencing stories try to make a quorum of a node that missed an ack and one th
 | ac3fdd46 | All | 49 | 33,524 | 17,096 (16,044) | 86,100 | 1 failed fetch |
 | d663d31e | Faults, again after the fetch was mended | 16 | 8,159 | 4,218 (4,049) | 20,884 | Nothing. All 114 fetches worked. |
 | 0f14d1a3 | All | 49 | 35,145 | 17,964 (16,943) | 88,781 | [Two reports that we take for the checker's](#an-ack-that-came-after-an-erasure) |
+| **be112e76**, the release's code | All | 49 | 35,551 | 18,294 (17,311) | 88,635 | Nothing |
 
 A run of all scenarios takes ten minutes. Three clusters at a time shared four saturated cores, so no time here is a measurement. About one sync in ten is given under half a second, so that many break off.
 
