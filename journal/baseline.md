@@ -55,3 +55,18 @@ The same method, on another such VM. [side-by-side.md](side-by-side.md#figures) 
 The tail is now shorter in every run. The baseline's own p99 was half of what it was above, so ratios from different
 days cannot be chained. Against fbc7011's runs, on yet another day, the p99 and the CPU are level. The work since then
 shows when servers are saturated, which here they are not. Memory rose by about 50 MB, probably for [the caches](shard-caches.md).
+
+## Against 11f7e95f
+
+The same method with `--seed 640217`, on another such VM. No run had a violation. The host kept the second run of 11f7e95f waiting six times as long as any other.
+
+| `port-small.json` | 11f7e95f | 4a82698 | Ratio |
+| --- | --- | --- | --: |
+| Returning device, to up to date: p50, ms | 49, 58, 51 | 118, 104, 103 | 0.49 |
+| p99 | 104, 134, 142 | 506, 334, 319 | 0.40 |
+| Its second sync, p99 | 161, 50, 50 | 247, 131, 201 | 0.25 |
+| Live edit, to its ack, p99 | 49, 35, 32 | 122, 64, 88 | 0.40 |
+| Server CPU a device, ms | 76, 84, 76 | 367, 350, 351 | 0.22 |
+| Device process CPU a device, ms | 170, 186, 162 | 311, 251, 220 | 0.68 |
+
+The ranges are apart for every figure but the second sync, where the first run of 11f7e95f was slower than the baseline's best.
