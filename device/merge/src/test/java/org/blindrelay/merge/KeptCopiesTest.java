@@ -77,6 +77,48 @@ class KeptCopiesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"id", "k"})
+  void eachIsOfferedAsItsKeeperHadItThoughItsRemoverFirstChangedIt(String rowKey) {
+    keepTwoCopies(rowKey);
+    ada.edit(edit -> edit.set("/l/0/mm", 12));
+    share();
+    ada.edit(edit -> edit.remove("/l/1/mm"));
+    remove(ada, 1);
+    bo.edit(edit -> edit.set("/l/0/mm", 3));
+    remove(bo, 0);
+    assertBothReadingsAreOffered();
+
+    ada.choose("'mm':12");
+    assertThat(ada.json()).contains("'mm':12").doesNotContain("'mm':3", "'mm':7");
+  }
+
+  @Test
+  void theKeepersVersionHasTheirLaterEdits() {
+    keepTwoCopies("id");
+    share();
+    remove(ada, 1);
+    ada.edit(edit -> edit.set("/l/0/by", "ada"));
+    bo.edit(edit -> edit.remove("/l/0/mm"));
+    remove(bo, 0);
+    ada.pull(bo);
+    assertThat(ada.view()).contains("/l/- {'by':'ada','id':1,'mm':7}", "/l/- {'by':'ada','id':1}");
+  }
+
+  @Test
+  void aKeeperWhoAcceptedTheChangeIsNotOfferedTheOldRow() {
+    keepTwoCopies("id");
+    ada.edit(edit -> edit.set("/l/0/mm", 12));
+    share();
+    remove(ada, 1);
+    bo.edit(edit -> edit.set("/l/0/mm", 3));
+    ada.pull(bo);
+    ada.choose("'mm':3");
+    remove(bo, 0);
+    ada.pull(bo);
+    assertThat(ada.view()).contains("'mm':3").doesNotContain("'mm':12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "k"})
   void removingTheSameCopyOrAnotherRowIsNoConflict(String rowKey) {
     keepTwoCopies(rowKey);
     ada.edit(edit -> edit.set("/l/0/mm", 12));

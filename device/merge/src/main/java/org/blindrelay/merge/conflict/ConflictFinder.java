@@ -393,13 +393,15 @@ public final class ConflictFinder {
       examineShown(at, removed, own);
     } else if (suspect instanceof AtSlot at && removed != null && removed.isChanged()) {
       reportGone(path, at.pointer(), -1, removed, own);
-    } else if (suspect instanceof GoneItem item && removed != null) {
+    } else if (suspect instanceof GoneItem item && removed != null && recall != null) {
       Sequence positions = item.list().sequence();
       int index =
           positions.contains(removed.position()) ? positions.indexOf(removed.position()) : 0;
       indexes.put(path, index);
       if (removed.isChanged()) {
-        reportGone(path, item.listPointer() + "/-", index, removed, own);
+        Map<Integer, JsonElement> versions = ChosenVersions.of(path, recall.at(path), history);
+        versions.putAll(own);
+        reportGone(path, item.listPointer() + "/-", index, removed, versions);
       }
     }
   }
