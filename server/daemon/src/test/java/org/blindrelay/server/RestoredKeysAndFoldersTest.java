@@ -23,13 +23,7 @@ class RestoredKeysAndFoldersTest extends WithRestorableCluster {
   void anyFolderFindsTheNodesAfterARotationAndOnceTheirEarlierKeysAreEndorsed() {
     FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
     Path laptop = copyOfFolder("laptop");
-    try (Operator operator = new Operator(dir)) {
-      Order.Builder order = Order.newBuilder();
-      for (int node : FOUNDERS) {
-        order.addPut(operator.endorse(node, Administration.withNewKeys(operator, node), 2));
-      }
-      operator.order(order);
-    }
+    rotate(FOUNDERS);
     await(laptop, status -> status.mapVersion() == 2 && status.node(0).answers());
 
     cluster.down();
@@ -42,6 +36,18 @@ class RestoredKeysAndFoldersTest extends WithRestorableCluster {
 
     new Confirmation(node(0)).give(laptop.resolve("operator.key"));
     await(laptop, status -> status.serving() == 3);
+  }
+
+  @Test
+  void anOperatorWhoMissedTheDecisionFindsTheVotersUnderTheirNewKeys() {
+    try (Operator unaware = new Operator(copyOfFolder("laptop"))) {
+      Order.Builder decided = rotate(FOUNDERS);
+      await(dir, status -> status.serving() == 3 && status.mapVersion() == 2);
+
+      unaware.order(decided);
+
+      assertThat(unaware.clusterConfig().map().nodes()).allMatch(node -> node.serial() == 2);
+    }
   }
 
   @Test

@@ -76,13 +76,15 @@ abstract class WithRestorableCluster {
     }
   }
 
-  void rotate(List<Integer> nodes) {
+  /** Gives all these nodes new keys by one order, which it returns. */
+  Order.Builder rotate(List<Integer> nodes) {
     try (Operator operator = new Operator(dir)) {
       Order.Builder order = Order.newBuilder();
       for (int node : nodes) {
         order.addPut(operator.endorse(node, Administration.withNewKeys(operator, node), 2));
       }
       operator.order(order);
+      return order;
     }
   }
 
