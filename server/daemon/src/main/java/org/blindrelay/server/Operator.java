@@ -16,6 +16,7 @@ import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.FailureDetector;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.membership.link.Caller;
+import org.blindrelay.membership.link.Calls;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.membership.steward.Watch;
 import org.blindrelay.wire.control.Keys;
@@ -114,6 +115,9 @@ public final class Operator implements AutoCloseable {
       replies.values().forEach(Operator::requireAccepted);
       if (replies.values().stream().anyMatch(Note::getDone)) {
         return;
+      }
+      if (replies.values().stream().noneMatch(Calls::isFromNode)) {
+        nodes.survey(); // This very order may have given the voters other keys.
       }
       Polling.pause(ORDER_PAUSE);
     } while (System.nanoTime() - deadline < 0);

@@ -12,6 +12,11 @@ public interface Calls {
     return Note.newBuilder().setFailure(why);
   }
 
+  /** Whether the node itself sent this reply, be it a failure. Only then has it a version. */
+  static boolean isFromNode(Note reply) {
+    return reply.getVersion() > 0;
+  }
+
   static Note.Builder done() {
     return Note.newBuilder().setDone(true);
   }
