@@ -55,6 +55,8 @@ final class Connector implements Link.Listener {
   private @Nullable Doubt doubt;
   private int gateway = -1;
   private int failedRivals;
+  private boolean wasServed;
+  private boolean endedByGateway;
   private long earlierBytesSent;
   private long earlierBytesReceived;
 
@@ -112,6 +114,11 @@ final class Connector implements Link.Listener {
 
   boolean isConnected() {
     return link != null;
+  }
+
+  /** Whether the link that was just lost had worked, until its gateway died or sent it on. */
+  boolean lostWorkingGateway() {
+    return wasServed && endedByGateway;
   }
 
   /**
@@ -226,6 +233,8 @@ final class Connector implements Link.Listener {
       link = null;
       dialling.restart(retryMillis);
       requireNonNull(events).lost("node " + gateway + ": " + reason, notEnrolled);
+      wasServed = false;
+      endedByGateway = false;
     }
   }
 
@@ -279,6 +288,7 @@ final class Connector implements Link.Listener {
       drop(Wire.detail(frame.getRefusal()), true, 0);
     } else if (frame.getRefusal().getReason() == Refusal.Reason.GO_ELSEWHERE) {
       dialling.sentOnBy(gateway);
+      endedByGateway = true;
       drop(Wire.detail(frame.getRefusal()));
     } else if (frame.hasRefusal() && frame.getRequest() == 0) {
       long wait = Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random());
@@ -293,6 +303,7 @@ final class Connector implements Link.Listener {
       dialling.accepted();
       if (frame.getRequest() != 0) {
         dialling.served();
+        wasServed = true;
       }
       passOn(frame);
     }
@@ -320,6 +331,7 @@ final class Connector implements Link.Listener {
       requireNonNull(events).lost("node " + attempt.node() + ": " + reason, false);
     } else if (closed.equals(link)) {
       shortLinks.broke(bytesOnLink());
+      endedByGateway = true;
       drop(reason);
     }
   }

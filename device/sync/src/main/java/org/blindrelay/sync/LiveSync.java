@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class LiveSync {
   private static final int RENEW_MILLIS = 30_000;
 
+  /** When a node fails, the idle devices that it served spread their syncs over this time. */
+  private static final int FAILOVER_SPREAD_MILLIS = 10_000;
+
+  /** The same for those with no standby, to which perhaps nobody pushes meanwhile. */
+  private static final int LONE_FAILOVER_SPREAD_MILLIS = 2000;
+
   /** Lets a burst of pushes, and the three copies of each, share one sync. */
   private static final int GATHER_MILLIS = 10;
 
@@ -92,6 +98,13 @@ public final class LiveSync {
   private long diskRestsUntil = Long.MIN_VALUE;
   private long startedAt;
   private long changesSynced;
+
+  /** Until then it counts as being edited on. */
+  private long editingUntil = Long.MIN_VALUE;
+
+  /** If a node has failed, the time to which the whole sync that this calls for is put off. */
+  private long failoverAt = Long.MAX_VALUE;
+
   private boolean runningUnasked;
   private boolean behind;
 
@@ -221,6 +234,7 @@ public final class LiveSync {
     Set<Hash> only = partial ? new LinkedHashSet<>(toRead) : null;
     toRead.clear();
     behind = false;
+    failoverAt = Long.MAX_VALUE;
     cancelNext();
     stopOvertaking();
     connector.wake();
@@ -267,6 +281,9 @@ public final class LiveSync {
     stopOvertaking();
     changesSynced += result.moved().changesSent() + result.moved().changesReceived();
     long now = environment.loop().nowMillis();
+    if (result.moved().changesSent() > 0) {
+      editingUntil = now + RENEW_MILLIS;
+    }
     if (partial) {
       behind |= !result.problems().isEmpty();
     } else {
@@ -302,6 +319,26 @@ public final class LiveSync {
       startAfter(GATHER_MILLIS);
     }
     behind = true;
+    keptUp = false;
+  }
+
+  private boolean isIdle() {
+    return running == null
+        && !behind
+        && toRead.isEmpty()
+        && (keptUp || isFailoverDue())
+        && environment.loop().nowMillis() >= editingUntil;
+  }
+
+  private boolean isFailoverDue() {
+    return failoverAt != Long.MAX_VALUE;
+  }
+
+  /** An edit, a push or a call for a sync ends the wait. */
+  private void failOverWithin(int millis) {
+    long now = environment.loop().nowMillis();
+    failoverAt = Math.min(failoverAt, now + host.random().nextInt(millis));
+    startAfter(Math.max(0, failoverAt - now));
     keptUp = false;
   }
 
@@ -359,9 +396,8 @@ public final class LiveSync {
       } else if (isStandby()) {
         tellOvertaking(events -> events.received(frame));
       } else {
-        if (frame.getPulse().getUnreachableCount() > 0
-            && (running == null || running.isPartial())) {
-          fellBehind(); // That node may have been pushing.
+        if (frame.getPulse().getUnreachableCount() > 0) {
+          replicaLost();
         }
         if (running != null) {
           running.events().received(frame);
@@ -369,19 +405,45 @@ public final class LiveSync {
       }
     }
 
+    /** That node may have been pushing. */
+    private void replicaLost() {
+      if (isIdle()) {
+        failOverWithin(standby.isReady() ? FAILOVER_SPREAD_MILLIS : LONE_FAILOVER_SPREAD_MILLIS);
+      } else if (running == null || running.isPartial()) {
+        fellBehind();
+      }
+    }
+
     @Override
     public void lost(String reason, boolean notEnrolled) {
+      boolean mayWait = isIdle() && source.lostWorkingGateway();
       if (isStandby()) {
         tellOvertaking(events -> events.lost(reason, notEnrolled));
-        standby.lost();
-        if (running == null && !standby.exists()) {
-          connector.rest(true);
+        standbyLost(mayWait);
+      } else if (mayWait && standby.isReady()) {
+        connector.stop();
+        connector = standby.promote();
+        connector.rest(true);
+        failOverWithin(FAILOVER_SPREAD_MILLIS);
+      } else {
+        listener.disconnected(reason);
+        if (running != null) {
+          running.events().lost(reason, notEnrolled);
         }
-        return;
       }
-      listener.disconnected(reason);
-      if (running != null) {
-        running.events().lost(reason, notEnrolled);
+    }
+
+    private void standbyLost(boolean mayWait) {
+      if (mayWait) {
+        standby.redialLater();
+      } else {
+        standby.lost();
+      }
+      if (running == null && !standby.exists()) {
+        connector.rest(true);
+      }
+      if (isFailoverDue() && isIdle()) {
+        failOverWithin(LONE_FAILOVER_SPREAD_MILLIS);
       }
     }
   }
@@ -415,6 +477,9 @@ public final class LiveSync {
       if (host.verifiedStore().store().space(space).holds(Wire.hash(push.getId()))
           || !host.following().coverage().isFollowed(space)) {
         return;
+      }
+      if (isFailoverDue()) {
+        fellBehind();
       }
       if (!host.following().isMember(space)) {
         fellBehind();

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Standby {
   private static final int RENEW_MILLIS = 30_000;
+
+  /** A node that restarts is usually back by then, and takes its share of the links again. */
+  private static final int MIN_REDIAL_MILLIS = 10_000;
+
   private static final int MAX_LOSSES = 3;
   private static final int MIN_PATIENCE_MILLIS = 40;
   private static final int PATIENCE_ROUND_TRIPS = 3;
@@ -40,6 +44,7 @@ final class Standby {
   private final Loop loop;
   private final IntFunction<Connector> connect;
   private @Nullable Connector connector;
+  private Loop.Timer redial = () -> {};
   private Set<Hash> watched = Set.of();
   private long renewAt = Long.MIN_VALUE;
   private long quickestSyncMillis = Long.MAX_VALUE;
@@ -115,7 +120,26 @@ final class Standby {
     }
   }
 
+  /** Does without for a random while, since thousands may have lost the same gateway. */
+  void redialLater() {
+    stop();
+    renewAt = loop.nowMillis() + RENEW_MILLIS;
+    int wait = MIN_REDIAL_MILLIS + host.random().nextInt(RENEW_MILLIS - MIN_REDIAL_MILLIS);
+    redial = loop.after(wait, () -> borrow(mainGateway));
+  }
+
+  /** Hands over its link for good, and opens another {@link #redialLater later}. */
+  Connector promote() {
+    Connector ready = requireNonNull(connector);
+    connector = null;
+    mainGateway = ready.gateway();
+    ready.avoid(-1);
+    redialLater();
+    return ready;
+  }
+
   void stop() {
+    redial.cancel();
     if (connector != null) {
       connector.stop();
       connector = null;

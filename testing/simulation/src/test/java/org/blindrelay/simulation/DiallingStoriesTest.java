@@ -174,14 +174,16 @@ class DiallingStoriesTest {
             });
   }
 
-  @Test
-  void aStandbyLinkNeverDialsTheFirstLinksGateway() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStandbyLinkNeverDialsTheFirstLinksGateway(boolean isEditedOn) {
     setOut(3);
+    quay.edit(quay.anna, space, isEditedOn ? 1 : 0);
     Uplink.subscribe(quay.anna.run());
     quay.scheduler.sleep(SECOND);
     for (int drop = 0; drop < 3; drop++) {
       last().socket.abort();
-      quay.scheduler.sleep(SECOND);
+      quay.scheduler.sleep(isEditedOn ? SECOND : 31 * SECOND);
     }
 
     assertThat(links).hasSize(5).map(Opened::host).containsOnlyOnce(links.get(0).host());
