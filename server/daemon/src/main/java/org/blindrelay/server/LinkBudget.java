@@ -74,6 +74,10 @@ final class LinkBudget implements Acceptor.Limits {
     open.decrementAndGet();
   }
 
+  long refused() {
+    return refused.get();
+  }
+
   void describe(Exposition out) {
     out.gauge("blindrelay_links_open", "Links that are open or opening.", open.get());
     out.gauge("blindrelay_links_max", "Beyond so many, devices are refused.", maxLinks());

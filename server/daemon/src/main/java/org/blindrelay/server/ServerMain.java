@@ -91,7 +91,7 @@ public final class ServerMain {
               mark == null ? FsyncWatermark.NONE : mark,
               restore,
               dialer,
-              network.reactor());
+              network);
       stopWithThisProcess(supervisor, stopped);
       try (Membership membership =
           new Membership(directory, clusterConfig, config, dialer, supervisor, restore)) {

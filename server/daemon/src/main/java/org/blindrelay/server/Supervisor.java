@@ -45,6 +45,7 @@ final class Supervisor implements Runnable, NodeEvents {
   private final Meters meters = new Meters();
   private final Dialer dialer;
   private final Reactor reactor;
+  private final LinkBudget links;
   private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
   private volatile CompletableFuture<@Nullable Throwable> interruption = new CompletableFuture<>();
   private volatile @Nullable NodeRun current;
@@ -63,14 +64,15 @@ final class Supervisor implements Runnable, NodeEvents {
       FsyncWatermark fsyncWatermark,
       RestoreState restore,
       Dialer dialer,
-      Reactor reactor) {
+      Network network) {
     this.config = config;
     this.newestMap = config.map();
     this.directory = directory;
     this.fsyncWatermark = fsyncWatermark;
     this.settings = directory.settings();
     this.dialer = dialer;
-    this.reactor = reactor;
+    this.reactor = network.reactor();
+    this.links = network.budget();
     this.restore = restore;
   }
 
@@ -157,7 +159,9 @@ final class Supervisor implements Runnable, NodeEvents {
 
   @Override
   public Map<String, Long> totals() {
-    return meters.totals();
+    Map<String, Long> totals = meters.totals();
+    totals.put("links_refused", links.refused());
+    return totals;
   }
 
   @Override
