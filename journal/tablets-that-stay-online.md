@@ -47,3 +47,8 @@ The first three drops cost no wait, and the waits then start at 500 ms. A story 
 No node exited in any run. In the half hour, those that stayed up grew by at most 2% from the minute after the kill to the end.
 
 Not tried: spreading the followers' redials over some seconds, the full half hour with the fix, and four nodes with the shipped limit.
+
+## The third question
+
+In 73308043 idle followers spread their syncs and dials after a node fails. Do arrivals then stay within 1.5 times, and does memory stay flat for the whole half hour?
+Both runs have eight servers of two cores and 32 machines of two for the devices. The earlier run without followers had only four of those, whose JVMs were therefore warmer.
