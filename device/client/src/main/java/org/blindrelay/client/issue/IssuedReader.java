@@ -7,14 +7,12 @@ import static org.blindrelay.format.FormatException.check;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Base64;
 import org.blindrelay.client.IssuedReport;
-import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Footprint;
@@ -26,6 +24,8 @@ import org.bouncycastle.crypto.io.DigestOutputStream;
 public final class IssuedReader {
   private static final int CHUNK_BYTES = 3 << 14;
   private static final String ALTERED = "it was changed after it was issued";
+  private static final String ADVICE =
+      ". Ask for the original file: saving it from a browser or an editor changes it too.";
 
   private final DataInputStream in;
 
@@ -34,17 +34,16 @@ public final class IssuedReader {
   }
 
   public IssuedReport read() {
-    try {
-      return verify();
-    } catch (EOFException e) {
-      throw unsound("the file ends early", e);
-    } catch (FormatException e) {
-      throw unsound(String.valueOf(e.getMessage()), e);
-    } catch (IllegalArgumentException e) {
-      throw unsound(ALTERED, e); // It is not Base64.
-    } catch (IOException e) {
-      throw new BlindrelayException("could not read the report: " + e, e);
-    }
+    return Verification.run(
+        "report",
+        ADVICE,
+        () -> {
+          try {
+            return verify();
+          } catch (IllegalArgumentException e) {
+            throw new FormatException(ALTERED, e); // It is not Base64.
+          }
+        });
   }
 
   private IssuedReport verify() throws IOException {
@@ -109,12 +108,5 @@ public final class IssuedReader {
       check(
           Arrays.equals(next(length), Arrays.copyOfRange(bytes, offset, offset + length)), ALTERED);
     }
-  }
-
-  private static BlindrelayException unsound(String problem, Exception cause) {
-    return new BlindrelayException(
-        ("the report does not verify: " + problem)
-            + ". Ask for the original file: saving it from a browser or an editor changes it too.",
-        cause);
   }
 }

@@ -4,7 +4,6 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.SecureRandom;
@@ -24,7 +23,7 @@ import org.blindrelay.client.Revision;
 import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.client.documents.changes.DocumentKeys;
 import org.blindrelay.client.documents.changes.History;
-import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.client.issue.Verification;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Decoder;
@@ -63,15 +62,7 @@ public final class ExportReader {
   }
 
   public VerifiedHistory read() {
-    try {
-      return verify();
-    } catch (EOFException e) {
-      throw unsound("the file ends early", e);
-    } catch (FormatException e) {
-      throw unsound(String.valueOf(e.getMessage()), e);
-    } catch (IOException e) {
-      throw new BlindrelayException("could not read the exported history: " + e, e);
-    }
+    return Verification.run("history", "; ask for it to be exported again", this::verify);
   }
 
   private VerifiedHistory verify() throws IOException {
@@ -175,10 +166,5 @@ public final class ExportReader {
     chainBeforeLast = chain;
     chain = ExportEntry.chain(chain, entry);
     return new Decoder(entry);
-  }
-
-  private static BlindrelayException unsound(String problem, Exception cause) {
-    return new BlindrelayException(
-        "the history does not verify: " + problem + "; ask for it to be exported again", cause);
   }
 }
