@@ -26,6 +26,7 @@ import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
@@ -50,7 +51,7 @@ final class Tablet implements AutoCloseable {
   private final Supplier<Device> opener;
   private final Map<String, Long> recordedItems = new HashMap<>();
   private final Map<Hash, Long> reportedAt = new ConcurrentHashMap<>();
-  private final Map<Hash, Long> accessStoredAt = new ConcurrentHashMap<>();
+  private final AccessHistory access = new AccessHistory();
   private final AttachmentWatch attachments;
   private Device device;
   private @Nullable Subscription subscription;
@@ -150,15 +151,12 @@ final class Tablet implements AutoCloseable {
   }
 
   private void checkAttachments(long upToDateAt, String spaceName, Space space) {
-    List<String> lacked = attachments.lackedAt(upToDateAt, Internals.core(device), space.id());
-    if (!lacked.isEmpty() && wasMemberAt(upToDateAt, space)) {
+    Core core = Internals.core(device);
+    List<String> lacked = attachments.lackedAt(upToDateAt, core, space.id());
+    // A grant that is pushed just after a sync has ended was no part of that sync's claim.
+    if (!lacked.isEmpty() && access.wasMemberAt(upToDateAt, core, space.id())) {
       record.add(new Event.Viewed(upToDateAt, name, spaceName, "complete sync", lacked));
     }
-  }
-
-  /** A grant that is pushed just after a sync has ended was no part of that sync's claim. */
-  private boolean wasMemberAt(long moment, Space space) {
-    return space.role() != null && accessStoredAt.getOrDefault(space.id(), moment) <= moment;
   }
 
   void syncWith(Tablet peer) {
@@ -191,6 +189,7 @@ final class Tablet implements AutoCloseable {
     observer.describe(space, item);
     attachments.held(item);
     Long reported = reportedAt.remove(item.id());
+    access.held(item, reported);
     long at = reported == null ? record.now() : reported;
     record.add(new Held(at, name, space, item.id().toString()));
   }
@@ -231,9 +230,6 @@ final class Tablet implements AutoCloseable {
       @Override
       public void stored(Item item) {
         reportedAt.putIfAbsent(item.id(), record.now());
-        if (item.topics().contains(Topic.ACCESS)) {
-          accessStoredAt.put(item.space(), record.now());
-        }
       }
     };
   }
