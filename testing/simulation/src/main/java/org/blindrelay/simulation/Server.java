@@ -396,7 +396,9 @@ final class Server implements Durability.Replica {
         node.useColdTier(buckets.first, buckets.second, buckets.policy);
       }
       node.start();
-      if (world.scheduler.chance(0.5) && world.scrubs) {
+      if (world.scrubPolicy != null) {
+        node.scrub(world.scrubPolicy);
+      } else if (world.scheduler.chance(0.5) && world.scrubs) {
         // So hasty that it meets uploads, pulls and repairs half way.
         node.scrub(
             new ScrubPolicy(
@@ -464,7 +466,9 @@ final class Server implements Durability.Replica {
 
     @Override
     public void measured(Measure what, long amount) {
-      if (amount > 0 && what == Measure.RECLAIMED_PARTS) {
+      if (what == Measure.SCRUBBED_BYTES) {
+        world.scrubbedBytes += amount;
+      } else if (amount > 0 && what == Measure.RECLAIMED_PARTS) {
         world.note("part reclaimed", Server.this);
       } else if (amount > 0 && what == Measure.SCRUB_FINDS) {
         world.note("scrub finds damage", Server.this);

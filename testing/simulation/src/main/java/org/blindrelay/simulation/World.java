@@ -21,6 +21,7 @@ import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.QuotaPolicy;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.simulation.check.Durability;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Ledger;
@@ -70,6 +71,11 @@ final class World {
 
   /** Whether half of the servers' processes scrub, and reclaim within a second. */
   boolean scrubs = true;
+
+  /** If set, every process that starts from now on scrubs, and by this policy. */
+  @Nullable ScrubPolicy scrubPolicy;
+
+  long scrubbedBytes;
 
   /** What a server that is configured from now on may keep for its devices' links. */
   long bufferBytes = NodeConfig.DEFAULT_BUFFER_BYTES;

@@ -3,13 +3,19 @@ package org.blindrelay.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
+import java.time.Duration;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
+import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.junit.jupiter.api.Test;
 
 /** A small quota that comes back at the default rate of 200 kB/s. Times are simulated. */
 class QuotaStoriesTest {
   private static final int QUOTA = 2_000_000;
+
+  /** It never rests, so it meets uploads half way. Its grace is a node's default. */
+  private static final ScrubPolicy SCRUB =
+      new ScrubPolicy(1 << 19, 100, Duration.ofDays(30).toMillis());
 
   private final Quay quay = new Quay(Scenario.Host.HONEST, 3, 2 * MILLI);
   private final Hash space = quay.found(quay.anna, quay.ben);
@@ -17,8 +23,7 @@ class QuotaStoriesTest {
   QuotaStoriesTest() {
     quay.world.tablets.forEach(quay::upToDate);
     quay.world.quotaBytes = QUOTA;
-    quay.world.scrubs =
-        false; // The simulated scrub would reclaim a slow upload's parts in seconds.
+    quay.world.scrubPolicy = SCRUB;
     quay.world.servers.forEach(Server::configure);
     quay.world.servers.forEach(Server::restartNow);
     quay.awaitVoting();
@@ -49,6 +54,7 @@ class QuotaStoriesTest {
 
     assertThat(slowed.upToDate()).isTrue();
     assertThat(slowed.bytesSent()).isLessThan(28_000_000);
+    assertThat(quay.world.scrubbedBytes).as("scrubbed meanwhile").isGreaterThan(3 * 20_000_000);
   }
 
   private long millisToSync(Tablet tablet) {
