@@ -60,6 +60,10 @@ class LocalClusterTest {
     return cluster.status().stream().map(LocalCluster.Status::state).toList();
   }
 
+  private static boolean says(ClusterStatus status, String reason) {
+    return status.troubles().stream().anyMatch(each -> each.reason().contains(reason));
+  }
+
   @Test
   void aBackupAndItsRestoreFsyncEveryFolderThatGetsANewName(@TempDir Path other)
       throws IOException {
@@ -92,11 +96,9 @@ class LocalClusterTest {
       new Administration(operator, line -> {}, PATIENCE)
           .order(Order.newBuilder().setReplaceAfterSeconds(0));
 
-      assertThat(Polling.until(PATIENCE, () -> !operator.status().node(1).mayStop())).isTrue();
-      assertThat(operator.status().troubles())
-          .anyMatch(each -> each.reason().contains("disk hangs"));
+      Surveys.await(operator, PATIENCE, now -> !now.node(1).mayStop() && says(now, "disk hangs"));
       Files.delete(hung);
-      assertThat(Polling.until(PATIENCE, () -> operator.status().node(1).mayStop())).isTrue();
+      Surveys.await(operator, PATIENCE, now -> now.node(1).mayStop());
     } finally {
       Files.deleteIfExists(hung);
     }
@@ -107,10 +109,10 @@ class LocalClusterTest {
     cluster.up();
     cluster.isolate(2);
     try (Operator operator = new Operator(dir)) {
-      assertThat(Polling.until(PATIENCE, () -> !operator.status().node(0).mayStop())).isTrue();
-      assertThat(operator.status().node(2).mayStop()).isTrue();
-      assertThat(operator.status().troubles())
-          .anyMatch(each -> each.reason().contains("cannot reach"));
+      ClusterStatus status =
+          Surveys.await(
+              operator, PATIENCE, now -> !now.node(0).mayStop() && says(now, "cannot reach"));
+      assertThat(status.node(2).mayStop()).isTrue();
     }
   }
 

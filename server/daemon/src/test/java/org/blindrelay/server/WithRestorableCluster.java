@@ -1,7 +1,5 @@
 package org.blindrelay.server;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,10 +67,7 @@ abstract class WithRestorableCluster {
 
   static ClusterStatus await(Path folder, Predicate<ClusterStatus> wanted) {
     try (Operator operator = new Operator(folder)) {
-      Polling.until(PATIENCE, () -> wanted.test(operator.status()));
-      ClusterStatus status = operator.status();
-      assertThat(status).matches(wanted);
-      return status;
+      return Surveys.await(operator, PATIENCE, wanted);
     }
   }
 
