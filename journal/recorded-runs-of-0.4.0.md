@@ -104,10 +104,10 @@ The author's next reading showed the document as erased. The checker was left as
 - On five nodes, story 8's `cluster vouch` gave up after its 15 s, with the same misleading message, and the cluster served 5 s later. With less load on the cores it succeeded.
 - A reboot beside a fence once took 44 s to serve, while the recorder's own devices starved the nodes of CPU. The devices now run at a lower priority.
 
-## Left unexplained
+## Explained later
 
 In two scenarios at ac3fdd46, the device on the thin link went from `on_device` straight to `saved`, though its text was often acked before its photo could have crossed. That errs on the safe side.
-Others edit the same document, so my guess is that it held their edits from one replica only.
+Others edit the same document, so my guess is that it held their edits from one replica only. That was right, and [it is mended](bugs/status-1-a-shipmates-edit-hid-saved-text.md).
 
 ## Not covered
 

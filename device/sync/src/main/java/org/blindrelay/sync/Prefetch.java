@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
@@ -22,11 +24,13 @@ import org.blindrelay.wire.Read;
  * round. Attachments follow the text of all spaces.
  *
  * <p>While the upload is held up it reads again. Shipmates are then uploading too, and the link's
- * other direction would stand idle.
+ * other direction would stand idle. Once a long upload has only attachments left, it reads a quorum
+ * instead: an edit from one replica alone would keep its document's text unsaved until they are up.
  */
 final class Prefetch {
   private static final int MIN_GAP_MILLIS = 30;
   private static final int MAX_GAP_MILLIS = 250;
+  private static final int QUORUM_GAP_MILLIS = 1000;
 
   /** Of a round trip, for an offer that may go to a further replica than the streams come from. */
   private static final int HEAD_START_FRACTION = 10;
@@ -42,6 +46,9 @@ final class Prefetch {
   private final Runnable done;
   private final Deque<Hash> waiting = new ArrayDeque<>();
   private final Map<Pull, Integer> running = new LinkedHashMap<>();
+  private final Set<Hash> awaitQuorum = new LinkedHashSet<>();
+  private long quorumDueAt;
+  private boolean onlyAttachmentsLeft;
   private BooleanSupplier uploadIsHeldUp = () -> false;
   private long gapMillis = MAX_GAP_MILLIS;
   private boolean asking;
@@ -70,6 +77,8 @@ final class Prefetch {
   /** Call it once the upload has started, so that replies to its offers wait behind no stream. */
   void start(Collection<Hash> spaces, Upload upload) {
     uploadIsHeldUp = upload::isHeldUp;
+    awaitQuorum.addAll(spaces);
+    quorumDueAt = round.nowMillis() + QUORUM_GAP_MILLIS;
     if (upload.reserves()) {
       gapMillis = Math.max(MIN_GAP_MILLIS, Math.min(round.roundTripMillis / 2, MAX_GAP_MILLIS));
       round.after(round.roundTripMillis / HEAD_START_FRACTION, () -> readUnlessStopped(spaces));
@@ -78,10 +87,14 @@ final class Prefetch {
     }
   }
 
-  private void read(Collection<Hash> spaces) {
+  private List<Hash> followed(Collection<Hash> spaces) {
     List<Hash> followed = new ArrayList<>(spaces);
     followed.removeIf(space -> !round.host.following().coverage().isFollowed(space));
-    BriefRead brief = new BriefRead(round, followed, space -> null, true);
+    return followed;
+  }
+
+  private void read(Collection<Hash> spaces) {
+    BriefRead brief = new BriefRead(round, followed(spaces), space -> null, true);
     if (!brief.isDecided()) {
       asking = true;
       new SignedRead(round, Read.newBuilder().setQuorumOnly(true), (node, objects) -> {})
@@ -132,7 +145,54 @@ final class Prefetch {
 
   private void readAgain() {
     readsAgain = true;
-    readUnlessStopped(uploadIsHeldUp.getAsBoolean() ? written : List.of());
+    boolean isDue = !stopped && round.nowMillis() >= quorumDueAt;
+    if (isDue) {
+      quorumDueAt = round.nowMillis() + QUORUM_GAP_MILLIS;
+      onlyAttachmentsLeft =
+          intake.acks.pending(false).stream()
+              .noneMatch(entry -> entry.isToBeSent() && entry.kind() != Outbox.Kind.ATTACHMENT);
+    }
+    // Answers beside an upload that nothing holds up would hide that it has stalled.
+    Collection<Hash> again = uploadIsHeldUp.getAsBoolean() ? written : List.of();
+    awaitQuorum.addAll(again);
+    if (!onlyAttachmentsLeft) {
+      readUnlessStopped(again);
+    } else if (isDue && !followed(awaitQuorum).isEmpty()) {
+      new QuorumRead(followed(awaitQuorum)).start();
+      awaitQuorum.clear();
+    } else {
+      readUnlessStopped(List.of());
+    }
+  }
+
+  private final class QuorumRead implements Download.Events {
+    private final Download download;
+
+    QuorumRead(List<Hash> spaces) {
+      download =
+          new Download(round, intake, spaces, null, Read.newBuilder().setQuorumOnly(true), this);
+    }
+
+    void start() {
+      asking = true;
+      download.start();
+    }
+
+    @Override
+    public void fetching(long bytes) {}
+
+    @Override
+    public void done() {
+      if (!intake.isOutdated()) {
+        download.tellListed(attachments);
+        download.spaces().stream()
+            .filter(read -> read.copies().isEmpty())
+            .forEach(read -> read.vouch(false));
+        hasNews = true;
+      }
+      asking = false;
+      round.soon(Prefetch.this::advance);
+    }
   }
 
   private void readUnlessStopped(Collection<Hash> spaces) {

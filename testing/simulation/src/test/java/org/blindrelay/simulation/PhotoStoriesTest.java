@@ -25,6 +25,8 @@ import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Line;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Text travels ahead of photos, and a tablet keeps the photos that fit. Times are simulated. */
 class PhotoStoriesTest {
@@ -111,6 +113,29 @@ class PhotoStoriesTest {
     assertThat(here(quay.ben, "hull")).containsExactly("7");
     assertThat(quay.scheduler.await(6 * SECOND, () -> !down.isEmpty())).isTrue();
     assertThat(here(quay.ben, "hull")).hasSize(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3}) // One photo goes with the text, and three are a backlog.
+  void aShipmatesEditsLeaveTheTextSavedWhileThePhotosGoUp(int photos) {
+    bensEditIsSaved("hull");
+    quay.upToDate(quay.anna);
+    quay.throttle(
+        quay.anna,
+        new Line(quay.scheduler, 800, 100 * MILLI),
+        new Line(quay.scheduler, 30_000, 100 * MILLI));
+    photograph("hull", photos, 2 * MEGABYTE);
+    String before = bensEditIsSaved("hull");
+
+    start(quay.anna);
+    quay.scheduler.sleep(8 * SECOND);
+    assertThat(report(quay.anna, "hull").json()).isEqualTo(before);
+    assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+
+    String during = bensEditIsSaved("hull");
+    quay.scheduler.sleep(6 * SECOND);
+    assertThat(report(quay.anna, "hull").json()).isEqualTo(during);
+    assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
   }
 
   @Test
@@ -281,6 +306,13 @@ class PhotoStoriesTest {
     quay.upToDate(quay.ben);
 
     assertThat(here(quay.ben, "gone")).hasSize(1);
+  }
+
+  /** Returns the report as he then has it. */
+  private String bensEditIsSaved(String name) {
+    Writer.editOnce(quay.ben.run(), new Edits.Place(space, name));
+    quay.upToDate(quay.ben);
+    return report(quay.ben, name).json();
   }
 
   private void photograph(String name, int photos, int bytes) {
