@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       BenchHistoryCommand.class,
       BenchMembersCommand.class,
+      BenchBoardCommand.class,
       BenchFetchCommand.class,
       BenchQueryCommand.class,
       RestartCommand.class,

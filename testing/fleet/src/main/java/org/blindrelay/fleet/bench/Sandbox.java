@@ -25,7 +25,7 @@ import org.blindrelay.server.LocalCluster;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A throw-away organization with three real server processes, in a temporary folder.
+ * A throw-away organization with real server processes, in a temporary folder.
  *
  * <p>Closing it, or interrupting the process, stops the servers and deletes the folder. Whatever
  * starts a server or makes a device does so under this object's lock, so neither can slip past.
@@ -52,7 +52,11 @@ public final class Sandbox implements AutoCloseable {
   }
 
   /** Founds the organization on a device named "admin", and returns once the servers serve. */
-  public synchronized void start(String organization, LocalCluster.Options options) {
+  public void start(String organization, LocalCluster.Options options) {
+    start(organization, NODES, options);
+  }
+
+  synchronized void start(String organization, int nodes, LocalCluster.Options options) {
     Device founder =
         open(
             "admin",
@@ -62,7 +66,7 @@ public final class Sandbox implements AutoCloseable {
     cluster =
         LocalCluster.create(
             clusterDir(),
-            NODES,
+            nodes,
             LocalCluster.freeBasePort(),
             founder.organizationJson(),
             options.withOwned(true));

@@ -47,6 +47,11 @@ public final class Proc {
     return kibibytes("/proc/" + pid + "/status", "VmRSS") * 1024;
   }
 
+  /** What a living process has written to sockets and files. */
+  public static long writtenBytes(long pid) {
+    return value("/proc/" + pid + "/io", "wchar").map(Long::parseLong).orElse(0L);
+  }
+
   /** The cores that this process may use. */
   public static List<Integer> allowedCores() {
     List<Integer> cores = new ArrayList<>();
