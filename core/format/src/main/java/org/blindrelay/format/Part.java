@@ -22,7 +22,7 @@ public final class Part {
     this.encoded = encoded;
     this.children = in.hashes();
     this.payloadOffset = in.position();
-    this.id = Hash.of(Domain.PART, encoded);
+    this.id = idOf(encoded);
   }
 
   public static Part of(List<Hash> children, byte[] payload) {
@@ -36,6 +36,11 @@ public final class Part {
   /** Takes ownership of the array. */
   public static Part decode(byte[] encoded) {
     return new Part(encoded);
+  }
+
+  /** The id that these bytes would have, if they are a part. */
+  public static Hash idOf(byte[] encoded) {
+    return Hash.of(Domain.PART, encoded);
   }
 
   /** Whether these bytes are the part with that id. */

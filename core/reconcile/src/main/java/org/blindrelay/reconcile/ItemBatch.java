@@ -40,6 +40,9 @@ final class ItemBatch {
 
   static final int MAX_STREAM_BYTES = MAX_BYTES - MAX_WEIGHT;
 
+  /** In place of a part that the gateway fills in. */
+  private static final byte[] LEFT_OUT = {};
+
   private final VerifiedStore verifiedStore;
   private final SpaceStore space;
   private final boolean recheck;
@@ -49,6 +52,7 @@ final class ItemBatch {
   private boolean ofItems = true;
   private List<Integer> offsets = List.of();
   private PartsElsewhere elsewhere = PartsElsewhere.NONE;
+  private GatewayCache cache = GatewayCache.NONE;
   private int frameBytes;
   private int totalBytes;
   private int trailingParts;
@@ -72,7 +76,11 @@ final class ItemBatch {
 
   /** The reply to a Get. */
   static List<Objects> get(
-      VerifiedStore verifiedStore, Hash space, Get request, PartsElsewhere elsewhere) {
+      VerifiedStore verifiedStore,
+      Hash space,
+      Get request,
+      PartsElsewhere elsewhere,
+      GatewayCache cache) {
     List<Hash> items = Wire.hashes(request.getItems());
     List<Hash> parts = Wire.hashes(request.getParts());
     check(items.size() + parts.size() <= MAX_IDS, "more than 512 objects were asked for at once");
@@ -81,12 +89,15 @@ final class ItemBatch {
     itemBatch.elsewhere = elsewhere;
     itemBatch.ofItems = parts.isEmpty();
     itemBatch.offsets = request.getOffsetsList();
+    if (!request.getRecheck() && itemBatch.offsets.isEmpty()) {
+      itemBatch.cache = cache;
+    }
     int index = 0;
     for (Hash id : items) {
       itemBatch.add(index++, id, itemBatch.item(id));
     }
     for (Hash id : parts) {
-      itemBatch.add(index++, id, itemBatch.part(id));
+      itemBatch.addAskedPart(index++, id);
     }
     return itemBatch.finish();
   }
@@ -100,8 +111,10 @@ final class ItemBatch {
       Ask ask,
       List<LogEntry> entries,
       int budget,
-      Listing.Builder listing) {
+      Listing.Builder listing,
+      GatewayCache cache) {
     ItemBatch itemBatch = new ItemBatch(verifiedStore, Wire.hash(ask.getSpace()), false, true);
+    itemBatch.cache = cache;
     Set<Long> held = new HashSet<>(ask.getHeldList());
     List<byte[]> headers = new ArrayList<>();
     for (int i = 0; i < entries.size(); i++) {
@@ -139,14 +152,48 @@ final class ItemBatch {
       return;
     }
     for (Hash id : verifiedStore.reachableParts(space.id(), roots)) {
-      byte[] body = space.part(id);
-      if (body == null || totalBytes + body.length > budget) {
+      if (!addUnaskedPart(id, budget - totalBytes)) {
         return;
       }
-      makeRoom(body.length);
-      frame.addParts(Wire.bytes(body));
       trailingParts++;
     }
+  }
+
+  /** Returns false if the part is not here, or does not fit. */
+  private boolean addUnaskedPart(Hash id, int room) {
+    int cached = cachedBytes(id);
+    byte[] body = cached > 0 ? LEFT_OUT : space.part(id);
+    if (body == null || cached + body.length > room) {
+      return false;
+    }
+    makeRoom(cached + body.length);
+    if (cached > 0 || cache.sending(id, body.length)) {
+      frame.addCached(cached(id, frame.getPartsCount()));
+    }
+    frame.addParts(Wire.bytes(body));
+    return true;
+  }
+
+  private void addAskedPart(int index, Hash id) {
+    int cached = cachedBytes(id);
+    byte[] body = cached > 0 ? LEFT_OUT : part(id);
+    if (cached > 0) {
+      makeRoom(cached);
+    }
+    add(index, id, body);
+    if (cached > 0 || (body != null && cache.sending(id, body.length))) {
+      frame.addCached(cached(id, frame.getBodiesCount() - 1).setIsBody(true));
+    }
+  }
+
+  /** The gateway's copy stands in only for one that this space still holds. */
+  private int cachedBytes(Hash part) {
+    int bytes = cache.bytesOf(part);
+    return bytes > 0 && space.holdsPart(part) ? bytes : 0;
+  }
+
+  private static Objects.Cached.Builder cached(Hash part, int position) {
+    return Objects.Cached.newBuilder().setId(Wire.bytes(part)).setPosition(position);
   }
 
   private @Nullable Item parseOrNull(byte[] encoded) {
@@ -196,11 +243,7 @@ final class ItemBatch {
     byte[] encoded = space.bodyToSend(position);
     if (encoded != null && partsToo) {
       for (Hash part : ridingParts(encoded)) {
-        byte[] body = space.part(part);
-        if (body != null) {
-          makeRoom(body.length);
-          frame.addParts(Wire.bytes(body));
-        }
+        addUnaskedPart(part, Integer.MAX_VALUE);
       }
     }
     return encoded;

@@ -33,6 +33,7 @@ public interface ReplyBody extends Outgoing {
       case STORED -> frame.getStored();
       case RECEIPT -> frame.getReceipt();
       case OBJECTS -> frame.getObjects();
+      case CACHED_OBJECTS -> frame.getCachedObjects();
       case LISTING -> frame.getListing();
       case TREE_NODES -> frame.getTreeNodes();
       case REFUSAL -> frame.getRefusal();

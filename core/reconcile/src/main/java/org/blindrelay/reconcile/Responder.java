@@ -46,10 +46,17 @@ public final class Responder {
 
   private final VerifiedStore verifiedStore;
   private final @Nullable PublicKey reader;
+  private final GatewayCache cache;
 
   /** Serves one device what it has the right to, or, given null, a fellow replica everything. */
   public Responder(VerifiedStore verifiedStore, @Nullable PublicKey reader) {
+    this(verifiedStore, reader, GatewayCache.NONE);
+  }
+
+  /** The same, through a gateway that keeps popular parts. */
+  public Responder(VerifiedStore verifiedStore, @Nullable PublicKey reader, GatewayCache cache) {
     this.verifiedStore = verifiedStore;
+    this.cache = cache;
     this.reader = reader;
   }
 
@@ -138,11 +145,23 @@ public final class Responder {
         : new Listed(
             listing,
             ItemBatch.stream(
-                verifiedStore, ask, entries, Math.min(bytes, ItemBatch.MAX_STREAM_BYTES), listing));
+                verifiedStore,
+                ask,
+                entries,
+                Math.min(bytes, ItemBatch.MAX_STREAM_BYTES),
+                listing,
+                cache));
   }
 
-  private static void send(List<Objects> frames, Consumer<Frame.Builder> reply) {
-    frames.forEach(objects -> reply.accept(Frame.newBuilder().setObjects(objects)));
+  /** Sends a stream, or the reply to a Get. */
+  public static void send(List<Objects> frames, Consumer<Frame.Builder> reply) {
+    for (Objects objects : frames) {
+      Frame.Builder frame = Frame.newBuilder();
+      reply.accept(
+          objects.getCachedCount() > 0
+              ? frame.setCachedObjects(objects)
+              : frame.setObjects(objects));
+    }
   }
 
   private Listing.Builder turnAway(Hash id, PublicKey device) {
@@ -205,7 +224,7 @@ public final class Responder {
         requireMember(space);
       }
     }
-    send(ItemBatch.get(verifiedStore, space, request, elsewhere), reply);
+    send(ItemBatch.get(verifiedStore, space, request, elsewhere, cache), reply);
   }
 
   private void requireMember(Hash space) {

@@ -158,7 +158,8 @@ public final class ServerMain {
         signer,
         Organization.fromJson(organization),
         directory.settings().quota(),
-        Runtime.getRuntime().maxMemory() / BUFFER_FRACTION);
+        Runtime.getRuntime().maxMemory() / BUFFER_FRACTION,
+        NodeConfig.POPULAR_SENDS);
   }
 
   private static Dialer dialer(Dialer network) {

@@ -43,6 +43,9 @@ public final class Gateway {
 
   private static final int FSYNCS_PER_REPLY = 4;
 
+  /** Of the byte budget, and on top of it. */
+  private static final int PART_CACHE_FRACTION = 4;
+
   public final RevocationService revocations;
   final Maps maps;
   final Nodes nodes;
@@ -50,6 +53,7 @@ public final class Gateway {
   final Loop loop;
   final Admission admission;
   final ByteBudget room;
+  final PartCache parts;
   final ReplyTimes replyTimes;
   final OtherLines otherLines = new OtherLines();
   final Reception reception;
@@ -86,6 +90,7 @@ public final class Gateway {
             maps::current,
             nodes::isSuspect,
             this::spares);
+    this.parts = new PartCache(loop, events, config.bufferBytes() / PART_CACHE_FRACTION);
     this.replyTimes = new ReplyTimes();
     this.reception = new Reception(loop, nodes::isCaughtUp);
     this.revocations =
@@ -223,17 +228,22 @@ public final class Gateway {
 
   /** Takes what a node has replied to a request, or has pushed. */
   public void received(int node, Reply reply) {
+    try {
+      boolean isCached = reply.is(Frame.BodyCase.CACHED_OBJECTS);
+      passOn(node, isCached ? reply.with(parts.fill(reply.body())) : reply);
+    } catch (FormatException e) {
+      events.log("dropped from node " + node + ": " + e.getMessage());
+    }
+  }
+
+  private void passOn(int node, Reply reply) {
     if (!reply.is(Frame.BodyCase.PUSH)) {
       room.replied(node, reply);
     }
     replyTimes.replied(node, reply, loop.nowMillis());
     DeviceSession session = sessions.get(reply.session());
-    try {
-      if (session != null) {
-        session.replied(node, reply);
-      }
-    } catch (FormatException e) {
-      events.log("dropped from node " + node + ": " + e.getMessage());
+    if (session != null) {
+      session.replied(node, reply);
     }
   }
 

@@ -14,6 +14,7 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Answer;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Objects;
 import org.blindrelay.wire.Push;
 import org.blindrelay.wire.Refusal;
 
@@ -58,6 +59,15 @@ final class ReplyFields {
   static List<Integer> refused(ReplyBody refusal) {
     try {
       return Refusal.parseFrom(refusal.encoded()).getAsksList();
+    } catch (IOException e) {
+      throw malformed(e);
+    }
+  }
+
+  /** Their bytes are views of the reply's. */
+  static Objects objects(ReplyBody cached) {
+    try {
+      return Objects.parseFrom(Wire.input(cached.encoded()));
     } catch (IOException e) {
       throw malformed(e);
     }

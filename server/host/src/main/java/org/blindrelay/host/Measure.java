@@ -10,6 +10,8 @@ public enum Measure {
   RECEIPTED_ITEMS(Kind.COUNT, "Items that this node's receipts covered. Two receipts make an ack."),
   ANSWER(Kind.MICROS, "From a Read's arrival to its signed answer."),
   READS_HEDGED(Kind.COUNT, "Reads that this gateway sent to third replicas, since two were slow."),
+  PART_CACHE_BYTES(Kind.COUNT, "Bytes of popular parts that this gateway sent from its cache."),
+  PART_CACHE_MISSES(Kind.COUNT, "Parts that a replica wrongly took this gateway to have."),
   LEASES(Kind.COUNT, "Answers given under a read lease."),
   LEASE_STALL(Kind.MICROS, "How long a lease held up receipts, for each one that did."),
   REFUSALS(Kind.COUNT, "Requests that this node's replicas refused."),

@@ -8,6 +8,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.reconcile.AnswerDigest;
 import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Answer;
 import org.blindrelay.wire.Ask;
@@ -67,7 +68,7 @@ final class JointAnswer {
     answer.setSignature(Wire.bytes(config.signer().sign(signed.hash())));
     reply.accept(Frame.newBuilder().setAnswer(answer));
     for (Entry entry : batch) {
-      entry.stream.forEach(objects -> reply.accept(Frame.newBuilder().setObjects(objects)));
+      Responder.send(entry.stream, reply);
     }
   }
 }

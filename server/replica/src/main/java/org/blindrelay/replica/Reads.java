@@ -102,7 +102,8 @@ final class Reads {
     Hash space = Wire.hash(ask.getSpace());
     Replica replica = shard.replica(space);
     replica.requireVoting(ask.getEpoch());
-    Responder responder = new Responder(replica.verifiedStore, device);
+    Responder responder =
+        new Responder(replica.verifiedStore, device, shard.popularParts.cacheFor(request));
     if (Briefs.isBrief(ask)) {
       BriefListing brief =
           new BriefListing(replica.verifiedStore.store(), responder, ask, replica.slot());

@@ -71,6 +71,7 @@ final class Shard {
   final ReceiptContexts contexts;
   final Watchers watchers;
   final Reservations reservations;
+  final PopularParts popularParts;
   final PartialUploads partialUploads = new PartialUploads();
   final Calls calls = new Calls();
   final PullQueue pulls;
@@ -94,6 +95,7 @@ final class Shard {
     this.contexts = new ReceiptContexts(host.revocations);
     this.watchers = new Watchers(loop, disk, new StandbyPushes(loop, host.peers));
     this.reservations = new Reservations(loop);
+    this.popularParts = new PopularParts(loop, host.config.popularSends());
     this.slowLane = new SlowLane(loop);
     this.pulls = new PullQueue(loop, () -> slowLane.isEmpty() && !host.pullsAreHeld.getAsBoolean());
     this.seats = new ReplicaManager(this, host.config.map());
@@ -258,7 +260,7 @@ final class Shard {
       @Nullable PublicKey reader,
       Frame frame,
       Consumer<Frame.Builder> reply) {
-    Responder responder = new Responder(verifiedStore, reader);
+    Responder responder = new Responder(verifiedStore, reader, popularParts.cacheFor(frame));
     Hash space = Responder.spaceOf(frame);
     if (!frame.hasGet() || !verifiedStore.store().hasColdParts() || !responder.mayRead(space)) {
       responder.serve(frame, reply);

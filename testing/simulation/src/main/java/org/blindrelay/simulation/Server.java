@@ -60,7 +60,15 @@ final class Server implements Durability.Replica {
 
   Server(World world, int node, Organization organization) {
     this.world = world;
-    this.config = new NodeConfig(world.map, node, world.nodeKeys.get(node), organization);
+    this.config =
+        new NodeConfig(
+            world.map,
+            node,
+            world.nodeKeys.get(node),
+            organization,
+            QuotaPolicy.defaults(() -> 0),
+            NodeConfig.DEFAULT_BUFFER_BYTES,
+            world.popularSends);
     this.holdsPartitions =
         world.map.partitions().stream().anyMatch(partition -> partition.replicas().contains(node));
     memory = new Memory();
@@ -81,7 +89,8 @@ final class Server implements Durability.Replica {
                 world.quotaBytes,
                 QuotaPolicy.DEFAULT_BYTES_PER_DAY,
                 () -> world.scheduler.now() / MILLI),
-            world.bufferBytes);
+            world.bufferBytes,
+            world.popularSends);
   }
 
   Organization organization() {
@@ -470,6 +479,10 @@ final class Server implements Durability.Replica {
         world.scrubbedBytes += amount;
       } else if (amount > 0 && what == Measure.RECLAIMED_PARTS) {
         world.note("part reclaimed", Server.this);
+      } else if (what == Measure.PART_CACHE_BYTES) {
+        world.note("part cache hit", Server.this);
+      } else if (what == Measure.PART_CACHE_MISSES) {
+        world.note("part cache miss", Server.this);
       } else if (amount > 0 && what == Measure.SCRUB_FINDS) {
         world.note("scrub finds damage", Server.this);
       } else if (amount > 0 && what.name().startsWith("COLD_")) {

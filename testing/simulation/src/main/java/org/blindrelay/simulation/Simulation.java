@@ -37,6 +37,9 @@ public final class Simulation {
                     ? Scenario.drawWithFences(scheduler)
                     : Scenario.drawWithMoves(scheduler));
     world.note("host " + world.scenario.host(), world.scenario);
+    if (seed % 3 != 0) {
+      world.popularSends = 1; // So few devices would make no part popular.
+    }
     Erasures erasures = erases ? new Erasures(world) : null;
     if (hasBuckets) {
       Buckets buckets = Buckets.draw(world);

@@ -80,6 +80,7 @@ final class World {
   /** What a server that is configured from now on may keep for its devices' links. */
   long bufferBytes = NodeConfig.DEFAULT_BUFFER_BYTES;
 
+  int popularSends = NodeConfig.POPULAR_SENDS;
   long quotaBytes = QuotaPolicy.DEFAULT_BYTES;
 
   /** Null if the servers have no cold tier. */

@@ -48,6 +48,7 @@ class SimulationTest {
             "server body rots",
             "scrub finds damage",
             "part reclaimed",
+            "part cache hit",
             "old process outlives its replacement",
             "server's mark deleted",
             "server moves back",

@@ -57,7 +57,7 @@ public final class BoardBench {
   public record Spread(long total, double busiestToMean, List<Long> byNode) {}
 
   /** What one sync of every tablet cost the nodes. */
-  public record Load(Spread cpuMs, Spread bytesWritten, Spread links) {}
+  public record Load(Spread cpuMs, Spread bytesWritten, Spread links, long partCacheMisses) {}
 
   /**
    * The figures.
@@ -121,11 +121,11 @@ public final class BoardBench {
     sync(sandbox.admin());
     measureLoads(tablets, writers);
     Tasks.allAtOnce(slow, BoardBench::sync);
-    timePosts("nobody reads", writers);
     for (List<Device> readers : List.of(slow.subList(0, SLOW_READERS / 10), slow)) {
       postWhileOnline(writers, readers);
       postWhileSyncing(writers, readers);
     }
+    timePosts("nobody reads", writers);
     return new Result(count, cluster.map().partitionOf(board.id()).replicas(), loads, posts);
   }
 
@@ -151,15 +151,16 @@ public final class BoardBench {
 
   private void syncAll(String after, List<Device> tablets) {
     progress.accept("Every tablet syncs: " + after);
-    Supplier<Spread> links = meter(this::linksAccepted);
+    Supplier<Spread> links = meter("links_accepted");
+    Supplier<Spread> misses = meter("part_cache_misses");
     Supplier<Spread> bytes = meter(node -> Proc.writtenBytes(cluster.pid(node)));
     Supplier<Spread> cpu = meter(cluster::cpuMillis);
     Tasks.forEach(tablets, BoardBench::sync);
-    loads.put(after, new Load(cpu.get(), bytes.get(), links.get()));
+    loads.put(after, new Load(cpu.get(), bytes.get(), links.get(), misses.get().total));
   }
 
-  private long linksAccepted(int node) {
-    return cluster.totals(node, Duration.ofSeconds(30)).getOrDefault("links_accepted", 0L);
+  private Supplier<Spread> meter(String measure) {
+    return meter(node -> cluster.totals(node, Duration.ofSeconds(30)).getOrDefault(measure, 0L));
   }
 
   /** Returns what tells how far each node's counter has risen since this call. */
@@ -213,7 +214,9 @@ public final class BoardBench {
   }
 
   private List<Device> enrol(String prefix, int count, Supplier<DeviceOptions> options) {
-    return IntStream.range(0, count).mapToObj(i -> sandbox.enrol(prefix + i, options.get())).toList();
+    return IntStream.range(0, count)
+        .mapToObj(i -> sandbox.enrol(prefix + i, options.get()))
+        .toList();
   }
 
   private DeviceNetwork satellite() {
