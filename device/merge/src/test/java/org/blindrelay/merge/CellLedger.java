@@ -37,10 +37,17 @@ final class CellLedger {
     final Map<String, List<String>> was = new TreeMap<>();
     final Set<String> doubledRows = new TreeSet<>();
     boolean isChoice;
+
+    /** What its author saw just after it. */
+    Cells left;
+
     private final Set<Hash> past = new TreeSet<>();
 
     /** The sentences that its author then saw with no conflict. */
     private final Map<String, List<String>> calm = new TreeMap<>();
+
+    /** The sentences that it left run into a neighbour, with no outcome that parts them. */
+    private final Set<String> ranOn = new TreeSet<>();
 
     private Act(Hash change, Kind kind) {
       this.change = change;
@@ -60,6 +67,14 @@ final class CellLedger {
 
     private boolean introduced(String cell, String value) {
       return wrote.get(cell).contains(value) && !was.get(cell).contains(value);
+    }
+
+    private boolean removed(String cell, String value) {
+      return was.get(cell).contains(value) && !wrote.get(cell).contains(value);
+    }
+
+    private boolean sawRunOn(String cell, String value) {
+      return left != null && left.runsOn(cell, value);
     }
 
     private boolean saw(Act other) {
@@ -98,8 +113,26 @@ final class CellLedger {
     return last.size() == 1 && last.get(0).kind != Kind.UNDO && !last.get(0).isChoice;
   }
 
+  /** Whether each act that wrote a value, even an undo, was followed by an edit that took it out. */
+  boolean wasRemovedKnowingly(Device device, String cell, String value) {
+    List<Act> writes = knownTo(device).stream().filter(act -> act.wrote.containsKey(cell)).toList();
+    return writes.stream()
+        .filter(write -> write.wrote.get(cell).contains(value))
+        .allMatch(
+            write ->
+                writes.stream()
+                    .filter(later -> later.kind == Kind.EDIT && later.saw(write))
+                    .anyMatch(later -> later.removed(cell, value)));
+  }
+
   /** Checks what an act left on its author's device, and remembers that if it passes. */
   void checkAfter(Act act, Device author, CellView view) {
+    act.left = view.shown;
+    for (String cell : view.shown.names()) {
+      if (!view.shown.get(cell).stream().allMatch(value -> view.offers(cell, value, false))) {
+        act.ranOn.add(cell);
+      }
+    }
     check(author, view);
     for (String cell : view.shown.names()) {
       if (cell.contains("/note/") && !view.isDisputed(cell)) {
@@ -139,10 +172,11 @@ final class CellLedger {
     }
   }
 
-  private static boolean isKept(
+  private boolean isKept(
       String cell, List<String> values, Act act, List<Act> rivals, Device device, CellView view) {
     List<String> lacking = new ArrayList<>(values);
-    lacking.removeIf(value -> view.offers(cell, value));
+    boolean wasRunOn = knownTo(device).stream().anyMatch(each -> each.ranOn.contains(cell));
+    lacking.removeIf(value -> view.offers(cell, value, wasRunOn || act.sawRunOn(cell, value)));
     // Where a rival started may have been a merge, which no act wrote.
     for (Act rival : rivals) {
       if (!lacking.isEmpty() && !act.saw(rival)) {
@@ -183,7 +217,7 @@ final class CellLedger {
 
   /** As many as a user has picked, or one in each copy of its row, which is judged by itself. */
   private static int copiesAllowed(String cell, List<Act> known, CellView view) {
-    String row = cell.replaceFirst("/(mm|note).*", "");
+    String row = Cells.rowOf(cell);
     int rows = row.equals(cell) ? 1 : Math.max(1, view.shown.get(row).size());
     return known.stream()
         .filter(act -> act.kind == Kind.PICK)

@@ -16,20 +16,16 @@ import org.blindrelay.merge.edit.Document;
 final class CellView {
   final Cells shown;
   private final String rowKey;
-  private final List<Cells> exact = new ArrayList<>();
-
-  /** Those, and the same with any missing space put between two sentences. */
   private final List<Cells> all = new ArrayList<>();
 
   CellView(Document document, List<Conflict> conflicts, String rowKey) {
     shown = new Cells(document.value(), rowKey);
     this.rowKey = rowKey;
-    exact.add(shown);
     all.add(shown);
     for (Conflict conflict : conflicts) {
       for (int choice = 0; choice < conflict.values().size(); choice++) {
         if (!declinesRow(conflict, choice)) {
-          add(valueWith(document, conflict, choice));
+          all.add(new Cells(valueWith(document, conflict, choice), rowKey));
         }
       }
     }
@@ -75,35 +71,14 @@ final class CellView {
     return offered;
   }
 
-  /**
-   * A fragment is a cell only until a sentence is typed before it, and gets a stop from one after.
-   */
-  boolean offers(String name, String value) {
-    return offered(name).contains(value)
-        || (name.contains("/note/") && !value.endsWith(".") && offered(name).contains(value + "."))
-        || (Cells.isFragment(name) && shown.embeds(name, value));
+  boolean offers(String name, String value, boolean mayRunOn) {
+    return all.stream()
+        .anyMatch(cells -> cells.get(name).contains(value) && (mayRunOn || !cells.runsOn(name, value)));
   }
 
   /** A conflict elsewhere, even in the same note, does not count. */
   boolean isDisputed(String name) {
-    return exact.stream().anyMatch(cells -> !cells.get(name).equals(shown.get(name)));
-  }
-
-  /** What shows of a cell, even if it has run into its neighbour. */
-  List<String> legible(String name) {
-    List<String> embedded =
-        offered(name).stream().filter(text -> shown.embeds(name, text)).toList();
-    return embedded.isEmpty() || Cells.isFragment(name) ? shown.get(name) : embedded;
-  }
-
-  private void add(JsonObject outcome) {
-    Cells cells = new Cells(outcome, rowKey);
-    exact.add(cells);
-    all.add(cells);
-    String printed = outcome.toString();
-    if (printed.contains(".S")) {
-      all.add(new Cells(Json.parseObject(printed.replace(".S", ". S")), rowKey));
-    }
+    return all.stream().anyMatch(cells -> !cells.get(name).equals(shown.get(name)));
   }
 
   private static void dropRemoved(JsonElement value) {

@@ -4,6 +4,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,12 +18,15 @@ import java.util.regex.Pattern;
  * doubled.
  */
 final class Cells {
-  /** It does not use the product's rule: every sentence here starts with S. */
-  static final Pattern SENTENCE = Pattern.compile("\\S(?:[^.]|\\.(?!\\s+S|\\s*$))*+\\.?");
-
-  private static final Pattern LABEL = Pattern.compile("^S[a-z]+");
+  /**
+   * It does not use the product's rule. Only a label has an S, and only a unit ends in "m.", so a
+   * sentence reads the same whatever a merge has put beside it. All else is a fragment.
+   */
+  private static final Pattern PIECE =
+      Pattern.compile("(?:(S[a-z]+)|\\S)[^S]*?(?:(?<=m)\\.|(?=S)|$)");
 
   private final Map<String, List<String>> values = new TreeMap<>();
+  private final Set<List<String>> spaced = new HashSet<>();
 
   /** Rows are known by this member. */
   Cells(JsonObject report, String rowKey) {
@@ -35,9 +39,14 @@ final class Cells {
     values.values().forEach(Collections::sort);
   }
 
-  /** Whether it holds what a merge left of sentences, without their first words. */
+  /** Whether a merge made it: a sentence's remains without its first word, or a missing space. */
   static boolean isFragment(String name) {
     return name.endsWith("?");
+  }
+
+  /** The cell of the row that it is, or is in. */
+  static String rowOf(String name) {
+    return name.replaceFirst("/(mm|note).*", "");
   }
 
   Set<String> names() {
@@ -48,26 +57,32 @@ final class Cells {
     return values.getOrDefault(name, List.of());
   }
 
-  /** Whether a merge has run this sentence into another of its note, where it can still be read. */
-  boolean embeds(String name, String sentence) {
-    String note = Pointer.parent(name);
-    return note.endsWith("/note")
-        && names().stream()
-            .filter(other -> other.startsWith(note))
-            .flatMap(other -> get(other).stream())
-            .anyMatch(text -> text.contains(sentence) && !text.equals(sentence));
+  /** Whether it has this sentence, but only with no space between that and a neighbour. */
+  boolean runsOn(String name, String value) {
+    return name.contains("/note/") && get(name).contains(value) && !spaced.contains(List.of(name, value));
   }
 
   private void addMembers(JsonObject object, String at) {
     if (object.has("mm")) {
       add(at + "/mm", object.get("mm").toString());
     }
-    Matcher sentences =
-        SENTENCE.matcher(object.has("note") ? object.get("note").getAsString() : "");
-    while (sentences.find()) {
-      Matcher label = LABEL.matcher(sentences.group());
-      add(at + "/note/" + (label.find() ? label.group() : "?"), sentences.group().strip());
+    String note = object.has("note") ? object.get("note").getAsString() : "";
+    for (Matcher piece = PIECE.matcher(note); piece.find(); ) {
+      String text = piece.group().strip();
+      String label = piece.group(1);
+      String name = Pointer.child(at + "/note", label == null ? text + "?" : label);
+      add(name, text);
+      boolean followsSpace = isSpace(note, piece.start() - 1);
+      if (label == null || (followsSpace && isSpace(note, piece.start() + text.length()))) {
+        spaced.add(List.of(name, text));
+      } else if (!followsSpace) {
+        add(at + "/note/before " + label + "?", "no space");
+      }
     }
+  }
+
+  private static boolean isSpace(String note, int index) {
+    return index < 0 || index == note.length() || Character.isWhitespace(note.charAt(index));
   }
 
   private void add(String name, String value) {

@@ -16,6 +16,11 @@ final class FigureEdits {
   private static final List<String> VERDICTS =
       List.of("sound", "pitted", "cracked", "not sound", "unsound");
   private static final List<String> UNITS = List.of("mm", "cm", "m");
+
+  /** As a user would see one, with whatever a merge has run into it. */
+  private static final Pattern SENTENCE =
+      Pattern.compile("\\S(?:[^.]|\\.(?!\\s+S|\\s*$))*+\\.?");
+
   private static final Pattern DIGIT = Pattern.compile("[0-9]");
   private static final Pattern VERDICT = Pattern.compile("(not |un)?sound|pitted|cracked");
   private static final Pattern UNIT = Pattern.compile("[mc]?m(?=\\.)");
@@ -29,6 +34,11 @@ final class FigureEdits {
   record Write(String step, String cell) implements Edit {}
 
   record Splice(String pointer, int at, int erased, String typed) implements Edit {
+    boolean erasesSentenceOf(String note) {
+      return typed.isEmpty()
+          && SENTENCE.matcher(note).results().anyMatch(one -> at <= one.start() && one.end() <= at + erased);
+    }
+
     @Override
     public String step() {
       return "{'op':'splice','path':'%s','at':%s,'delete':%s,'insert':'%s'}"
@@ -92,7 +102,7 @@ final class FigureEdits {
   }
 
   private Splice editNote(String note, String pointer, Random random) {
-    List<MatchResult> all = Cells.SENTENCE.matcher(note).results().toList();
+    List<MatchResult> all = SENTENCE.matcher(note).results().toList();
     if (all.isEmpty()) {
       return new Splice(pointer, note.length(), 0, sentence(random));
     }

@@ -151,7 +151,7 @@ final class FigureStory implements Stories.Story {
       return ((FigureEdits.Write) edit).cell();
     }
     boolean erasesSentence =
-        splice.erased() > 10 || splice.erased() == device.string(splice.pointer()).length();
+        splice.erasesSentenceOf(device.string(splice.pointer()));
     String result =
         new StringBuilder(device.string(splice.pointer()))
             .replace(splice.at(), splice.at() + splice.erased(), splice.typed())
@@ -258,10 +258,9 @@ final class FigureStory implements Stories.Story {
       if (isOverwritten
           || choice.isDisputed(cell)
           || !before.shown.get(cell).equals(now)
-          || !after.legible(cell).containsAll(before.legible(cell))
           || (!now.isEmpty()
               && rewritten.stream().anyMatch(at -> (cell + "/").startsWith(at + "/")))) {
-        act.write(cell, before.legible(cell).equals(now) ? now : before.shown.get(cell), now);
+        act.write(cell, before.shown.get(cell), now);
       }
     }
     done.get(device).push(act);
@@ -310,7 +309,7 @@ final class FigureStory implements Stories.Story {
 
       // Where a user kept two copies of a row, the undo changes only one.
       Predicate<List<String>> isUndoneIn =
-          version -> after.shown.get(cell).equals(undone(old, cell, version));
+          version -> after.shown.get(cell).equals(undone(old, cell, version, before));
       boolean isExact = isUndoneIn.test(before.shown.get(cell));
       // The act's value may have stood in that copy's conflict, rather than shown.
       boolean isExactInOutcome =
@@ -335,11 +334,7 @@ final class FigureStory implements Stories.Story {
       Set<String> others = before.offered(cell);
       old.wrote.getOrDefault(cell, List.of()).forEach(others::remove);
       others.removeIf(value -> !ledger.wasWritten(cell, value));
-      // A sentence that had run into its neighbour, and still reads so, was not taken.
-      if (!Cells.isFragment(cell)) {
-        others.removeIf(
-            value -> before.shown.embeds(cell, value) && after.shown.embeds(cell, value));
-      }
+      others.removeIf(value -> ledger.wasRemovedKnowingly(device, cell, value));
       require(
           ledger.wasReplaced(device, cell) || after.offered(cell).containsAll(others),
           "undo took others' work",
@@ -348,10 +343,18 @@ final class FigureStory implements Stories.Story {
     ledger.checkAfter(undo, device, after);
   }
 
-  private static List<String> undone(Act act, String cell, List<String> version) {
+  private static List<String> undone(Act act, String cell, List<String> version, CellView view) {
+    List<String> wrote = new ArrayList<>(act.wrote.get(cell));
+    List<String> was = new ArrayList<>(act.was.get(cell));
+    // What the act left alone in the other copy of its row has gone with that copy.
+    String row = Cells.rowOf(cell);
+    int copies = view.shown.get(row).size();
+    if (copies > 0 && copies < act.left.get(row).size()) {
+      was.removeIf(wrote::remove);
+    }
     List<String> values = new ArrayList<>(version);
-    act.wrote.get(cell).forEach(values::remove);
-    values.addAll(act.was.get(cell));
+    wrote.forEach(values::remove);
+    values.addAll(was);
     return values.stream().sorted().toList();
   }
 

@@ -22,7 +22,7 @@ class FiguresTest {
     91083633, 93008431, 93062625, 93082290, 95041752, 95047657, 98016489, 98064940, 102002720,
     102031361, 103037649, 104028365, 200005417, 201019324, 98070517, 99091251, 73042091, 73076986,
     74003090, 74096124, 97040074, 97070336, 98063140, 200041284, 200061717, 201038037, 201075567,
-    201078329, 201043186
+    201078329, 201043186, 106015354, 106019352, 106030918, 202220290, 99017964, 74097881, 202137480, 204017780, 201084205, 202017367, 72082221, 75063704, 103026517, 103058939, 76007199, 202221976
   };
 
   @ParameterizedTest
@@ -76,6 +76,29 @@ class FiguresTest {
 
     CellView onlyRival = new CellView(crew.get(1).document, List.of(), "id");
     assertThatThrownBy(() -> ledger.check(author, onlyRival)).hasMessage("lost: /note/Sa");
+  }
+
+  /** One person writes a sentence. Its text is there, but not as it was written. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Sa 5 mm. -  | garbled: /note/-?
+          - Sa 5 mm.  | garbled: /note/-?
+          Sa 5 mm.4   | garbled: /note/4?
+          Sa 5 mm.x   | lost: /note/Sa
+          xSa 5 mm.   | lost: /note/Sa
+          Sa 5 mm     | garbled: /note/Sa
+          """)
+  void theJudgeNoticesWhatAMergeLeftBesideASentence(String shown, String fault) {
+    Device author = Device.sharing(1, "{'tanks':[]}").get(0);
+    CellLedger ledger = new CellLedger();
+    write(author, "Sa 5 mm.", ledger);
+    Document wrong = Device.sharing(1, "{'tanks':[],'note':'" + shown + "'}").get(0).document;
+
+    assertThatThrownBy(() -> ledger.check(author, new CellView(wrong, List.of(), "id")))
+        .hasMessage(fault);
   }
 
   private static void write(Device device, String sentence, CellLedger ledger) {
