@@ -113,7 +113,9 @@ final class CellLedger {
     return last.size() == 1 && last.get(0).kind != Kind.UNDO && !last.get(0).isChoice;
   }
 
-  /** Whether each act that wrote a value, even an undo, was followed by an edit that took it out. */
+  /**
+   * Whether each act that wrote a value, even an undo, was followed by an edit that took it out.
+   */
   boolean wasRemovedKnowingly(Device device, String cell, String value) {
     List<Act> writes = knownTo(device).stream().filter(act -> act.wrote.containsKey(cell)).toList();
     return writes.stream()

@@ -73,7 +73,8 @@ final class CellView {
 
   boolean offers(String name, String value, boolean mayRunOn) {
     return all.stream()
-        .anyMatch(cells -> cells.get(name).contains(value) && (mayRunOn || !cells.runsOn(name, value)));
+        .anyMatch(
+            cells -> cells.get(name).contains(value) && (mayRunOn || !cells.runsOn(name, value)));
   }
 
   /** A conflict elsewhere, even in the same note, does not count. */

@@ -59,7 +59,9 @@ final class Cells {
 
   /** Whether it has this sentence, but only with no space between that and a neighbour. */
   boolean runsOn(String name, String value) {
-    return name.contains("/note/") && get(name).contains(value) && !spaced.contains(List.of(name, value));
+    return name.contains("/note/")
+        && get(name).contains(value)
+        && !spaced.contains(List.of(name, value));
   }
 
   private void addMembers(JsonObject object, String at) {

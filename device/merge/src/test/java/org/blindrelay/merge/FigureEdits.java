@@ -18,8 +18,7 @@ final class FigureEdits {
   private static final List<String> UNITS = List.of("mm", "cm", "m");
 
   /** As a user would see one, with whatever a merge has run into it. */
-  private static final Pattern SENTENCE =
-      Pattern.compile("\\S(?:[^.]|\\.(?!\\s+S|\\s*$))*+\\.?");
+  private static final Pattern SENTENCE = Pattern.compile("\\S(?:[^.]|\\.(?!\\s+S|\\s*$))*+\\.?");
 
   private static final Pattern DIGIT = Pattern.compile("[0-9]");
   private static final Pattern VERDICT = Pattern.compile("(not |un)?sound|pitted|cracked");
@@ -36,7 +35,10 @@ final class FigureEdits {
   record Splice(String pointer, int at, int erased, String typed) implements Edit {
     boolean erasesSentenceOf(String note) {
       return typed.isEmpty()
-          && SENTENCE.matcher(note).results().anyMatch(one -> at <= one.start() && one.end() <= at + erased);
+          && SENTENCE
+              .matcher(note)
+              .results()
+              .anyMatch(one -> at <= one.start() && one.end() <= at + erased);
     }
 
     @Override

@@ -150,8 +150,7 @@ final class FigureStory implements Stories.Story {
     if (!(edit instanceof FigureEdits.Splice splice)) {
       return ((FigureEdits.Write) edit).cell();
     }
-    boolean erasesSentence =
-        splice.erasesSentenceOf(device.string(splice.pointer()));
+    boolean erasesSentence = splice.erasesSentenceOf(device.string(splice.pointer()));
     String result =
         new StringBuilder(device.string(splice.pointer()))
             .replace(splice.at(), splice.at() + splice.erased(), splice.typed())

@@ -24,6 +24,20 @@ class SentenceConflictTest extends TwoTypists {
     assertThat(merged()).isEqualTo("{'t':'Bow sound at 9 mm. " + added + "End.'}");
   }
 
+  // note-19
+  @Test
+  void aLaterCorrectionIsNotCarriedOverToAnotherSentenceWithTheSameFigure() {
+    shareText("Bow sound. Deck worn. Keel sound at 12 mm.");
+    a.edit(edit -> edit.splice("/t", 10, 11, ""));
+    b.edit(edit -> edit.splice("/t", 21, 21, ""));
+    b.edit(edit -> edit.splice("/t", 11, 0, "Hatch pitted at 12 mm. "));
+    merged();
+    change(a, a.string("/t").replace("12", "4"), Style.SPLICE);
+    assertThat(texts(only()))
+        .contains("Bow sound. Keel sound at 12 mm.", "Bow sound. Hatch pitted at 4 mm. Deck worn.")
+        .noneMatch(text -> text.contains("Keel sound at 4"));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

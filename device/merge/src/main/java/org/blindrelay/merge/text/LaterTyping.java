@@ -66,8 +66,8 @@ final class LaterTyping {
     String base = transcript.text(union(merged, continued));
     String own = transcript.text(union(wording, continued));
     String now = transcript.text(present);
-    List<Splice> owned = WordDiff.fromEnd(base, own);
-    List<Splice> splices = laterSplices(union(merged, continued));
+    List<Splice> owned = splices(union(merged, continued), union(wording, continued));
+    List<Splice> splices = splices(union(merged, continued), present);
     splices.removeIf(
         later -> owned.stream().anyMatch(s -> s.from() < later.to() && later.from() < s.to()));
     splices.addAll(0, owned);
@@ -84,8 +84,8 @@ final class LaterTyping {
     return keepsNewSentences && written.containsAll(Words.split(result)) ? result : null;
   }
 
-  /** By the very characters of the words, since a later word may read like an older one. */
-  private List<Splice> laterSplices(BitSet base) {
+  /** By the very characters of the words, since another sentence may have words that read alike. */
+  private List<Splice> splices(BitSet base, BitSet result) {
     Map<Word, Integer> offsets = new HashMap<>();
     int length = 0;
     for (Word word : words(base)) {
@@ -93,7 +93,7 @@ final class LaterTyping {
       length += word.length();
     }
     List<Splice> splices = new ArrayList<>();
-    List<Word> now = words(present);
+    List<Word> now = words(result);
     Word end = new Word(transcript.size(), "");
     offsets.put(end, length);
     now.add(end);
