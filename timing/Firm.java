@@ -36,7 +36,6 @@ public class Firm {
         apply("(first)", admin, roster(teams, spaces));
       }
       apply("(movers)", admin, roster(move(teams, movers), spaces));
-      Timer.once("people().list", firm::list);
     }
     List<String> lines = new ArrayList<>(List.of("person,device,team,space,role"));
     for (Roster.Row row : roster(move(teams, movers), spaces).rows()) {

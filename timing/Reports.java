@@ -47,13 +47,4 @@ class Reports extends Timer {
       run("export a query", () -> csv.exportQuery(Query.all(), nowhere));
     }
   }
-
-  private static void run(String name, Runnable call) {
-    once(
-        name,
-        () -> {
-          call.run();
-          return true;
-        });
-  }
 }

@@ -14,11 +14,10 @@ class Retention extends Timer {
 
   public static void main(String[] args) throws Exception {
     int reports = Integer.parseInt(args[0]);
-    Unlock unlock = Unlock.passphrase(System.getenv("BLINDRELAY_PASSPHRASE").toCharArray());
     String recovery = Files.readString(Path.of("admin-recovery-key.json"));
     try (Device admin = open("admin");
-        Device tablet = Device.request(Path.of("t1"), unlock, "t1", DeviceOptions.defaults());
-        Device newcomer = Device.request(Path.of("t2"), unlock, "t2", DeviceOptions.defaults())) {
+        Device tablet = Device.request(Path.of("t1"), UNLOCK, "t1", DeviceOptions.defaults());
+        Device newcomer = Device.request(Path.of("t2"), UNLOCK, "t2", DeviceOptions.defaults())) {
       Space ship = admin.createSpace("aurora");
       for (Device member : List.of(tablet, newcomer)) {
         member.join(admin.enroll(member.enrolmentRequest()));
@@ -32,11 +31,13 @@ class Retention extends Timer {
       for (String name : List.of("one report", "a tenth")) {
         List<String> names =
             name.equals("a tenth") ? tenth(reports, 0) : List.of(name(reports - 10));
+        run("request " + name, () -> ship.erasures().request(names));
+        run("withdraw " + name, () -> ship.erasures().withdraw(names));
         ErasurePlan plan = once("plan " + name, () -> ship.erasures().plan(names));
         once(
-            "confirm " + name, () -> ship.erasures().confirm(names, plan.code(), recovery, unlock));
-        sync("its sync", admin);
-        sync("a member's sync", tablet);
+            "confirm " + name, () -> ship.erasures().confirm(names, plan.code(), recovery, UNLOCK));
+        sync("its sync, " + name, admin);
+        sync("a member's sync, " + name, tablet);
       }
       time("an idle sync, after", 9, run -> tablet.sync(SyncOptions.defaults()));
       sync("a first sync, after", newcomer);

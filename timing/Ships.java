@@ -49,7 +49,7 @@ public class Ships {
           });
       String[] token = {null};
       Timer.time("changes, 100", RUNS, run -> token[0] = all.changes(token[0], 100).token());
-      require(Timer.once("changes, all", Ships::readFeed) == reports);
+      Timer.require(Timer.once("changes, all", Ships::readFeed) == reports);
       System.gc();
       System.out.println(
           "heap, MB\t"
@@ -95,7 +95,7 @@ public class Ships {
     Timer.time(
         "query: " + name, RUNS, run -> totals[run] = all.query(query.apply(run).limit(50)).total());
     for (int run = 0; run < RUNS; run++) {
-      require(
+      Timer.require(
           totals[run] == IntStream.range(0, reports).parallel().filter(passes.apply(run)).count());
     }
   }
@@ -146,11 +146,5 @@ public class Ships {
 
   private static int draw(int report, int field, int bound) {
     return new SplittableRandom(16L * report + field).nextInt(bound);
-  }
-
-  private static void require(boolean right) {
-    if (!right) {
-      throw new AssertionError("a wrong answer");
-    }
   }
 }

@@ -1,17 +1,62 @@
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.*;
 
 /** Prints what was timed, its median wall and thread CPU milliseconds, and its worst wall time. */
 class Timer {
+  static final Unlock UNLOCK =
+      Unlock.passphrase(System.getenv("BLINDRELAY_PASSPHRASE").toCharArray());
+  private static final String[] WORDS =
+      "pitting rust bow frame plate sound coating weld crack ballast tank deck port starboard gauge"
+          .split(" ");
+
   static Device open(String home) {
-    Unlock unlock = Unlock.passphrase(System.getenv("BLINDRELAY_PASSPHRASE").toCharArray());
-    return Device.open(Path.of(home), unlock, DeviceOptions.defaults());
+    return Device.open(Path.of(home), UNLOCK, DeviceOptions.defaults());
+  }
+
+  /** A new device that writes to the space "aurora". */
+  static Device enrol(Device admin, String name, DeviceOptions options) {
+    Device device = Device.request(Path.of(name), UNLOCK, name, options);
+    device.join(admin.enroll(device.enrolmentRequest()));
+    admin.space("aurora").add(name, Role.WRITER);
+    return device;
+  }
+
+  static void meet(Device device, Device shipmate) {
+    try (PeerServer server = shipmate.servePeers(new InetSocketAddress("127.0.0.1", 0))) {
+      device.syncWithPeer("127.0.0.1:" + server.port(), SyncOptions.defaults());
+    }
+  }
+
+  static String words(Random random, int length) {
+    StringBuilder text = new StringBuilder();
+    while (text.length() < length) {
+      text.append(WORDS[random.nextInt(WORDS.length)]).append(random.nextInt(50)).append(' ');
+    }
+    return text.substring(0, length);
+  }
+
+  static void require(boolean right) {
+    if (!right) {
+      throw new AssertionError("a wrong answer");
+    }
+  }
+
+  static void run(String name, Runnable call) {
+    once(
+        name,
+        () -> {
+          call.run();
+          return true;
+        });
   }
 
   static void sync(String name, Device device) {
