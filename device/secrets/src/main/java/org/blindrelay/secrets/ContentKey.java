@@ -2,10 +2,13 @@ package org.blindrelay.secrets;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.security.InvalidKeyException;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
@@ -13,13 +16,12 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
-import org.bouncycastle.crypto.digests.SHA256Digest;
-import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
-import org.bouncycastle.crypto.params.HKDFParameters;
 
 /** A 256-bit secret, such as an epoch's key. It is only ever used through keys derived from it. */
 public final class ContentKey {
   public static final int BYTES = 32;
+
+  private static final ThreadLocal<Mac> HMAC = ThreadLocal.withInitial(ContentKey::newHmac);
 
   private final byte[] secret;
 
@@ -75,12 +77,23 @@ public final class ContentKey {
     return new SecretKeySpec(derive("aes " + purpose), "AES");
   }
 
-  /** HKDF-Expand with SHA-256. */
+  /** HKDF-Expand with SHA-256, whose first block is one HMAC. The platform's is in hardware. */
   byte[] derive(String label) {
-    HKDFBytesGenerator hkdf = new HKDFBytesGenerator(new SHA256Digest());
-    hkdf.init(HKDFParameters.skipExtractParameters(secret, label.getBytes(UTF_8)));
-    byte[] derived = new byte[BYTES];
-    hkdf.generateBytes(derived, 0, BYTES);
-    return derived;
+    Mac hmac = HMAC.get();
+    try {
+      hmac.init(new SecretKeySpec(secret, hmac.getAlgorithm()));
+    } catch (InvalidKeyException e) {
+      throw new IllegalStateException(e);
+    }
+    hmac.update(label.getBytes(UTF_8));
+    return hmac.doFinal(new byte[] {1});
+  }
+
+  private static Mac newHmac() {
+    try {
+      return Mac.getInstance("HmacSHA256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.blindrelay.secrets;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,9 @@ import java.util.List;
 import java.util.Random;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
+import org.bouncycastle.crypto.params.HKDFParameters;
 import org.junit.jupiter.api.Test;
 
 class KeysTest {
@@ -18,6 +22,18 @@ class KeysTest {
   private final ContentKey key = ContentKey.generate(random);
   private final DeviceSecrets device = new DeviceSecrets(ContentKey.generate(random));
   private final KeyWrapper wrapper = new KeyWrapper();
+
+  @Test
+  void keysAreDerivedByHkdf() {
+    for (String label : List.of("", "aes content", "Ålesund 船", "long ".repeat(100))) {
+      ContentKey parent = ContentKey.generate(random);
+      HKDFBytesGenerator hkdf = new HKDFBytesGenerator(new SHA256Digest());
+      hkdf.init(HKDFParameters.skipExtractParameters(parent.exportSecret(), label.getBytes(UTF_8)));
+      byte[] expected = new byte[ContentKey.BYTES];
+      hkdf.generateBytes(expected, 0, expected.length);
+      assertThat(parent.derive(label)).isEqualTo(expected);
+    }
+  }
 
   @Test
   void aWrapOpensOnlyForItsDeviceAndContext() {
