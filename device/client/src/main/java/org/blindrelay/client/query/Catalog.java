@@ -39,6 +39,7 @@ final class Catalog {
   private final Engine engine;
   private final CatalogRows rows;
   private final Tree tree;
+  private final Entries entries;
   private Schema schema;
   private byte[] savedProgress;
   private boolean durable;
@@ -57,6 +58,7 @@ final class Catalog {
     progress = saved == null ? new Progress() : Progress.decode(saved);
     savedProgress = progress.encode();
     tree = new Tree(rows, pages, progress);
+    entries = new Entries(rows, tree);
     postings = new Postings(tree, progress);
     feed = new Feed(tree, progress, random);
   }
@@ -78,7 +80,7 @@ final class Catalog {
   }
 
   Entry entry(int document) {
-    return Entry.decode(rows.require(rows.key(Kind.ENTRY, document)));
+    return entries.get(document);
   }
 
   Hash spaceOf(Entry entry) {
@@ -200,7 +202,7 @@ final class Catalog {
             place,
             json,
             terms);
-    rows.put(rows.key(Kind.ENTRY, number), entry.encode());
+    entries.put(number, entry, old == null);
     if (examined.wasRead) {
       rows.put(numberKey(topic), new Encoder().varint(number).varint(progress.round).toBytes());
     }

@@ -33,7 +33,7 @@ final class CatalogRows {
     PROGRESS('s'),
     /** A number, to a page of the tree. */
     PAGE('p'),
-    /** A document's number, to its {@link Entry}. */
+    /** A document's number, to its {@link Entry}, unless the tree has that. */
     ENTRY('e'),
     /** A document's id, to its number and the round in which it was last examined. */
     NUMBER('n'),

@@ -200,6 +200,22 @@ class QueryTest {
     assertThat(catalogKeys()).isNotEmpty().isEqualTo(before);
   }
 
+  @Test
+  void anEntryThatGrowsAndShrinksLeavesNoOldCopy() {
+    space.declare(Index.field("text", "/text"));
+    note("1", "a");
+    search("a");
+    List<String> before = catalogKeys();
+    note("1", "rust ".repeat(100));
+    assertThat(search("rust")).containsExactly("1");
+    assertThat(space.query(Query.all()).rows().get(0).value())
+        .isEqualTo(space.document("1").read());
+    assertThat(catalogKeys()).hasSize(before.size() + 1);
+    note("1", "b");
+    assertThat(search("rust")).isEmpty();
+    assertThat(catalogKeys()).isEqualTo(before);
+  }
+
   private List<String> catalogKeys() {
     List<String> keys = new ArrayList<>();
     byte[] prefix = SpaceReader.catalogKey(space.id()).toBytes();
