@@ -1,5 +1,6 @@
 package org.blindrelay.app.http;
 
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,7 +35,7 @@ public record Pages(List<String> folders, List<String> parents, List<String> fra
           if (in != null) {
             Guard.markAsPage(exchange.getResponseHeaders(), parents, frames);
             String type = Objects.requireNonNull(TYPES.get(file.group(1)));
-            Replies.send(exchange, 200, type, in.readAllBytes());
+            Replies.send(exchange, 200, type, ByteString.readFrom(in));
             return;
           }
         }

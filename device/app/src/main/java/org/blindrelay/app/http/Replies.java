@@ -7,9 +7,14 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSerializer;
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.time.Instant;
 import java.util.Locale;
 import org.blindrelay.format.Hash;
@@ -52,8 +57,14 @@ public final class Replies {
     send(exchange, status, JSON, line(value));
   }
 
-  static byte[] line(Object value) {
-    return (json(value) + "\n").getBytes(UTF_8);
+  /** It is gathered in pieces, since copying a long one as it grew took longer than printing it. */
+  static ByteString line(Object value) throws IOException {
+    ByteString.Output bytes = ByteString.newOutput();
+    try (Writer text = new BufferedWriter(new OutputStreamWriter(bytes, UTF_8))) {
+      GSON.toJson(value, text);
+      text.write('\n');
+    }
+    return bytes.toByteString();
   }
 
   /** The server keeps a buffer of twice a connection's longest write. */
@@ -63,14 +74,19 @@ public final class Replies {
     }
   }
 
-  static void send(HttpExchange exchange, int status, String type, byte[] body) throws IOException {
+  static void send(HttpExchange exchange, int status, String type, ByteString body)
+      throws IOException {
     exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
     if (exchange.getRequestMethod().equals("HEAD")) {
       exchange.getRequestBody().close(); // The next call would swallow a failure of this.
       exchange.sendResponseHeaders(status, -1);
     } else {
-      exchange.sendResponseHeaders(status, body.length);
-      write(exchange.getResponseBody(), body, 0, body.length);
+      exchange.sendResponseHeaders(status, body.size());
+      InputStream in = body.newInput();
+      byte[] piece = new byte[Math.min(MAX_WRITE_BYTES, body.size())];
+      for (int count = in.read(piece); count > 0; count = in.read(piece)) {
+        exchange.getResponseBody().write(piece, 0, count);
+      }
     }
   }
 }

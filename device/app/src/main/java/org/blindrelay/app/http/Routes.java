@@ -1,5 +1,6 @@
 package org.blindrelay.app.http;
 
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ public final class Routes {
 
   /** Returns the answer's bytes, or null if it has written them. */
   private interface Action {
-    byte @Nullable [] run(Call call) throws IOException;
+    @Nullable ByteString run(Call call) throws IOException;
   }
 
   private record Route(String method, List<String> pattern, Load load, Action action) {
@@ -111,7 +112,7 @@ public final class Routes {
   private static void run(Route route, HttpExchange exchange, Call call) throws IOException {
     Budget.Share room = Load.ANSWERS.take(0);
     try {
-      byte[] answer;
+      ByteString answer;
       try (Budget.Share unusedBody = route.load.readsBodyInTurn() ? null : call.receive()) {
         if (route.method.equals("GET") || route.method.equals("DELETE")) {
           call.fields(); // None of them takes a body.
@@ -122,7 +123,7 @@ public final class Routes {
         try (Budget.Share unusedTurn = route.load.awaitTurn()) {
           answer = route.action.run(call);
           int bytes =
-              reads && answer != null && answer.length > Load.SMALL_BYTES ? answer.length : 0;
+              reads && answer != null && answer.size() > Load.SMALL_BYTES ? answer.size() : 0;
           Budget.Share free = Load.ANSWERS.takeIfFree(bytes);
           if (free == null) {
             lacking = bytes;
