@@ -79,7 +79,7 @@ public final class ConflictFinder {
   private static final int MAX_WHOLE_VALUES = 16;
 
   private final History history;
-  private final List<Finding> found = new ArrayList<>();
+  private final Findings found = new Findings();
 
   /** The places whose removal is reported, which covers all that was removed inside them. */
   private final Set<Path> removals = new HashSet<>();
@@ -111,7 +111,7 @@ public final class ConflictFinder {
     ConflictFinder finder = new ConflictFinder(state, history, within);
     if (past == null) {
       finder.examineContent(state, null);
-      return ConflictIds.nest(finder.found);
+      return ConflictIds.nest(finder.found.all());
     }
     Steps steps = Steps.of(past, history);
     if (state.isDeleted()) {
@@ -119,14 +119,14 @@ public final class ConflictFinder {
     } else {
       finder.examineContent(state, steps);
     }
-    return ConflictIds.nest(finder.found);
+    return ConflictIds.nest(finder.found.all());
   }
 
   /** Those that a deleted document would have once it is restored. */
   private static List<Finding> beneathDeletion(State state, History history, Past past) {
     ConflictFinder finder = new ConflictFinder(state, history, path -> true);
     finder.examineContent(state, Steps.of(past, history));
-    return finder.found;
+    return finder.found.all();
   }
 
   private void examineContent(State state, @Nullable Steps past) {
@@ -206,13 +206,8 @@ public final class ConflictFinder {
 
   /** Takes back such a report of a place, for the caller to add to. */
   private @Nullable Conflict take(Path path, Predicate<Conflict> fits) {
-    for (Finding other : found) {
-      if (other.path().equals(path) && !other.isOfFile() && fits.test(other.conflict())) {
-        found.remove(other);
-        return other.conflict();
-      }
-    }
-    return null;
+    Finding taken = found.takeAt(path, other -> !other.isOfFile() && fits.test(other.conflict()));
+    return taken == null ? null : taken.conflict();
   }
 
   private void examineDeletion(State state, Steps past, Supplier<List<Finding>> beneath) {
@@ -264,7 +259,7 @@ public final class ConflictFinder {
             : Map.of();
     if (!versions.isEmpty()) {
       List<Conflict.Value> values = outcomes.values(versions);
-      boolean isAlone = found.stream().noneMatch(other -> other.path().equals(row.path()));
+      boolean isAlone = !found.hasAnyAt(row.path());
       offer(site, history.latest(versions.keySet()), values);
       noteGuess(row.path(), isAlone);
     }
@@ -275,11 +270,7 @@ public final class ConflictFinder {
   }
 
   private void noteGuess(Path row, boolean isOnlyCause) {
-    found.replaceAll(
-        each ->
-            each.path().equals(row)
-                ? new Finding(each.conflict(), row, null, isOnlyCause, null)
-                : each);
+    found.replaceAt(row, each -> new Finding(each.conflict(), row, null, isOnlyCause, null));
   }
 
   private void examine(Cover cover, Site site, PathHistory recall) {
@@ -350,7 +341,7 @@ public final class ConflictFinder {
     }
     Set<Value> known = new HashSet<>();
     Attachments.list(state).values().forEach(file -> known.add(file.value()));
-    found.stream()
+    found.all().stream()
         .map(Finding::file)
         .filter(Objects::nonNull)
         .forEach(file -> known.add(file.value()));

@@ -73,14 +73,29 @@ public final class SharedList implements Container {
       this(sequence, new HashMap<>(), new HashMap<>());
     }
 
+    /**
+     * Mixes an id one to one. {@link Long#hashCode} would XOR its two halves, which are both small.
+     */
+    private static Long key(long id) {
+      return id * 0x9e3779b97f4a7c15L;
+    }
+
+    @Nullable Item withId(long id) {
+      return byId.get(key(id));
+    }
+
+    @Nullable Item at(long position) {
+      return byPosition.get(key(position));
+    }
+
     void add(Item item) {
-      byId.put(item.id, item);
-      byPosition.put(item.position, item);
+      byId.put(key(item.id), item);
+      byPosition.put(key(item.position), item);
     }
 
     void remove(Item item) {
-      byId.remove(item.id);
-      byPosition.remove(item.position);
+      byId.remove(key(item.id));
+      byPosition.remove(key(item.position));
     }
   }
 
@@ -189,17 +204,17 @@ public final class SharedList implements Container {
   }
 
   public Item itemAt(int index) {
-    return requireNonNull(body.get().byPosition().get(sequence().idAt(index)));
+    return requireNonNull(body.get().at(sequence().idAt(index)));
   }
 
   /** The index of an item that shows. */
   public int indexOf(long id) {
-    return sequence().indexOf(requireNonNull(body.get().byId().get(id)).position);
+    return sequence().indexOf(requireNonNull(body.get().withId(id)).position);
   }
 
   /** The slot of an item that has not been removed, with a value or not. */
   public @Nullable Slot slot(long id) {
-    Item item = body.get().byId().get(id);
+    Item item = body.get().withId(id);
     return item == null ? null : item.slot;
   }
 
@@ -234,7 +249,7 @@ public final class SharedList implements Container {
       noteForOverwrites(position, context);
       return;
     }
-    Item item = body.get().byId().get(operation.subject());
+    Item item = body.get().withId(operation.subject());
     if (item != null && !context.held && context.isAfter(Ids.node(item.position))) {
       remove(item, context);
       add(item.copy(position, item.origin), context);
@@ -249,7 +264,7 @@ public final class SharedList implements Container {
       }
       return;
     }
-    Item item = body.get().byId().get(id);
+    Item item = body.get().withId(id);
     if (item != null) {
       item.slot.apply(operation, steps, context);
       show(item, item.slot.isVisible(), context);
@@ -304,7 +319,7 @@ public final class SharedList implements Container {
    */
   private void forget(long id, Context context) {
     setLostEdits(id, editorsOf(id).unseenBy(context), context);
-    Item item = body.get().byId().get(id);
+    Item item = body.get().withId(id);
     if (item != null) {
       remove(item, context);
     }
@@ -312,13 +327,14 @@ public final class SharedList implements Container {
 
   /** Those of the items, and of the removed ones with lost edits. */
   private List<Long> ids() {
-    List<Long> ids = new ArrayList<>(body.get().byId().keySet());
+    List<Long> ids = new ArrayList<>();
+    body.get().byId().values().forEach(item -> ids.add(item.id));
     ids.addAll(lostEdits.keySet());
     return ids;
   }
 
   private Editors editorsOf(long id) {
-    Item item = body.get().byId().get(id);
+    Item item = body.get().withId(id);
     return item != null ? item.editors : lostEdits.getOrDefault(id, Editors.NONE);
   }
 
@@ -422,7 +438,7 @@ public final class SharedList implements Container {
     List<Item> items = new ArrayList<>();
     for (Span span = sequence().start; span != null; span = span.next) {
       for (int i = 0; i < span.visibleLength(); i++) {
-        items.add(requireNonNull(body.get().byPosition().get(span.id + i)));
+        items.add(requireNonNull(body.get().at(span.id + i)));
       }
     }
     return items;
