@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.cli.port.Port.SYNC;
 
+import com.google.gson.JsonObject;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -95,7 +97,7 @@ class SnapshotsTest extends WithPort {
     assertThat(merged.heads()).hasSize(3);
     assertThat(merged.json()).contains("\"long-2\":\"was at sea\"", "\"long-3\":\"was at sea\"");
     assertThat(Internals.core(follower).documents().changesDecrypted()).isEqualTo(42);
-    assertThat(merged.json()).isEqualTo(Json.print(merged.readAt(merged.heads())));
+    assertThat(merged.json()).isEqualTo(Json.print(replayed(merged)));
     assertThat(fetcher.fetch(space, NAME, SYNC).changesReceived()).isEqualTo(42);
     assertThat(document(fetcher, space).json()).isEqualTo(merged.json());
   }
@@ -465,5 +467,12 @@ class SnapshotsTest extends WithPort {
 
   private static Document document(Device device, String space) {
     return device.space(space).document(NAME);
+  }
+
+  /** The present value, merged anew from the whole history. */
+  private static JsonObject replayed(Document document) {
+    List<JsonObject> values = new ArrayList<>();
+    document.readVersions(List.of(document.heads()), version -> values.add(version.value()));
+    return values.get(0);
   }
 }

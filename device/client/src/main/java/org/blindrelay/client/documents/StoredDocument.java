@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -343,11 +344,12 @@ final class StoredDocument implements Document {
             throw missing();
           }
           List<Conflict> conflicts = new ArrayList<>();
+          Map<PublicKey, String> authors = new HashMap<>();
           for (org.blindrelay.merge.Conflict found : merged.conflicts(past())) {
             List<Conflict.Value> values = new ArrayList<>();
             for (org.blindrelay.merge.Conflict.Value v : found.values()) {
-              values.add(
-                  new Conflict.Value(v.value(), v.removed(), nameOf(v.author()), v.change()));
+              String author = authors.computeIfAbsent(v.author(), this::nameOf);
+              values.add(new Conflict.Value(v.value(), v.removed(), author, v.change()));
             }
             Conflict.Kind kind = Conflict.Kind.valueOf(found.kind().name());
             conflicts.add(new Conflict(found.id(), kind, found.pointer(), found.index(), values));
@@ -453,7 +455,25 @@ final class StoredDocument implements Document {
 
   @Override
   public JsonObject readAt(List<Hash> changes) {
-    return locked(() -> History.of(withHistory())).at(headsOf(changes), spelling()::equals).value();
+    List<Hash> heads = headsOf(changes);
+    return locked(() -> valueIfPresent(heads))
+        .orElseGet(
+            () -> locked(() -> History.of(withHistory())).at(heads, spelling()::equals).value());
+  }
+
+  /** Empty unless the document is loaded, and is the merge of just these and all before them. */
+  private Optional<JsonObject> valueIfPresent(List<Hash> heads) {
+    requireHistory();
+    if (!documents.cache.has(address())) {
+      return Optional.empty();
+    }
+    return documents.cache.with(
+        address(),
+        loaded ->
+            Optional.of(loaded.merged())
+                .filter(merged -> loaded.hasMergedAll() && !merged.isOutline())
+                .filter(merged -> SeenVersion.isAt(merged, heads))
+                .map(merged -> merged.value()));
   }
 
   @Override

@@ -60,8 +60,7 @@ final class Jury {
     List<Item> items = new ArrayList<>(all.values());
     Tablet first = hear(items, 0);
     List<Object> verdict = view(first);
-    assertThat(first.report().json())
-        .isEqualTo(Json.print(first.report().readAt(first.report().heads())));
+    assertThat(first.report().json()).isEqualTo(Json.print(replayed(first.report())));
     Tablet juror = first;
     for (int order = 1; order < ORDERS; order++) {
       Collections.shuffle(items, vandal.random);
@@ -136,5 +135,12 @@ final class Jury {
       replica.admit(replica.verifier().verify(item), new Batch());
     }
     assertThat(hear(List.copyOf(upload), 0).report().read().keySet()).contains("verdict");
+  }
+
+  /** The present value, merged anew from the whole history. */
+  static JsonObject replayed(Document document) {
+    List<JsonObject> values = new ArrayList<>();
+    document.readVersions(List.of(document.heads()), version -> values.add(version.value()));
+    return values.get(0);
   }
 }

@@ -50,7 +50,7 @@ class LoadingTest {
         }
       }
       Document report = tablet.report();
-      assertThat(report.json()).isEqualTo(Json.print(report.readAt(report.heads())));
+      assertThat(report.json()).isEqualTo(Json.print(Jury.replayed(report)));
     }
     crew.forEach(author::pullFrom);
     for (Tablet tablet : crew) {

@@ -167,7 +167,9 @@ class SeenVersionTest {
     List<Hash> saved = List.of(ours.report().put(ours.report().read()));
     assertThat(ours.report().history()).hasSize(3);
     ours.crash();
-    assertThat(ours.report().readAt(saved)).isEqualTo(ours.report().read());
+    assertThat(ours.report().readAt(saved))
+        .isEqualTo(ours.report().read())
+        .isEqualTo(Jury.replayed(ours.report()));
     ours.report().editAt(saved, edit -> edit.splice("/notes", 12, 5, "dry"));
     assertThat(ours.report().json()).contains("The hull is dry\"");
   }

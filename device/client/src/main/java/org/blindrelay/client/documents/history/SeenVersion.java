@@ -71,7 +71,7 @@ public final class SeenVersion {
     return new SeenVersion(source, base);
   }
 
-  static boolean isAt(Document document, Collection<Hash> heads) {
+  public static boolean isAt(Document document, Collection<Hash> heads) {
     return Set.copyOf(document.heads()).equals(Set.copyOf(heads));
   }
 

@@ -229,6 +229,11 @@ public final class LoadedDocument {
     return unread.isEmpty();
   }
 
+  /** Whether every stored change whose past is complete is in effect. */
+  public boolean hasMergedAll() {
+    return hasReadAll() && !replay.hasHeld() && !replay.hasUnfinishedEdit();
+  }
+
   public List<String> warnings() {
     List<String> warnings = new ArrayList<>();
     if (isOutline) {
