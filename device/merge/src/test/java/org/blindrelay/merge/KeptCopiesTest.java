@@ -66,6 +66,27 @@ class KeptCopiesTest {
   }
 
   @Test
+  void rowsAreComparedAsTheyReadNow() {
+    List<Device> pair = Device.sharing(2, "{'l':[{'mm':1}]}");
+    ada = pair.get(0);
+    bo = pair.get(1);
+    ada.edit(edit -> edit.insert("/l", 0, Json.parse("{\"mm\":7}")));
+    bo.edit(edit -> edit.insert("/l", 1, Json.parse("{\"mm\":8}")));
+    ada.pull(bo);
+    assertThat(ada.conflicts()).isEmpty();
+
+    ada.edit(edit -> edit.set("/l/2/mm", 7));
+    assertThat(ada.conflicts()).isNotEmpty();
+
+    ada.document.edit(
+        abandoned -> {
+          abandoned.set("/l/2/mm", 9);
+          abandoned.remove("/l/1");
+        });
+    assertThat(ada.conflicts()).isNotEmpty();
+  }
+
+  @Test
   void evenIfTheyNoLongerShareAValue() {
     keepTwoCopies("k");
     ada.patch("{'op':'replace','path':'/l/1','value':{'k':3,'mm':12}}");

@@ -1,17 +1,19 @@
 package org.blindrelay.merge.crdt;
 
-import com.google.gson.JsonNull;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.blindrelay.merge.Json;
 import org.blindrelay.merge.crdt.SharedList.Item;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
@@ -36,7 +38,7 @@ public record Doubts(BitSet guessed, Map<Integer, SortedSet<Integer>> copies) {
       // Added apart, with one id or one content.
       doubts.addCopies(
           items,
-          Doubts::likenessOf,
+          sharedLikeness(items),
           (one, other) -> !knew(one, other, history) && !knew(other, one, history));
     }
     // Put in the place of one row.
@@ -70,7 +72,7 @@ public record Doubts(BitSet guessed, Map<Integer, SortedSet<Integer>> copies) {
     if (!history.isLinear()) {
       doubts.addCopies(
           items,
-          Doubts::likenessOf,
+          sharedLikeness(items),
           (one, other) ->
               idOf(one) != null
                   || (!history.saw(Ids.node(one.id), Ids.node(other.id))
@@ -103,17 +105,35 @@ public record Doubts(BitSet guessed, Map<Integer, SortedSet<Integer>> copies) {
     copies.computeIfAbsent(other, unused -> new TreeSet<>()).add(one);
   }
 
+  /** Gives the likeness of each item that may share it, and so prints few rows of a long list. */
+  private static Function<Item, @Nullable Object> sharedLikeness(List<Item> items) {
+    Set<Integer> seen = new HashSet<>(2 * items.size());
+    Set<Integer> shared = new HashSet<>();
+    for (Item item : items) {
+      if (item.likenessHash == 0) {
+        item.likenessHash = likenessOf(item).hashCode();
+      }
+      if (!seen.add(item.likenessHash)) {
+        shared.add(item.likenessHash);
+      }
+    }
+    return item -> shared.contains(item.likenessHash) ? likenessOf(item) : null;
+  }
+
   /** As {@link Row#likeness}, without printing the rest of a row that has an id. */
   private static String likenessOf(Item item) {
     String id = idOf(item);
-    return id == null ? rowOf(item).likeness() : id;
+    return id == null ? Json.printByValue(item.slot.toJson()) : id;
   }
 
   /** The likeness of a row that has an id. */
   private static @Nullable String idOf(Item item) {
     Slot id = item.slot.type() == ValueType.MAP ? item.slot.map().get("id") : null;
+    if (id == null) {
+      return null;
+    }
     JsonObject idAlone = new JsonObject();
-    idAlone.add("id", id == null ? JsonNull.INSTANCE : id.toJson());
+    idAlone.add("id", id.toJson());
     Row named = Row.of(idAlone);
     return named.id == null ? null : named.likeness();
   }

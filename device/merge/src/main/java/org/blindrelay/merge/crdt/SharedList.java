@@ -37,6 +37,9 @@ public final class SharedList implements Container {
     Guesses guesses = Guesses.NONE;
     public Origin origin = Origin.NONE;
 
+    /** The hash of its {@link Row#likeness}, or 0 if that has not been worked out since an edit. */
+    int likenessHash;
+
     private Item(long id, long position, Slot slot, boolean shown) {
       this.id = id;
       this.position = position;
@@ -266,6 +269,8 @@ public final class SharedList implements Container {
     }
     Item item = body.get().withId(id);
     if (item != null) {
+      item.likenessHash = 0;
+      context.onUndo(() -> item.likenessHash = 0);
       item.slot.apply(operation, steps, context);
       show(item, item.slot.isVisible(), context);
     }
