@@ -11,10 +11,11 @@ import org.blindrelay.merge.text.Stops.Stop;
  * @param from the index in the {@link Transcript} of the first character that a side shows there
  * @param to the index after its last. Much may have been typed between them since.
  * @param sides the versions that met there
+ * @param merge their union
  */
-public record Dispute(int from, int to, List<Frontier> sides) {
-  public Frontier merge() {
-    return Frontier.union(sides);
+public record Dispute(int from, int to, List<Frontier> sides, Frontier merge) {
+  public Dispute(int from, int to, List<Frontier> sides) {
+    this(from, to, sides, Frontier.union(sides));
   }
 
   boolean isSeenBy(int change) {
