@@ -207,6 +207,12 @@ public interface Document {
   /** The same, with what each change does to the result of all that are listed before it. */
   void historyWithValues(BiConsumer<Revision, List<Difference>> reader);
 
+  /**
+   * At most {@code limit} of those changes, the latest first, after skipping so many. Unless some
+   * are held or unreadable, it reads the log only as far back as the page reaches.
+   */
+  HistoryPage historyPage(int skip, int limit);
+
   /** The value as it was with these changes and all before them, even if it was deleted. */
   JsonObject readAt(List<Hash> changes);
 

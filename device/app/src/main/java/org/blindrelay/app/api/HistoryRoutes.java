@@ -8,31 +8,24 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.Replies;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Difference;
+import org.blindrelay.client.HistoryPage;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.Version;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.Footprint;
-import org.blindrelay.merge.TooLargeException;
 
 /** Reading one document's past. */
 final class HistoryRoutes {
   private static final int MAX_REVISIONS = 10_000;
   private static final int MAX_VERSIONS = 100;
-  private static final int REVISION_BYTES = 256;
 
   /**
    * A page of a history.
@@ -45,7 +38,7 @@ final class HistoryRoutes {
       List<Revision> revisions,
       int total,
       List<Hash> heads,
-      Set<Hash> tips,
+      List<Hash> tips,
       Map<Hash, List<Difference>> values) {}
 
   private final Targets targets;
@@ -64,30 +57,14 @@ final class HistoryRoutes {
     Fields wanted = call.parameters("skip", "limit", "values");
     int skip = wanted.number("skip", 0, 999_999_999, 0);
     int limit = wanted.number("limit", 1, MAX_REVISIONS, 100);
-    Deque<Revision> latest = new ArrayDeque<>();
     List<Hash> heads = targets.document(call).heads();
-    Set<Hash> tips = new LinkedHashSet<>();
-    AtomicInteger total = new AtomicInteger();
-    targets
-        .document(call)
-        .history(
-            revision -> {
-              revision.dependencies().forEach(tips::remove);
-              tips.add(revision.id());
-              latest.addFirst(revision);
-              if (total.incrementAndGet() > skip + limit) {
-                latest.removeLast();
-              } else if (latest.size() > Footprint.LIMIT / REVISION_BYTES) {
-                throw new TooLargeException("that much of the history", "skip fewer changes");
-              }
-            });
-    List<Revision> page = latest.stream().skip(skip).toList();
+    HistoryPage page = targets.document(call).historyPage(skip, limit);
     Map<Hash, List<Difference>> values = new LinkedHashMap<>();
     if (wanted.number("values", 0, 1, 0) == 1) {
-      page.forEach(revision -> values.put(revision.id(), List.of()));
+      page.revisions().forEach(revision -> values.put(revision.id(), List.of()));
       targets.document(call).historyWithValues((each, found) -> values.replace(each.id(), found));
     }
-    return new Past(page, total.get(), heads, tips, values);
+    return new Past(page.revisions(), page.total(), heads, page.tips(), values);
   }
 
   private Object version(Call call) {

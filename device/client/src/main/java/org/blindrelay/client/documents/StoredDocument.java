@@ -31,6 +31,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.HistoryPage;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.SignOffs;
@@ -48,6 +49,7 @@ import org.blindrelay.client.documents.changes.HeldWork;
 import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.client.documents.history.ExportWriter;
+import org.blindrelay.client.documents.history.HistoryPages;
 import org.blindrelay.client.documents.history.HistoryReader;
 import org.blindrelay.client.documents.history.PastVersions;
 import org.blindrelay.client.documents.history.SeenVersion;
@@ -75,7 +77,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The public handle. It takes the device's lock for each call, but never while streaming. */
 final class StoredDocument implements Document {
-  private static final int REVISION_BYTES = 256;
   private static final String NONE_NAMED = "no edit was named; take some from the history";
 
   private final Documents documents;
@@ -417,7 +418,7 @@ final class StoredDocument implements Document {
     history(
         revision -> {
           all.add(revision);
-          History.checkSize((long) REVISION_BYTES * all.size());
+          History.checkSize((long) HistoryPages.REVISION_BYTES * all.size());
         });
     return all;
   }
@@ -425,6 +426,21 @@ final class StoredDocument implements Document {
   @Override
   public void history(Consumer<Revision> reader) {
     readHistory(entry -> reader.accept(entry.revision()));
+  }
+
+  @Override
+  public HistoryPage historyPage(int skip, int limit) {
+    if (skip < 0 || limit < 1) {
+      throw new BlindrelayException(
+          "a page of a history skips 0 changes or more, and has room for 1 or more");
+    }
+    return locked(
+            () -> {
+              requireHistory();
+              return documents.cache.with(
+                  address(), loaded -> HistoryPages.seek(loaded, skip, limit));
+            })
+        .orElseGet(() -> HistoryPages.scan(this::history, skip, limit));
   }
 
   @Override

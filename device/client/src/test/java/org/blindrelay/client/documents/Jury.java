@@ -61,6 +61,7 @@ final class Jury {
     Tablet first = hear(items, 0);
     List<Object> verdict = view(first);
     assertThat(first.report().json()).isEqualTo(Json.print(replayed(first.report())));
+    HistoryPageTest.assertPage(first.report(), 0, 20);
     Tablet juror = first;
     for (int order = 1; order < ORDERS; order++) {
       Collections.shuffle(items, vandal.random);

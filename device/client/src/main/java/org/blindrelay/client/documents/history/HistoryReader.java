@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.documents.changes.CausalOrder;
 import org.blindrelay.client.documents.changes.DocumentSource;
@@ -34,12 +33,7 @@ public final class HistoryReader implements AutoCloseable {
 
   public HistoryReader(DocumentSource source) {
     this.source = source;
-    this.revisions =
-        new Revisions(
-            source::nameOf,
-            device ->
-                Optional.ofNullable(
-                    source.shared.keyring().personOf(source.address.space(), device)));
+    this.revisions = new Revisions(source);
     try {
       addAll();
     } catch (RuntimeException e) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.blindrelay.client.Revision;
+import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
@@ -32,6 +33,18 @@ final class Revisions {
   Revisions(Function<PublicKey, String> deviceNames, Function<PublicKey, Optional<String>> owners) {
     this.owners = owners;
     this.deviceNames = deviceNames;
+  }
+
+  Revisions(DocumentSource source) {
+    this(
+        source::nameOf,
+        device ->
+            Optional.ofNullable(source.shared.keyring().personOf(source.address.space(), device)));
+  }
+
+  /** Whether its revision is right only if its one dependency was described before it. */
+  static boolean mayInheritTime(Change change) {
+    return change.dependencies().size() == 1 && Timestamp.of(change.plaintext()) == null;
   }
 
   Revision next(Change change, @Nullable Instant storedBy) {
