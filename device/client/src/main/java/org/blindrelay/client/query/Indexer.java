@@ -100,8 +100,7 @@ final class Indexer {
     }
     SpacePass present =
         pass != null ? pass : new SpacePass(host, catalog, writes, requireNonNull(due.pollFirst()));
-    SpaceReader reader = new SpaceReader(host.documents(), present.space);
-    int documents = present.step(reader);
+    int documents = present.step();
     unsyncedDocuments += documents;
     pass = present.isDone() ? null : present;
     if (documents > 0
@@ -117,14 +116,15 @@ final class Indexer {
       unsyncedDocuments = durably ? 0 : unsyncedDocuments;
     }
     if (pass == null) {
-      finish(present.space, reader);
+      finish(present.space);
     }
     return isDone();
   }
 
-  private void finish(Hash space, SpaceReader reader) {
+  private void finish(Hash space) {
     spacesDone++;
     if (catalog.isOfAllSpaces()) {
+      SpaceReader reader = new SpaceReader(host.documents(), space);
       List<String> own = reader.warnings(catalog.view());
       own.addAll(HiddenEdits.held(catalog, reader));
       own.replaceAll(warning -> "in " + host.describe(space) + ": " + warning);

@@ -44,6 +44,9 @@ final class SpacePass {
    */
   private @Nullable BitSet met;
 
+  /** That of the present view. It remembers what holds for all documents under that. */
+  private SpaceReader reader;
+
   private long observedAt;
   private long mostLeft;
 
@@ -52,6 +55,7 @@ final class SpacePass {
     this.catalog = catalog;
     this.writes = writes;
     this.space = space;
+    reader = new SpaceReader(host.documents(), space);
     catalog.turnTo(space);
     progress = catalog.progress.space;
     met = progress.indexes.equals(Hash.ZERO) ? new BitSet() : null;
@@ -62,10 +66,10 @@ final class SpacePass {
   }
 
   /** Does a bounded amount of work, and returns how many documents that was worth. */
-  int step(SpaceReader reader) {
+  int step() {
     // A view costs as much as the space's outbox is long, so it is not taken for each step.
     if (writes.changedSince(space, observedAt) || !progress.indexes.equals(termsDigest())) {
-      observe(reader);
+      observe();
     }
     // Without the first key no document can be named. Its arrival brings every item up again.
     if (progress.view.lackedKeys().contains(space)) {
@@ -77,9 +81,9 @@ final class SpacePass {
       return 0;
     }
     mostLeft = Math.max(mostLeft, workLeft());
-    int done = work(reader);
+    int done = work();
     if (!reader.damaged().equals(progress.view.damaged())) {
-      observe(reader);
+      observe();
     }
     return done;
   }
@@ -95,7 +99,8 @@ final class SpacePass {
         + progress.outdated;
   }
 
-  private void observe(SpaceReader reader) {
+  private void observe() {
+    reader = new SpaceReader(host.documents(), space);
     LogView now = reader.view();
     if (catalog.isOfAllSpaces()) {
       spaceTerms = Schema.termsOfSpace(space, host.describe(space));
@@ -138,7 +143,7 @@ final class SpacePass {
   }
 
   /** Only this thread touches the store. Other cores merge, and find the terms. */
-  private int work(SpaceReader reader) {
+  private int work() {
     Set<Topic> seen = new HashSet<>();
     SharedWork<Examined> examined = new SharedWork<>();
     int size = 0;
@@ -146,14 +151,14 @@ final class SpacePass {
     for (; done < STEP_DOCUMENTS && size < STEP_BYTES && !progress.isDone(); done++) {
       if (!progress.documents.isEmpty()) {
         Topic document = progress.documents.iterator().next();
-        size += seen.add(document) ? examine(reader, document, examined) : 0;
+        size += seen.add(document) ? examine(document, examined) : 0;
         progress.documents.remove(document);
       } else if (!progress.items.isEmpty()) {
         int position = progress.items.nextSetBit(0);
         progress.documents.addAll(reader.documentsAt(position));
         progress.items.clear(position);
       } else {
-        size += renewTerms(reader, seen, examined);
+        size += renewTerms(seen, examined);
       }
     }
     examined.results().forEach(catalog::enter);
@@ -161,7 +166,7 @@ final class SpacePass {
   }
 
   /** Takes up the last of the outdated entries, and returns about how large it is. */
-  private int renewTerms(SpaceReader reader, Set<Topic> seen, SharedWork<Examined> examined) {
+  private int renewTerms(Set<Topic> seen, SharedWork<Examined> examined) {
     if (entries == null) {
       entries = catalog.ofPresentSpace();
     }
@@ -171,14 +176,14 @@ final class SpacePass {
     if (old == null || !seen.add(old.topic())) {
       return 0;
     } else if (old.json().isEmpty()) {
-      return examine(reader, old.topic(), examined);
+      return examine(old.topic(), examined);
     }
     examined.add(() -> withTerms(old.topic(), number, old, old.shown(), false));
     return old.json().length();
   }
 
   /** Reads a document unless that was done in this round, and returns about how large it is. */
-  private int examine(SpaceReader reader, Topic topic, SharedWork<Examined> examined) {
+  private int examine(Topic topic, SharedWork<Examined> examined) {
     Catalog.Numbered known = isSurelyNew(topic) ? null : catalog.find(topic);
     if (known != null && known.round() == catalog.progress.round) {
       return 0;
