@@ -13,7 +13,8 @@ import org.blindrelay.format.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encrypts changes, binding each to its context, document and dependencies. Not thread-safe.
+ * Encrypts changes, binding each to its context, document and dependencies. Only decrypting is
+ * thread-safe.
  *
  * <p>Each context's nonces count up from a random start, so they cost a bundle no bytes. The count
  * is never stored: a crashed, restored or cloned device has nothing to resume, and starts afresh.
@@ -22,25 +23,16 @@ public final class ChangeCipher {
   public static final int MAX_PLAINTEXT_BYTES = Change.MAX_CIPHERTEXT_BYTES - Gcm.TAG_BYTES;
 
   private static final int MAX_COUNTED_CONTEXTS = 4096;
+  private static final ThreadLocal<Gcm> DECRYPTING = ThreadLocal.withInitial(Gcm::new);
 
   private final Gcm gcm = new Gcm();
   private final Random random;
   private final Map<Hash, byte[]> lastNonces = new LruMap<>(MAX_COUNTED_CONTEXTS);
-  private final LongAdder decryptions;
+  private final LongAdder decryptions = new LongAdder();
 
   /** Outside simulations, {@code random} must be a {@code SecureRandom}. */
   public ChangeCipher(Random random) {
-    this(random, new LongAdder());
-  }
-
-  private ChangeCipher(Random random, LongAdder decryptions) {
     this.random = random;
-    this.decryptions = decryptions;
-  }
-
-  /** A cipher for another thread, whose decryptions count as this one's. Any thread may ask. */
-  public ChangeCipher fork() {
-    return new ChangeCipher(random, decryptions);
   }
 
   public Change encrypt(
@@ -60,7 +52,9 @@ public final class ChangeCipher {
     decryptions.increment();
     byte[] associatedData =
         Change.associatedData(change.context(), change.document(), change.dependencies());
-    return gcm.decrypt(key.secret, change.nonce(), associatedData, change.ciphertext());
+    return DECRYPTING
+        .get()
+        .decrypt(key.secret, change.nonce(), associatedData, change.ciphertext());
   }
 
   /** How many changes this cipher has been asked to decrypt. */

@@ -103,7 +103,7 @@ final class ShortDocument {
   <T> T merge(Reader<T> reader) {
     Map<Hash, DocumentKey> own = new HashMap<>();
     epochKeys.forEach((epoch, key) -> own.put(epoch, DocumentKey.of(key, topic)));
-    DocumentKeys keys = new DocumentKeys(cipher.fork(), own::get);
+    DocumentKeys keys = new DocumentKeys(cipher, own::get);
     Predicate<String> isName = name -> DocumentNames.isOf(topic, name, topics);
     Document merged = new Document(isName);
     List<org.blindrelay.merge.Change> opened = new ArrayList<>();

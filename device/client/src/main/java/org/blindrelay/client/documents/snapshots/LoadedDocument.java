@@ -154,7 +154,7 @@ public final class LoadedDocument {
 
   /** What to read. If all its changes are held, they still give it a name and a history. */
   public Document merged() {
-    if (replay.merged().changeCount() > 0) {
+    if (replay.merged().changeCount() > 0 || !replay.hasHeld()) {
       return replay.merged();
     }
     Document onlyHeld = empty();
