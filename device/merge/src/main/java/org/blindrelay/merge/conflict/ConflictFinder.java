@@ -70,6 +70,10 @@ public final class ConflictFinder {
       this(conflict, path, file, false, null);
     }
 
+    Finding with(Conflict other) {
+      return new Finding(other, path, file, isGuess, text);
+    }
+
     public boolean isOfFile() {
       return file != null || conflict.kind() == Kind.ATTACHMENT;
     }
@@ -79,7 +83,7 @@ public final class ConflictFinder {
   private static final int MAX_WHOLE_VALUES = 16;
 
   private final History history;
-  private final Findings found = new Findings();
+  private Findings found = new Findings();
 
   /** The places whose removal is reported, which covers all that was removed inside them. */
   private final Set<Path> removals = new HashSet<>();
@@ -91,6 +95,7 @@ public final class ConflictFinder {
   private final BlindEdits blind;
   private final Outcomes outcomes;
   private final Predicate<Path> within;
+  private @Nullable KeptFindings kept;
 
   private ConflictFinder(State state, History history, Predicate<Path> within) {
     this.history = history;
@@ -119,6 +124,17 @@ public final class ConflictFinder {
     } else {
       finder.examineContent(state, steps);
     }
+    return ConflictIds.nest(finder.found.all());
+  }
+
+  /** As {@link #find}, for a reader: it examines only what has changed since the last such call. */
+  public static List<Finding> findAgain(State state, History history, @Nullable Past past) {
+    if (past == null || state.isDeleted() || !KeptFindings.suit(state)) {
+      return find(state, history, past);
+    }
+    ConflictFinder finder = new ConflictFinder(state, history, path -> true);
+    finder.kept = new KeptFindings(state);
+    finder.examineContent(state, Steps.of(past, history));
     return ConflictIds.nest(finder.found.all());
   }
 
@@ -159,16 +175,24 @@ public final class ConflictFinder {
       }
     }
     PathHistory recall = past == null ? null : state.recall(places, past);
+    KeptFindings known = kept;
+    if (known != null) {
+      suspects.removeIf(suspect -> known.cover(suspect.path()));
+      sites.removeIf(known::cover);
+    }
     suspects.forEach(suspect -> examine(suspect, recall));
     if (recall != null) {
+      found.pass = Findings.Pass.ROWS;
       for (Suspect suspect : suspects) {
         if (suspect instanceof AtSlot at) {
           examineRow(at, state, recall);
         }
       }
+      found.pass = Findings.Pass.EDITS;
       covers.forEach((cover, site) -> examine(cover, site, recall));
       sites.forEach(place -> unseen.at(place, recall, veils).forEach(this::examine));
     }
+    found = known == null ? found : known.with(found, suspects);
     Attachments.contested(state).forEach(this::examine);
     if (past != null) {
       List<Finding> files = new ArrayList<>();

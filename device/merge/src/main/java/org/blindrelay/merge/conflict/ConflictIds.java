@@ -70,7 +70,7 @@ final class ConflictIds {
       boolean isAlone = ids.size() == 1 || old.kind() == Conflict.Kind.TEXT;
       String id = isAlone ? old.id() : print(new Encoder().string(old.id() + ids));
       Conflict conflict = new Conflict(id, old.kind(), old.pointer(), old.index(), old.values());
-      named.add(new Finding(conflict, each.path(), each.file(), each.isGuess(), each.text()));
+      named.add(each.with(conflict));
     }
     return named;
   }

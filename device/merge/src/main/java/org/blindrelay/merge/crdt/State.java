@@ -44,6 +44,9 @@ public final class State {
   /** What a walk found under a top-level key, until an operation goes there. */
   public final Map<String, SoftReference<Memo>> suspectsByKey = new HashMap<>();
 
+  /** The same for the conflicts there. */
+  public final Map<String, SoftReference<Memo>> findingsByKey = new HashMap<>();
+
   /** Whether operations on the value are passed over. */
   public boolean isOutline;
 
@@ -142,10 +145,15 @@ public final class State {
   }
 
   private void forgetSuspects(@Nullable String key, Context context) {
-    suspectsByKey.remove(key);
+    forget(key);
     if (context.isTrial()) {
-      context.onUndo(() -> suspectsByKey.remove(key));
+      context.onUndo(() -> forget(key));
     }
+  }
+
+  private void forget(@Nullable String key) {
+    suspectsByKey.remove(key);
+    findingsByKey.remove(key);
   }
 
   /** The operations at these places, or null if there are no places. It is kept for next time. */

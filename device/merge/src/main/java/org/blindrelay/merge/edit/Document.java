@@ -315,7 +315,8 @@ public final class Document {
 
   private List<Conflict> conflictsWith(@Nullable Past past) {
     List<Conflict> conflicts = new ArrayList<>();
-    ConflictFinder.find(state(), history, past).forEach(found -> conflicts.add(found.conflict()));
+    ConflictFinder.findAgain(state(), history, past)
+        .forEach(found -> conflicts.add(found.conflict()));
     return conflicts;
   }
 
