@@ -19,6 +19,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.sync.RevocationStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -295,6 +296,26 @@ class RevokedKeysTest {
     office.write(admin, "after");
 
     assertThat(epochs(admin)).isEqualTo(before);
+  }
+
+  @Test
+  void evenTheOnlyAdminCannotTellThatADeviceIsInNoSpace() {
+    Core outsider = office.enrol("outsider");
+    Core root = recoveryDevice();
+    root.grant(office.space, Map.of("outsider", Role.READER));
+    office.carry(root, outsider);
+    Office.revoke(admin, "outsider");
+
+    assertWritesOutOfReach(admin, outsider);
+  }
+
+  private Core recoveryDevice() {
+    String kit = admin.with(parts -> parts.administration().exportRecoveryKey());
+    Core root = Core.recover(new MemoryEngine(), office.fork(), 1, kit);
+    Office.inform(admin, root);
+    office.carryDirectory(admin, root);
+    office.carry(admin, root);
+    return root;
   }
 
   private int epochs(Core device) {
