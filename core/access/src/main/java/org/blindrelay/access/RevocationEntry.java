@@ -68,12 +68,6 @@ public final class RevocationEntry {
       return new Revoke(device, Erase.NO, 0, Integer.MAX_VALUE, List.of());
     }
 
-    /** Whether it differs from the other at most in what it asks the device to erase. */
-    public boolean repeats(Content other) {
-      return other instanceof Revoke first
-          && first.equals(new Revoke(device, first.erase, part, parts, kept));
-    }
-
     boolean isReport() {
       return kept.equals(List.of(Hash.ZERO));
     }

@@ -309,28 +309,6 @@ class RevokedKeysTest {
     assertWritesOutOfReach(admin, outsider);
   }
 
-  @Test
-  void repeatingARevocationStartsNoKeyUnlessTheFirstWasAnnulled() {
-    Core lost = office.member("lost", Role.WRITER);
-    Office.revoke(admin, "lost");
-    assertWritesOutOfReach(admin, lost);
-    int before = epochs(admin);
-
-    admin.with(parts -> parts.revoker().revoke("lost", Erase.UNLESS_UNSENT));
-    assertWritesOutOfReach(admin, lost);
-    assertThat(epochs(admin)).isEqualTo(before);
-
-    Core root = recoveryDevice();
-    root.run(() -> root.workspace().revoker().reinstate("lost"));
-    Office.inform(root, admin);
-    Office.inform(root, lost);
-    office.write(admin, "welcome back");
-    office.settle(admin, lost);
-    assertThat(office.hasKey(lost, office.context(admin).epoch())).isTrue();
-    Office.revoke(admin, "lost");
-    assertWritesOutOfReach(admin, lost);
-  }
-
   private Core recoveryDevice() {
     String kit = admin.with(parts -> parts.administration().exportRecoveryKey());
     Core root = Core.recover(new MemoryEngine(), office.fork(), 1, kit);

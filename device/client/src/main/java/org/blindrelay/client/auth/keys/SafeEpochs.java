@@ -93,7 +93,7 @@ public final class SafeEpochs {
     return null;
   }
 
-  /** Whether this device's list is that one, followed at most by entries that bar nobody new. */
+  /** Whether this device's list is that one, followed at most by entries that only clear doubts. */
   private boolean barsAsMany(@Nullable ListMark theirs) {
     List<RevocationEntry> entries = trust.list().entries();
     return theirs != null
@@ -101,16 +101,7 @@ public final class SafeEpochs {
         && theirs.hash.equals(trust.list().hashOfFirst((int) theirs.entries))
         && (theirs.entries < entries.size() || theirs.equals(ownList()))
         && entries.subList((int) theirs.entries, entries.size()).stream()
-            .allMatch(entry -> barsNobodyNew(entry, entries.subList(0, (int) theirs.entries)));
-  }
-
-  /** A voucher only clears doubts. A revocation may repeat an earlier one that is in force. */
-  private boolean barsNobodyNew(RevocationEntry entry, List<RevocationEntry> earlier) {
-    if (!(entry.content() instanceof RevocationEntry.Revoke later)) {
-      return entry.content() instanceof RevocationEntry.Vouch;
-    }
-    return trust.list().revocationsOf(later.device()).stream()
-        .anyMatch(first -> later.repeats(first.content()) && earlier.contains(first));
+            .allMatch(entry -> entry.content() instanceof RevocationEntry.Vouch);
   }
 
   private ListMark ownList() {
