@@ -104,9 +104,14 @@ public final class SafeEpochs {
             .allMatch(entry -> entry.content() instanceof RevocationEntry.Vouch);
   }
 
-  private static boolean isOutsider(SpaceAccess access, RevocationEntry entry) {
+  private boolean isOutsider(SpaceAccess access, RevocationEntry entry) {
+    PublicKey root = verifiedStore.organization().recovery().id();
     return entry.content() instanceof RevocationEntry.Revoke revoke
-        && access.rights().allGrants(revoke.device()).isEmpty();
+        && access.rights().allGrants(revoke.device()).isEmpty()
+        && trust.hasRevoked(revoke.device())
+        && access.rights().everGranted().stream()
+            .filter(each -> Recorder.everHad(access, each, org.blindrelay.access.Role.ADMIN))
+            .allMatch(admin -> admin.equals(entry.issuer()) || admin.equals(root));
   }
 
   private ListMark ownList() {
