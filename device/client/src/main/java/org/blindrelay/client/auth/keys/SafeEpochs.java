@@ -74,7 +74,7 @@ public final class SafeEpochs {
 
   /** The newest safe epoch that is also usable, or null. */
   public @Nullable Hash newest(SpaceAccess access, Predicate<AccessRecord> usable) {
-    boolean allAreSafe = trust.list().entries().stream().allMatch(e -> isOutsider(access, e));
+    boolean allAreSafe = trust.list().entries().isEmpty();
     Set<PublicKey> barred = new HashSet<>(allAreSafe ? Set.of() : access.rights().everGranted());
     barred.removeIf(device -> !trust.bars(access, device) || !access.isMember(device));
     SpaceStore store = verifiedStore.store().space(access.space());
@@ -102,16 +102,6 @@ public final class SafeEpochs {
         && (theirs.entries < entries.size() || theirs.equals(ownList()))
         && entries.subList((int) theirs.entries, entries.size()).stream()
             .allMatch(entry -> entry.content() instanceof RevocationEntry.Vouch);
-  }
-
-  private boolean isOutsider(SpaceAccess access, RevocationEntry entry) {
-    PublicKey root = verifiedStore.organization().recovery().id();
-    return entry.content() instanceof RevocationEntry.Revoke revoke
-        && access.rights().allGrants(revoke.device()).isEmpty()
-        && trust.hasRevoked(revoke.device())
-        && access.rights().everGranted().stream()
-            .filter(each -> Recorder.everHad(access, each, org.blindrelay.access.Role.ADMIN))
-            .allMatch(admin -> admin.equals(entry.issuer()) || admin.equals(root));
   }
 
   private ListMark ownList() {
