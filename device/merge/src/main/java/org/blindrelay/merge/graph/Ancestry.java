@@ -66,25 +66,6 @@ public final class Ancestry {
     return chain == chainOfLine.get(line) || node < reachOf(lines, line).bound(chain);
   }
 
-  /** How many chains there are, or none if the index has given way. */
-  int chains() {
-    Lines lines = graph.allLines();
-    while (budget >= 0 && chainOfLine.size() < lines.count()) {
-      index(lines, chainOfLine.size());
-    }
-    return budget < 0 ? 0 : lastLineOfChain.size();
-  }
-
-  int chainOf(int node) {
-    return chainOfLine.get(lineOf(node, graph.allLines()));
-  }
-
-  int bound(int head, int chain) {
-    Lines lines = graph.allLines();
-    int line = lineOf(head, lines);
-    return chain == chainOfLine.get(line) ? head + 1 : reachOf(lines, line).bound(chain);
-  }
-
   /** A binary search would take most of a question's time. */
   private int lineOf(int node, Lines lines) {
     while (lineOfBlock.size() <= node / BLOCK_NODES) {

@@ -2,6 +2,7 @@ package org.blindrelay.merge.graph;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * whether a change is one of them or lies in their past. Immutable.
  */
 public final class Frontier implements IntPredicate {
+  /** In a longer history, clearing the room for answers would cost more than it saves. */
+  private static final int MAX_REMEMBERED_NODES = 1 << 15;
 
   private final History history;
 
@@ -21,7 +24,7 @@ public final class Frontier implements IntPredicate {
   private final int[] heads;
 
   /** If it remembers its answers: for each node, a bit for "asked" and a bit for "yes". */
-  private int @Nullable [] answers;
+  private @Nullable BitSet answers;
 
   private Frontier(History history, int... heads) {
     this.history = history;
@@ -98,24 +101,18 @@ public final class Frontier implements IntPredicate {
   public boolean test(int change) {
     if (answers == null || change < 0 || change > highestNode()) {
       return has(change);
+    } else if (!answers.get(2 * change)) {
+      answers.set(2 * change);
+      answers.set(2 * change + 1, has(change));
     }
-    int chain = history.ancestry.chainOf(change);
-    if (answers[chain] == 0) {
-      int bound = 0;
-      for (int head : heads) {
-        bound = Math.max(bound, history.ancestry.bound(head, chain));
-      }
-      answers[chain] = bound + 1;
-    }
-    return change + 1 < answers[chain];
+    return answers.get(2 * change + 1);
   }
 
   /** A copy that answers each change only once. It is larger, so do not keep it. */
   public Frontier remembering() {
     Frontier copy = new Frontier(history, heads);
-    int chains = history.ancestry.chains();
-    if (chains > 0 && chains < 1024 && highestNode() < history.size()) {
-      copy.answers = new int[chains];
+    if (highestNode() < MAX_REMEMBERED_NODES) {
+      copy.answers = new BitSet(2 * (highestNode() + 1));
     }
     return copy;
   }

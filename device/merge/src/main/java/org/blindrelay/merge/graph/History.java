@@ -48,7 +48,7 @@ public final class History {
   public final Graph graph;
   public final ChangeIds ids;
   private final Map<Hash, Head> heads;
-  final Ancestry ancestry;
+  private final Ancestry ancestry;
   private final Levels levels;
   private long questions;
   private Hash missing = Hash.ZERO;

@@ -61,7 +61,7 @@ public final class DisputeFinder {
       return List.of();
     }
     Frontier merge = version.remembering();
-    List<Frontier> branches = remembering(merge.branches());
+    List<Frontier> branches = merge.branches();
     UnsharedRuns unshared = unsharedRuns(merge, Frontier.common(branches));
     Passages passages = new Passages(transcript, merge, branches, unshared);
     List<Dispute> found = new ArrayList<>();

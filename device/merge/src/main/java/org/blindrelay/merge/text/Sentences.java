@@ -78,20 +78,15 @@ public final class Sentences {
 
   /** The sentences, without the white space around them. */
   public static List<String> in(String text) {
+    int[] codePoints = text.codePoints().toArray();
+    BitSet ends = ends(codePoints);
     List<String> sentences = new ArrayList<>();
-    // No stop or opener is a surrogate pair, so reading by chars finds the same ends.
-    int[] at = {0};
-    IntSupplier following = () -> ++at[0] < text.length() ? text.charAt(at[0]) : NOTHING;
-    for (int from = 0, i = 0; i < text.length(); i++) {
-      at[0] = i;
-      if (i + 1 == text.length() || (isStop(text.charAt(i)) && isEnd(text.charAt(i), following))) {
-        String sentence = text.substring(from, i + 1).trim();
-        if (!sentence.isEmpty()) {
-          sentences.add(sentence);
-        }
-        from = i + 1;
-      }
+    for (int from = 0, to; from < codePoints.length; from = to) {
+      int end = ends.nextSetBit(from);
+      to = end < 0 ? codePoints.length : end + 1;
+      sentences.add(new String(codePoints, from, to - from).trim());
     }
+    sentences.removeIf(String::isEmpty);
     return sentences;
   }
 
