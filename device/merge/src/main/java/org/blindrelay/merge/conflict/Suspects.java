@@ -162,12 +162,16 @@ final class Suspects {
     Doubts doubts = list.doubts(history);
     for (int i = 0; i < slots.size(); i++) {
       int index = i;
+      boolean isDoubled = doubts.copies().containsKey(i);
+      if (!isDoubled && !doubts.guessed().get(i) && slots.get(i).isPlain()) {
+        continue;
+      }
       visit(
           slots.get(i),
           pointer + "/" + i,
           () -> path.get().item(list.itemAt(index).id),
           doubts.guessed().get(i),
-          doubts.copies().containsKey(i));
+          isDoubled);
     }
     for (long id : list.lostEditsInOrder(history)) {
       Set<Integer> editors = new TreeSet<>();

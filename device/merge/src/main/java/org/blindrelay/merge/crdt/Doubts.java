@@ -144,13 +144,13 @@ public record Doubts(BitSet guessed, Map<Integer, SortedSet<Integer>> copies) {
 
   /** Whether someone who had the other row added this one by hand, or chose to keep it. */
   private static boolean knew(Item one, Item other, History history) {
-    return Ids.node(one.id) == Ids.node(other.id)
-        || one.slot.writes().stream()
-            .anyMatch(
-                write ->
-                    history.saw(write.node(), Ids.node(other.id))
-                        && (write.node() != Ids.node(one.id)
-                            || one.origin.replaced() == Ids.START));
+    for (Slot.Write write : one.slot.writes()) {
+      if (history.saw(write.node(), Ids.node(other.id))
+          && (write.node() != Ids.node(one.id) || one.origin.replaced() == Ids.START)) {
+        return true;
+      }
+    }
+    return Ids.node(one.id) == Ids.node(other.id);
   }
 
   boolean isEmpty() {

@@ -136,6 +136,15 @@ public final class SharedMap implements Container {
     sortedEntries().forEach(entry -> action.accept(entry.getKey(), entry.getValue()));
   }
 
+  boolean hasOnlyPlainSlots() {
+    for (Slot slot : slots.values()) {
+      if (!slot.isPlain()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private List<Map.Entry<String, Slot>> sortedEntries() {
     List<Map.Entry<String, Slot>> entries = new ArrayList<>(slots.entrySet());
     entries.sort(Map.Entry.comparingByKey());

@@ -313,6 +313,20 @@ public final class Slot {
     }
   }
 
+  /**
+   * Whether it is one write alone, or one map of nothing but such slots. It then has no conflict.
+   */
+  public boolean isPlain() {
+    if (writes.size() != 1 || containers.length == 0) {
+      return writes.size() == 1;
+    }
+    return type() == ValueType.MAP
+        && at(LIST) == null
+        && at(TEXT) == null
+        && at(COUNTER) == null
+        && map().hasOnlyPlainSlots();
+  }
+
   /** Whether its text, shown here or not, has characters or a write. */
   public boolean wasSpliced() {
     return visible(ValueType.TEXT) != null

@@ -109,12 +109,14 @@ public final class Transcript {
 
   /** Those of these characters that lie in a range. */
   String text(BitSet indexes, Range range) {
-    StringBuilder text = new StringBuilder();
-    for (int i = indexes.nextSetBit(range.from()); i >= 0 && i < range.to(); ) {
-      text.appendCodePoint(codePointAt(i));
-      i = i + 1 < range.to() ? indexes.nextSetBit(i + 1) : -1;
+    IntList text = new IntList(64);
+    BitSet within = indexes.get(range.from(), range.to());
+    for (int from = within.nextSetBit(0); from >= 0; ) {
+      int to = within.nextClearBit(from);
+      text.addAll(codePoints, range.from() + from, range.from() + to);
+      from = within.nextSetBit(to);
     }
-    return text.toString();
+    return text.codePoints(0, text.size());
   }
 
   /** The sentences that these characters make, each from its first index to after its last. */

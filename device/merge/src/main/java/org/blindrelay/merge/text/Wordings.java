@@ -24,8 +24,8 @@ public final class Wordings {
   private final BitSet present;
   private final Map<String, Wording> found = new LinkedHashMap<>();
 
-  /** Sides share their merges. */
-  private final Map<Dispute, BitSet> merges = new HashMap<>();
+  /** Each side is compared with the others, and sides share their merges. */
+  private final Map<Frontier, BitSet> shown = new HashMap<>();
 
   private Wordings(Clash clash, Transcript transcript, History history) {
     this.transcript = transcript;
@@ -48,9 +48,9 @@ public final class Wordings {
     add(transcript.text(present), latest);
     List<Range> sentences = transcript.sentences(present);
     for (Side side : sides) {
-      BitSet own = shownIn(side.version);
+      BitSet own = shownAt(side.version);
       LaterTyping later =
-          new LaterTyping(merged(side.dispute), present, sentences, transcript, history);
+          new LaterTyping(shownAt(side.dispute.merge()), present, sentences, transcript, history);
       int node = side.version.latest();
       later.carriedOverTo(own, node).forEach(text -> add(setApart(text, side), node));
     }
@@ -100,15 +100,15 @@ public final class Wordings {
   private boolean supersedes(Side next, Side side, BitSet mixed) {
     BitSet own = gained(next, side, true);
     BitSet others = gained(next, side, false);
-    return transcript.sentences(shownIn(next.version)).stream()
+    return transcript.sentences(shownAt(next.version)).stream()
         .filter(sentence -> sentence.hasAny(others))
         .allMatch(sentence -> sentence.hasAny(mixed) && sentence.hasAny(own));
   }
 
   /** The characters that only the later side shows: its author's own, or else the others'. */
   private BitSet gained(Side later, Side earlier, boolean areOwn) {
-    BitSet gained = shownIn(later.version);
-    gained.andNot(shownIn(earlier.version));
+    BitSet gained = shownAt(later.version);
+    gained.andNot(shownAt(earlier.version));
     int node = later.version.latest();
     for (int i = gained.nextSetBit(0); i >= 0; i = gained.nextSetBit(i + 1)) {
       gained.set(i, history.haveOneAuthor(node, transcript.runAt(i).inserter()) == areOwn);
@@ -124,14 +124,14 @@ public final class Wordings {
         || !history.haveOneAuthor(node, earlier.version.latest())) {
       return false;
     }
-    BitSet erased = shownIn(earlier.version);
-    erased.andNot(shownIn(later.version));
+    BitSet erased = shownAt(earlier.version);
+    erased.andNot(shownAt(later.version));
     return erased.isEmpty();
   }
 
   /** Where one author's addition runs into another's, if all only added at the start or the end. */
   private BitSet seams(Dispute dispute) {
-    BitSet merged = merged(dispute);
+    BitSet merged = shownAt(dispute.merge());
     BitSet seams = new BitSet();
     int previous = merged.nextSetBit(0);
     for (int at = previous; at >= 0; previous = at, at = merged.nextSetBit(at + 1)) {
@@ -162,8 +162,8 @@ public final class Wordings {
     return transcript.codePointAt(index) == '\n';
   }
 
-  private BitSet merged(Dispute dispute) {
-    return merges.computeIfAbsent(dispute, each -> shownIn(each.merge()));
+  private BitSet shownAt(Frontier version) {
+    return (BitSet) shown.computeIfAbsent(version, this::shownIn).clone();
   }
 
   private BitSet shownIn(IntPredicate version) {
