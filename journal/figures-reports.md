@@ -57,7 +57,7 @@ Three excuses were added. With the first two, and without the product's fixes, t
 | 201078329, 98063140 | An undo of a value that stood in one copy's conflict changed nothing that showed. | The undo may be exact in an outcome. |
 | 76007199, and a step of 204017780 | A user had chosen a text in which two sentences ran together. The judge parts them only while there is a conflict, so ending an unrelated one seemed to take them. | A sentence that is run on before the undo and after it was not taken. |
 
-These seeds still give a report. Each was traced, no edit goes that nobody replaced, and the judge was left as strict as it is.
+These seeds still gave a report then, and were all put down to the judge. That was wrong for 201043186. [All of them pass now](#an-exact-judge).
 
 | Seeds | What it objects to |
 | --- | --- |
@@ -73,10 +73,54 @@ Seed 202221976 objected that a sentence was lost which showed, run into its neig
 
 ## The three reports after note-18
 
-Each is reported without the fix of note-18 too. The judge was not changed, so they still fail. They have had no second reading.
+Each is reported without the fix of note-18 too. The judge was not changed at the time.
 
 | Seed | What the judge objects to | Why no edit is lost |
 | --- | --- | --- |
 | 106015354 | A corrected sentence is lost. | Two outcomes have it whole. A shipmate's stray `-` stands before it in one and after it in the other, and the judge reads that as part of it. |
 | 106019352 | Undoing an overwrite ends a conflict, one of whose outcomes had a sentence that no longer shows. | That outcome was the original text, from someone who had made an edit and undone it. A third user had erased the sentence knowingly. In five variants where an erasure or a correction stands, it is still offered after the undo. |
 | 106030918 | An undo missed. | It is exact: the value goes from 1 back to 7. The row had two copies at the edit, and a shipmate's undo has since removed the other. |
+
+## An exact judge
+
+A reader who had written neither the merge nor the judge replayed the seeds that still gave a report, and asked of each what its users would see.
+
+| Seeds | Verdict |
+| --- | --- |
+| 201043186 | **A loss**, now fixed as [rows-11](bugs/rows-11-a-kept-copy-is-offered-as-its-remover-left-it.md). A sentence that both users had kept was in no outcome. |
+| 106015354 | No loss. The conflict offers the corrected sentence whole, though only with the stray `-`, which the user must then erase. |
+| 106019352 | No loss. Nobody had touched the sentence but its eraser. I ran 30 variants: six edits by the third user, each left standing, or undone after none, one or both of the others had it. Every edit that stood was still offered, and so was every undo of an edit that someone had seen. |
+| 106030918, 202220290 | No loss. The undo is exact in the one copy that is left. |
+| 99017964 | No loss. The conflict offered the sentence, and the user erased what showed of it, which is a documented way to settle one. |
+| 72082221, 74097881, 75063704, 103026517, 103058939, 201084205, 202017367, 202137480, 204017780 | The judge's way of cutting sentences, as with 106015354. They pass once that is exact. |
+
+The judge had four faults.
+
+| It used to | Now |
+| --- | --- |
+| End a sentence only before a space and a label. So a sentence changed with whatever a merge left beside it, and four excuses made up for that. | A sentence runs from its label to its stop. Each fragment and each missing space is a cell of its own, which may not show without a conflict unless a user chose it. The four excuses are gone. |
+| Expect an undo to bring back what had stood in another copy of the row. | If that copy has gone since, only the act's own change is taken back. |
+| Take every value in an outcome for someone's work, which no undo may drop. | A value is not owed if each act that wrote it, even an undo, was followed by a plain edit that took it out. |
+| Take any splice of more than ten characters, and no shorter one, for the erasure of a sentence. | The splice must cover a sentence. |
+
+**A wrong first try.** With sentences cut exactly, the judge accepted one that was offered only inside a mix, such as `Sa sound at 82 mm.4`. The fourth fault below showed it: two seeds that the old judge reported passed.
+A sentence must now be offered with its spaces, unless its writer saw it without them or a user has since left it so.
+
+Each of these faults was planted in the product, and both judges ran seeds 0 to 1,999 and the 47 that were then pinned, the even ones with ids. The new judge reported every seed that the old one did.
+
+| Planted fault | Old judge | New judge |
+| --- | --: | --: |
+| None | 0 | 0 |
+| No sentence is ever disputed | 335 | 335 |
+| A merge that only loses a space is not disputed | 4 | 4 |
+| A merge that starts with a fragment is not disputed | 19 | 19 |
+| A text conflict of more than three outcomes drops its last | 21 | 22 |
+| Erasing any character settles a dispute | 20 | 29 |
+| An undo overwrites a value that has changed or has a conflict | 52 | 52 |
+| An undo ignores the conflict of the row around its value | 1 | 1 |
+| An undo of a row's figure writes the new value again | 153 | 153 |
+| rows-11 | 1 | 1 |
+| Typing in an overwritten text is not offered | 22 | 22 |
+| Copies of a row are no conflict | 47 | 47 |
+
+The judge still does not look for garbles in a conflict's outcomes. Reading stories for this work turned one up, which is fixed as [note-19](bugs/note-19-a-correction-is-offered-in-another-sentence.md).

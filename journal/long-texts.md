@@ -91,3 +91,20 @@ Step 9 halves the questions, but its times overlap step 8's. It also fails `Incr
 Step 10 keeps an entry for every passage that was ever judged, and I had not proved that its key decides the verdict. Even all three leave a text at about six times a list.
 
 Before them, the merges took 57% of the read and the outcomes 26%. To reach four times, an edit must be examined once, and not once for each author. That changes which disputes a snapshot holds, so it is a change of the rule.
+
+## Two more, which were reverted
+
+Both are in 2817aa21. The times are CPU milliseconds for a replay, a snapshot and a first listing of `ManyAuthors` at 150 turns. Each is the least of eleven in one JVM.
+The three versions ran side by side, three times, on a busy machine. Checksums of the snapshots and the conflicts were the same in all.
+
+| Step, each on top of the last | Lines | A stop in 40 |
+| --- | --- | --- |
+| Before (39e4ceff) | 431, 445, 519 | 723, 749, 957 |
+| 11. `Sentences.in` reads chars, with no array of code points | 430, 433, 436 | 643, 676, 838 |
+| 12. A version remembers how far it reaches along each chain, and not each answer; branches remember too | 392, 402, 491 | 651, 655, 741 |
+
+Together they gain about a tenth, and the runs overlap. The script measured 837 ms against a list's 103 before them, so it needs half.
+I had expected more of step 12, since it replaces a search of a trie for each question by one for each chain. But finding the change's chain costs nearly as much.
+
+A profile of the script's read had 816 samples: cutting passages 179, the sentence rule 148, the outcomes 161, the unshared runs 52 and the sides 44. Even with the first two free, a text would cost 4.7 times a list.
+So the conclusion stands, that only a change of the rule closes the gap. That was not tried.

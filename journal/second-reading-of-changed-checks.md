@@ -159,6 +159,7 @@ I replayed and read [each](figures-reports.md#the-judges-faults). None loses, ga
 
 - **201043186.** Two people each keep a different copy of a row. Each deletes or overwrites the note in the other copy, and then removes that copy. The conflict offers both rows as their removers left them.
   So a sentence that both still saw in their own copy is in no outcome, and only the history has it. The judge's objection is fair, though each copy of the sentence was deleted by someone who saw it.
+  It was later judged a loss, and fixed as [rows-11](bugs/rows-11-a-kept-copy-is-offered-as-its-remover-left-it.md). [None of the ten gives a report now](figures-reports.md#an-exact-judge).
 - **99017964.** Two people go back to the same version, and the merge reads `Sbcm.` where both had `Sb pitted at 3/4 cm.` A conflict offers the right text.
 
 ### The two tiers
