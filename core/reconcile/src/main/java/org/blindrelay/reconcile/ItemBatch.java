@@ -47,8 +47,8 @@ final class ItemBatch {
   private final SpaceStore space;
   private final boolean recheck;
   private final boolean withParts;
-  private final List<Objects> frames = new ArrayList<>();
-  private Objects.Builder frame = Objects.newBuilder();
+  private final List<Bodies> frames = new ArrayList<>();
+  private Bodies bodies = new Bodies();
   private boolean ofItems = true;
   private List<Integer> offsets = List.of();
   private PartsElsewhere elsewhere = PartsElsewhere.NONE;
@@ -75,7 +75,7 @@ final class ItemBatch {
   }
 
   /** The reply to a Get. */
-  static List<Objects> get(
+  static List<Bodies> get(
       VerifiedStore verifiedStore,
       Hash space,
       Get request,
@@ -106,7 +106,7 @@ final class ItemBatch {
    * The items that follow a listing, which is told of them. It stops at one that does not fit. If
    * all do, and all their attachments too, those come last.
    */
-  static List<Objects> stream(
+  static List<Bodies> stream(
       VerifiedStore verifiedStore,
       Ask ask,
       List<LogEntry> entries,
@@ -168,9 +168,10 @@ final class ItemBatch {
     }
     makeRoom(cached + body.length);
     if (cached > 0 || cache.sending(id, body.length)) {
-      frame.addCached(cached(id, frame.getPartsCount()));
+      bodies.addCached(cached(id, bodies.partCount));
     }
-    frame.addParts(Wire.bytes(body));
+    bodies.add(Objects.PARTS_FIELD_NUMBER, body);
+    bodies.partCount++;
     return true;
   }
 
@@ -182,7 +183,7 @@ final class ItemBatch {
     }
     add(index, id, body);
     if (cached > 0 || (body != null && cache.sending(id, body.length))) {
-      frame.addCached(cached(id, frame.getBodiesCount() - 1).setIsBody(true));
+      bodies.addCached(cached(id, bodies.bodyCount - 1).setIsBody(true));
     }
   }
 
@@ -216,16 +217,20 @@ final class ItemBatch {
     return left >= 0;
   }
 
-  private List<Objects> finish() {
+  private List<Bodies> finish() {
     endFrame();
     if (trailingParts > 0) {
-      frames.replaceAll(each -> each.toBuilder().setTrailingParts(trailingParts).build());
+      frames.forEach(each -> each.add(Objects.TRAILING_PARTS_FIELD_NUMBER, trailingParts));
     }
     return frames;
   }
 
   private void endFrame() {
-    frames.add((ofItems ? frame.setItemsOf(Wire.bytes(space.id())) : frame).build());
+    if (ofItems) {
+      bodies.add(Objects.ITEMS_OF_FIELD_NUMBER, space.id().toBytes());
+    }
+    frames.add(bodies);
+    bodies = new Bodies();
   }
 
   /**
@@ -274,18 +279,19 @@ final class ItemBatch {
       addFragments(index, id, encoded);
       return;
     }
-    Objects.Body.Builder body = Objects.Body.newBuilder().setIndex(index);
     if (encoded != null) {
       makeRoom(encoded.length);
-      body.setEncoded(Wire.bytes(encoded));
-    } else if (space.isDamaged(id)) {
+      bodies.addBody(index, encoded);
+      return;
+    }
+    Objects.Body.Builder body = Objects.Body.newBuilder().setIndex(index);
+    if (space.isDamaged(id)) {
       body.setDamaged(true).setGivenUp(space.isGivenUp(id));
       body.setAccess(space.knows(id) && space.isRecord(space.position(id)));
     }
-    if (encoded == null) {
-      elsewhere.explain(id, body);
-    }
-    frame.addBodies(body);
+    elsewhere.explain(id, body);
+    bodies.add(Objects.BODIES_FIELD_NUMBER, body.build());
+    bodies.bodyCount++;
   }
 
   private void addFragments(int index, Hash id, byte[] encoded) {
@@ -293,7 +299,7 @@ final class ItemBatch {
     do {
       Fragment fragment = Fragments.cut(id, encoded, offset).setIndex(index).build();
       makeRoom(fragment.getData().size());
-      frame.addFragments(fragment);
+      bodies.add(Objects.FRAGMENTS_FIELD_NUMBER, fragment);
       offset = Fragments.end(fragment);
     } while (offset < encoded.length);
   }
@@ -302,7 +308,6 @@ final class ItemBatch {
     int limit = offsets.isEmpty() ? FRAME_BYTES : Fragments.BYTES;
     if (frameBytes > 0 && frameBytes + bytes > limit) {
       endFrame();
-      frame = Objects.newBuilder();
       frameBytes = 0;
     }
     frameBytes += bytes;

@@ -8,10 +8,11 @@ import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.ReplyBody;
+import org.blindrelay.reconcile.Responder;
 import org.blindrelay.wire.Frame;
 
 /** Counts and times the replies to one request of a device, and passes them on. */
-final class DeviceReplies implements Consumer<Frame.Builder> {
+final class DeviceReplies implements Responder.Relayed {
   private final NodeEvents events;
   private final Loop loop;
   private final Consumer<ReplyBody> reply;
@@ -40,7 +41,8 @@ final class DeviceReplies implements Consumer<Frame.Builder> {
     reply.accept(requireNonNull(ReplyBody.of(frame)));
   }
 
-  void push(ReplyBody encoded) {
+  @Override
+  public void push(ReplyBody encoded) {
     reply.accept(encoded);
   }
 }
