@@ -47,8 +47,8 @@ final class ItemBatch {
   private final SpaceStore space;
   private final boolean recheck;
   private final boolean withParts;
-  private final List<Bodies> frames = new ArrayList<>();
-  private Bodies bodies = new Bodies();
+  private final List<Objects> frames = new ArrayList<>();
+  private Objects.Builder frame = Objects.newBuilder();
   private boolean ofItems = true;
   private List<Integer> offsets = List.of();
   private PartsElsewhere elsewhere = PartsElsewhere.NONE;
@@ -75,7 +75,7 @@ final class ItemBatch {
   }
 
   /** The reply to a Get. */
-  static List<Bodies> get(
+  static List<Objects> get(
       VerifiedStore verifiedStore,
       Hash space,
       Get request,
@@ -106,7 +106,7 @@ final class ItemBatch {
    * The items that follow a listing, which is told of them. It stops at one that does not fit. If
    * all do, and all their attachments too, those come last.
    */
-  static List<Bodies> stream(
+  static List<Objects> stream(
       VerifiedStore verifiedStore,
       Ask ask,
       List<LogEntry> entries,
@@ -168,10 +168,9 @@ final class ItemBatch {
     }
     makeRoom(cached + body.length);
     if (cached > 0 || cache.sending(id, body.length)) {
-      bodies.addCached(cached(id, bodies.partCount));
+      frame.addCached(cached(id, frame.getPartsCount()));
     }
-    bodies.add(Objects.PARTS_FIELD_NUMBER, body);
-    bodies.partCount++;
+    frame.addParts(Wire.bytes(body));
     return true;
   }
 
@@ -183,7 +182,7 @@ final class ItemBatch {
     }
     add(index, id, body);
     if (cached > 0 || (body != null && cache.sending(id, body.length))) {
-      bodies.addCached(cached(id, bodies.bodyCount - 1).setIsBody(true));
+      frame.addCached(cached(id, frame.getBodiesCount() - 1).setIsBody(true));
     }
   }
 
@@ -217,20 +216,16 @@ final class ItemBatch {
     return left >= 0;
   }
 
-  private List<Bodies> finish() {
+  private List<Objects> finish() {
     endFrame();
     if (trailingParts > 0) {
-      frames.forEach(each -> each.add(Objects.TRAILING_PARTS_FIELD_NUMBER, trailingParts));
+      frames.replaceAll(each -> each.toBuilder().setTrailingParts(trailingParts).build());
     }
     return frames;
   }
 
   private void endFrame() {
-    if (ofItems) {
-      bodies.add(Objects.ITEMS_OF_FIELD_NUMBER, space.id().toBytes());
-    }
-    frames.add(bodies);
-    bodies = new Bodies();
+    frames.add((ofItems ? frame.setItemsOf(Wire.bytes(space.id())) : frame).build());
   }
 
   /**
@@ -279,19 +274,18 @@ final class ItemBatch {
       addFragments(index, id, encoded);
       return;
     }
+    Objects.Body.Builder body = Objects.Body.newBuilder().setIndex(index);
     if (encoded != null) {
       makeRoom(encoded.length);
-      bodies.addBody(index, encoded);
-      return;
-    }
-    Objects.Body.Builder body = Objects.Body.newBuilder().setIndex(index);
-    if (space.isDamaged(id)) {
+      body.setEncoded(Wire.bytes(encoded));
+    } else if (space.isDamaged(id)) {
       body.setDamaged(true).setGivenUp(space.isGivenUp(id));
       body.setAccess(space.knows(id) && space.isRecord(space.position(id)));
     }
-    elsewhere.explain(id, body);
-    bodies.add(Objects.BODIES_FIELD_NUMBER, body.build());
-    bodies.bodyCount++;
+    if (encoded == null) {
+      elsewhere.explain(id, body);
+    }
+    frame.addBodies(body);
   }
 
   private void addFragments(int index, Hash id, byte[] encoded) {
@@ -299,7 +293,7 @@ final class ItemBatch {
     do {
       Fragment fragment = Fragments.cut(id, encoded, offset).setIndex(index).build();
       makeRoom(fragment.getData().size());
-      bodies.add(Objects.FRAGMENTS_FIELD_NUMBER, fragment);
+      frame.addFragments(fragment);
       offset = Fragments.end(fragment);
     } while (offset < encoded.length);
   }
@@ -308,6 +302,7 @@ final class ItemBatch {
     int limit = offsets.isEmpty() ? FRAME_BYTES : Fragments.BYTES;
     if (frameBytes > 0 && frameBytes + bytes > limit) {
       endFrame();
+      frame = Objects.newBuilder();
       frameBytes = 0;
     }
     frameBytes += bytes;

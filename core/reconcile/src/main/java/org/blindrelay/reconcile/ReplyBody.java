@@ -20,13 +20,7 @@ public interface ReplyBody extends Outgoing {
   static @Nullable ReplyBody of(FrameOrBuilder frame) {
     BodyCase kind = frame.getBodyCase();
     MessageLite message = message(kind, frame);
-    return switch (kind) {
-      case ANSWER -> new Encoded(kind, new FieldWriter().answer(frame.getAnswer()).finish());
-      case LISTING -> new Encoded(kind, new FieldWriter().listing(frame.getListing()).finish());
-      case RECEIPT -> new Encoded(kind, new FieldWriter().receipt(frame.getReceipt()).finish());
-      case STORED -> new Encoded(kind, new FieldWriter().stored(frame.getStored()).finish());
-      default -> message == null ? null : new Built(kind, message);
-    };
+    return message == null ? null : new Built(kind, message);
   }
 
   static boolean isKind(@Nullable BodyCase kind) {

@@ -23,6 +23,7 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.FrameOrBuilder;
 import org.blindrelay.wire.Get;
 import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Objects;
 import org.blindrelay.wire.Place;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.TreeNodes;
@@ -33,16 +34,11 @@ public final class Responder {
   public static final int MAX_LISTED_IDS = 2048;
   static final int MAX_DESCENDED_PATHS = 256;
 
-  /** Where replies go that a gateway only copies. */
-  public interface Relayed extends Consumer<Frame.Builder> {
-    void push(ReplyBody encoded);
-  }
-
   /** How much of a listing to fill. */
   public record Budget(int ids, int streamBytes) {}
 
   /** A listing, and the frames of bodies that go after it. */
-  public record Listed(Listing.Builder listing, List<Bodies> stream) {
+  public record Listed(Listing.Builder listing, List<Objects> stream) {
     Listed(Listing.Builder listing) {
       this(listing, List.of());
     }
@@ -157,13 +153,14 @@ public final class Responder {
                 cache));
   }
 
-  public static void send(List<Bodies> frames, Consumer<Frame.Builder> reply) {
-    for (Bodies each : frames) {
-      if (reply instanceof Relayed relayed) {
-        relayed.push(each);
-      } else {
-        reply.accept(each.toFrame());
-      }
+  /** Sends a stream, or the reply to a Get. */
+  public static void send(List<Objects> frames, Consumer<Frame.Builder> reply) {
+    for (Objects objects : frames) {
+      Frame.Builder frame = Frame.newBuilder();
+      reply.accept(
+          objects.getCachedCount() > 0
+              ? frame.setCachedObjects(objects)
+              : frame.setObjects(objects));
     }
   }
 

@@ -8,11 +8,10 @@ import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.ReplyBody;
-import org.blindrelay.reconcile.Responder;
 import org.blindrelay.wire.Frame;
 
 /** Counts and times the replies to one request of a device, and passes them on. */
-final class DeviceReplies implements Responder.Relayed {
+final class DeviceReplies implements Consumer<Frame.Builder> {
   private final NodeEvents events;
   private final Loop loop;
   private final Consumer<ReplyBody> reply;
@@ -41,8 +40,7 @@ final class DeviceReplies implements Responder.Relayed {
     reply.accept(requireNonNull(ReplyBody.of(frame)));
   }
 
-  @Override
-  public void push(ReplyBody encoded) {
+  void push(ReplyBody encoded) {
     reply.accept(encoded);
   }
 }

@@ -2,11 +2,11 @@ package org.blindrelay.replica;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.reconcile.AnswerDigest;
-import org.blindrelay.reconcile.Bodies;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.Wire;
@@ -14,6 +14,7 @@ import org.blindrelay.wire.Answer;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Objects;
 import org.blindrelay.wire.Read;
 
 /**
@@ -23,19 +24,19 @@ import org.blindrelay.wire.Read;
  */
 final class JointAnswer {
   /** What one replica vouches for, and the bodies that follow it. */
-  record Entry(Ask ask, Quorums quorums, int slot, Listing listing, List<Bodies> stream) {}
+  record Entry(Ask ask, Quorums quorums, int slot, Listing listing, List<Objects> stream) {}
 
   private final NodeConfig config;
   private final Read read;
   private final Frame request;
-  private final DeviceReplies reply;
+  private final Consumer<Frame.Builder> reply;
   private final List<Entry> entries = new ArrayList<>();
   private int shardsLeft;
 
   /** Each shard's share of the ids. A listing that its share cuts short says that there is more. */
   final int idsPerShard;
 
-  JointAnswer(NodeConfig config, Frame request, int shards, DeviceReplies reply) {
+  JointAnswer(NodeConfig config, Frame request, int shards, Consumer<Frame.Builder> reply) {
     this.config = config;
     this.request = request;
     this.read = request.getRead();

@@ -17,7 +17,6 @@ import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
-import org.blindrelay.reconcile.ReplyBody;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
@@ -196,9 +195,7 @@ final class Shard {
 
   private void handle(Frame frame, Consumer<Frame.Builder> unsyncedReply) {
     Consumer<Frame.Builder> reply =
-        unsyncedReply instanceof Responder.Relayed relayed
-            ? whenDurable(relayed)
-            : message -> disk.whenDurable(() -> unsyncedReply.accept(message));
+        message -> disk.whenDurable(() -> unsyncedReply.accept(message));
     Replica replica = frame.hasReplica() ? seats.replica(frame.getReplica().getPartition()) : null;
     if (frame.hasNotices()) {
       calls.deliver(frame);
@@ -212,20 +209,6 @@ final class Shard {
       noteDeviceRequest(frame);
       refusing(() -> serve(frame, reply), reply);
     }
-  }
-
-  private Responder.Relayed whenDurable(Responder.Relayed unsynced) {
-    return new Responder.Relayed() {
-      @Override
-      public void accept(Frame.Builder message) {
-        disk.whenDurable(() -> unsynced.accept(message));
-      }
-
-      @Override
-      public void push(ReplyBody encoded) {
-        disk.whenDurable(() -> unsynced.push(encoded));
-      }
-    };
   }
 
   private void serve(Frame frame, Consumer<Frame.Builder> reply) {
