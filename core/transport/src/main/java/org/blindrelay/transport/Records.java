@@ -72,7 +72,10 @@ public final class Records {
 
   /** Writes {@link #size} bytes from the start of the array. */
   public void writeTo(byte[] buffer) throws IOException {
-    CodedOutputStream out = CodedOutputStream.newInstance(buffer);
+    writeTo(CodedOutputStream.newInstance(buffer));
+  }
+
+  public void writeTo(CodedOutputStream out) throws IOException {
     for (Outgoing frame : frames) {
       out.writeFixed32NoTag(FRAME << LENGTH_BITS | frame.size());
       frame.writeTo(out);

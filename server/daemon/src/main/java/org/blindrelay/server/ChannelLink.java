@@ -44,20 +44,10 @@ final class ChannelLink extends FramedLink {
   private static final ByteBuffer NOTHING = ByteBuffer.allocateDirect(0);
   private static final byte[] NONE = {};
 
-  /** One whole TLS record. */
-  private static final int FULL_WRITE_BYTES = 16 << 10;
-
   /** More than TLS adds to the largest write. */
   private static final int TLS_SLACK_BYTES = 64 << 10;
 
-  /** Protobuf writes to a direct buffer byte by byte, which costs more than one further copy. */
-  private static final ThreadLocal<byte[]> ENCODED =
-      ThreadLocal.withInitial(() -> new byte[Records.MAX_BYTES]);
-
-  /** Each worker's buffers for writing, before and after encryption. */
-  private static final ThreadLocal<ByteBuffer> PLAIN =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(FULL_WRITE_BYTES));
-
+  /** Each worker's buffer for what it has encrypted. */
   private static final ThreadLocal<ByteBuffer> OUTGOING =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(Records.MAX_BYTES + TLS_SLACK_BYTES));
 
@@ -303,14 +293,8 @@ final class ChannelLink extends FramedLink {
       if (records == null) {
         return;
       }
-      byte[] encoded = ENCODED.get();
-      records.writeTo(encoded);
-      ByteBuffer plain = PLAIN.get();
       ByteBuffer out = OUTGOING.get().clear();
-      for (int at = 0; at < records.size(); at += plain.position()) {
-        int bytes = Math.min(records.size() - at, plain.capacity());
-        encrypt(plain.clear().put(encoded, at, bytes).flip(), out);
-      }
+      PlaintextBuffer.pass(records, plain -> encrypt(plain, out));
       transmit(out.flip());
     }
   }
@@ -374,7 +358,7 @@ final class ChannelLink extends FramedLink {
 
   @Override
   protected void startWriting() {
-    if (queuedBytes() >= FULL_WRITE_BYTES) {
+    if (queuedBytes() >= PlaintextBuffer.BYTES) {
       reactor.writeFull(writer);
     } else {
       reactor.write(writer);
