@@ -36,6 +36,12 @@ final class Network implements Dialer, AutoCloseable {
   private static final int ACCEPTS_PER_TURN = 64;
   private static final int ACCEPT_RETRY_MILLIS = 100;
 
+  /**
+   * It is never used, and those of TLS 1.3 are always on. But Conscrypt parses the list of older
+   * suites for each link, and takes from it which kinds of key a listener may have.
+   */
+  private static final String OLDER_SUITE = "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256";
+
   private final Provider provider = BoringSsl.load();
   private final CompletableFuture<Void> broken = new CompletableFuture<>();
   private final Reactor reactor =
@@ -79,7 +85,9 @@ final class Network implements Dialer, AutoCloseable {
   /** For a link that the budget has counted. Null if descriptors have run out all the same. */
   private @Nullable SSLEngine engine(SSLContext context, boolean dialled) {
     try {
-      return Tls.engine(context, dialled);
+      SSLEngine engine = Tls.engine(context, dialled);
+      engine.setEnabledCipherSuites(new String[] {OLDER_SUITE});
+      return engine;
     } catch (RuntimeException e) {
       budget.release();
       Log.warn("cannot set up a link (" + e.getMessage() + "); check the limit on open files");
