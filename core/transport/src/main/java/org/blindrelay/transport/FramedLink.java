@@ -36,7 +36,6 @@ public abstract class FramedLink implements Link {
 
   private @Nullable Listener listener;
   private boolean spoken;
-  private boolean dialledByServer;
   private volatile boolean closed;
 
   /** This side dialled, and the other has said nothing since the handshake. */
@@ -330,7 +329,7 @@ public abstract class FramedLink implements Link {
   }
 
   private void deliver(byte[] encoded) {
-    Reply reply = (acceptor == null || dialledByServer) && relaysReplies() ? Reply.read(encoded) : null;
+    Reply reply = acceptor == null && relaysReplies() ? Reply.read(encoded) : null;
     Frame frame = reply == null ? Wire.frame(encoded) : null;
     synchronized (calls) {
       if (closed || listener == null) {
@@ -338,7 +337,6 @@ public abstract class FramedLink implements Link {
       }
       if (!spoken && acceptor != null && frame != null) {
         spoken = true;
-        dialledByServer = frame.getHello().getServes();
         deadlines.hasSpoken();
         if (!acceptor.hasSpoken(this, frame)) {
           refuse(FULL);

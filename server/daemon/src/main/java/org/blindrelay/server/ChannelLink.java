@@ -73,7 +73,6 @@ final class ChannelLink extends FramedLink {
   /** It was accepted, and has yet to send a frame. */
   private boolean stranger;
 
-  private boolean far, cutShort;
   private boolean opened;
   private boolean released;
   private int unpacedBytes;
@@ -188,7 +187,7 @@ final class ChannelLink extends FramedLink {
     if ((operations & SelectionKey.OP_READ) != 0 && stranger) {
       want(SelectionKey.OP_READ, false);
       reactor.greet(this::greet);
-    } else if ((operations & SelectionKey.OP_READ) != 0 && (!far || cutShort || reactor.onBeat)) {
+    } else if ((operations & SelectionKey.OP_READ) != 0) {
       read();
     }
     if ((operations & SelectionKey.OP_WRITE) != 0) {
@@ -218,8 +217,6 @@ final class ChannelLink extends FramedLink {
       return;
     }
     countReceived(count);
-    cutShort = !in.hasRemaining();
-    Reactor.C[far ? 1 : 2]++;
     if (in.position() == in.capacity()) {
       reactor.readAgainSoon();
     }
@@ -312,7 +309,6 @@ final class ChannelLink extends FramedLink {
       firstSentNanos = System.nanoTime();
     }
     if (out.hasRemaining() && !unsent.hasRemaining()) {
-      Reactor.C[far || stranger ? 3 : pace == reactor ? 4 : 5]++;
       countSent(requireNonNull(channel).write(out));
     }
     if (out.hasRemaining()) {
@@ -349,7 +345,6 @@ final class ChannelLink extends FramedLink {
       reactor.roundLength.heardFrom(frame.getDevice().byteAt(0));
     }
     if (stranger) {
-      far = frame != null && frame.getHello().hasDeviceCredential();
       reactor.roundLength.shookHands(System.nanoTime() - firstSentNanos);
     }
     stranger = false;

@@ -1,6 +1,5 @@
 package org.blindrelay.server;
 
-import org.blindrelay.reconcile.Reply;
 import java.util.Objects;
 import java.util.function.Function;
 import org.blindrelay.format.Hash;
@@ -31,11 +30,6 @@ final class FirstFrame implements Link.Listener {
       chosen.opened(link, Objects.requireNonNull(tlsPin));
     }
     chosen.received(link, frame);
-  }
-
-  @Override
-  public void received(Link link, Reply reply) {
-    Objects.requireNonNull(chosen).received(link, reply);
   }
 
   @Override

@@ -64,12 +64,6 @@ final class Reactor implements Loop {
   private long roundEndNanos;
 
   private boolean moreToRead;
-  boolean onBeat = true;
-  private boolean busy;
-  private long beat;
-  static final long[] C = new long[8];
-  static { Thread t = new Thread(() -> { while (true) { try { Thread.sleep(2000); java.nio.file.Files.writeString(java.nio.file.Path.of(System.getenv("COUNTS"), "" + ProcessHandle.current().pid()), java.util.Arrays.toString(C)); } catch (Exception e) { return; } } }); t.setDaemon(true); t.start(); }
-  static final long[] SLOTS = java.util.Arrays.stream(System.getenv().getOrDefault("SLOTS", "0").split(",")).mapToLong(x -> Long.parseLong(x) * 1_000_000).toArray();
 
   /** A task must not throw. If one does, {@code onFailure} is told, and the process must end. */
   Reactor(int cores, Consumer<Throwable> onFailure) {
@@ -179,22 +173,7 @@ final class Reactor implements Loop {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    long length = roundLength.nanos(nowMillis());
-    busy = length > 0 && SLOTS.length > 1;
-    boolean was = onBeat && moreToRead;
-    onBeat = true;
-    if (busy) {
-      java.time.Instant t = java.time.Instant.now();
-      long wall = t.getEpochSecond() * 1_000_000_000L + t.getNano();
-      long period = SLOTS[SLOTS.length - 1];
-      onBeat = was || wall / period != beat;
-      beat = wall / period;
-      int i = 0;
-      while (SLOTS[i] <= wall % period) i++;
-      length = SLOTS[i] - wall % period;
-    }
-    C[0]++;
-    roundEndNanos = System.nanoTime() + length;
+    roundEndNanos = System.nanoTime() + roundLength.nanos(nowMillis());
     moreToRead = false;
     for (int i = 0; i < ready.size(); i++) {
       if (ready.get(i).isValid()) {
@@ -276,7 +255,7 @@ final class Reactor implements Loop {
     boolean idle = workers.enterSelector();
     // Only now, since a task or an alarm that comes after entering interrupts the wait.
     boolean rests =
-        idle && !busy && greetings.isEmpty() && tasks.isEmpty() && writers.isEmpty() && diskTasks.isEmpty();
+        idle && greetings.isEmpty() && tasks.isEmpty() && writers.isEmpty() && diskTasks.isEmpty();
     long millis = rests ? alarms.waitMillis() : 0;
     if (millis > 0) {
       selector.select(noteReady, millis);

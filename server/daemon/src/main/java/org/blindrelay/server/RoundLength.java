@@ -13,14 +13,14 @@ import java.util.concurrent.TimeUnit;
  */
 final class RoundLength {
   /** On one core. A round's wake-ups, fsync and packets are no more on a node that has several. */
-  static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(Integer.parseInt(System.getenv().getOrDefault("ROUND", "30")));
+  static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   static final int WINDOW_MILLIS = 200;
   static final int MANY_DEVICES = 8;
   static final int HANDSHAKES = 15;
 
   /** A request waits half a round at each of three hops, which makes half a round trip. */
-  private static final int ROUNDS_PER_TRIP = System.getenv("ROUND") == null ? 3 : 1;
+  private static final int ROUNDS_PER_TRIP = 3;
 
   private final long longestNanos;
   private final long[] tripNanos = new long[HANDSHAKES];

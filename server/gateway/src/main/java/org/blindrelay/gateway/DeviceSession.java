@@ -112,10 +112,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private long syncingSince;
   private int awaitedAcks;
   private boolean throttled;
-  static final int HOLD = Integer.parseInt(System.getenv().getOrDefault("HOLD", "0"));
-  final java.util.List<Reply> heldPushes = new java.util.ArrayList<>();
-  Loop.Timer holding;
-  void flush() { if (!heldPushes.isEmpty()) { holding.cancel(); heldPushes.forEach(link::send); heldPushes.clear(); heartbeats.spoke(); } }
   private boolean idle = true;
 
   DeviceSession(Gateway gateway, PublicKey device, PublicKey account, Frame hello, Link link) {
@@ -517,12 +513,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       } else if (room.isOverShare(link.queuedBytes())) {
         // Nobody asked for it, so it has no room. The device fetches what a push only names.
         passed = passed.with(ReplyFields.withoutItems(reply.body()));
-      } else if (push.isBacklog() && idle && HOLD > 0) {
-        if (heldPushes.isEmpty()) {
-          holding = loop.after(HOLD, this::flush);
-        }
-        heldPushes.add(passed);
-        return;
       }
     } else {
       relay.replied(node, reply);
@@ -571,7 +561,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       return false;
     }
     gateway.allowance(account).spend(RequestCost.ofBytes(bytes), loop.nowMillis());
-    flush();
     heartbeats.spoke();
     room.grew(this, bytes);
     return true;

@@ -28,11 +28,10 @@ final class ReplyFields {
       Answer.LISTINGS_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
   private static final int INDEX = Listing.INDEX_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
   private static final int ID = Push.ID_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
-  private static final int BACKLOG = Push.BACKLOG_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
   private static final int MORE = Push.MORE_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
 
   /** The id of a push's first item, and whether others follow. */
-  record Pushed(ByteString id, boolean hasMore, boolean isBacklog) {}
+  record Pushed(ByteString id, boolean hasMore) {}
 
   private ReplyFields() {}
 
@@ -78,15 +77,12 @@ final class ReplyFields {
   static Pushed pushed(ReplyBody push) {
     ByteString id = ByteString.EMPTY;
     boolean hasMore = false;
-    boolean isBacklog = false;
     CodedInputStream in = push.encoded().newCodedInput();
     try {
       for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
         hasMore |= tag == MORE;
         if (tag == ID) {
           id = in.readBytes();
-        } else if (tag == BACKLOG) {
-          isBacklog = in.readBool();
         } else {
           in.skipField(tag);
         }
@@ -94,7 +90,7 @@ final class ReplyFields {
     } catch (IOException e) {
       throw malformed(e);
     }
-    return new Pushed(id, hasMore, isBacklog);
+    return new Pushed(id, hasMore);
   }
 
   /** A push that only names its items. */

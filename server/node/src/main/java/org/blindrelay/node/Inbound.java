@@ -1,6 +1,5 @@
 package org.blindrelay.node;
 
-import org.blindrelay.reconcile.Reply;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
@@ -49,7 +48,6 @@ final class Inbound implements Link.Listener {
   private Hash tlsPin = Hash.ZERO;
   private ByteString introduction = ByteString.EMPTY;
   private int node;
-  private Link.@Nullable Listener replies;
   private boolean turnedAway;
 
   Inbound(
@@ -170,10 +168,6 @@ final class Inbound implements Link.Listener {
       } else if (frame.getHello().hasNode()) {
         node = Hellos.node(frame.getHello(), map, tlsPin, verifier);
         nodeKey = map.nodes().get(node).key();
-        if (frame.getHello().getServes() && !map.isGone(node)) {
-          replies = neighbours.peers.shared(node);
-          replies.opened(link, tlsPin);
-        }
       } else {
         deviceSession = gateway.open(frame, link, tlsPin);
       }
@@ -190,17 +184,7 @@ final class Inbound implements Link.Listener {
   }
 
   @Override
-  public void received(Link link, Reply reply) {
-    if (replies != null) {
-      replies.received(link, reply);
-    }
-  }
-
-  @Override
   public void closed(Link link, String reason) {
-    if (replies != null) {
-      replies.closed(link, reason);
-    }
     if (deviceSession != null) {
       deviceSession.closed(link, reason);
     }

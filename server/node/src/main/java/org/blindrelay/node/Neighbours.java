@@ -1,6 +1,5 @@
 package org.blindrelay.node;
 
-import org.blindrelay.reconcile.Link;
 import static org.blindrelay.replica.PartitionReport.Phase.ANNOUNCING;
 import static org.blindrelay.replica.PartitionReport.Phase.LEAVING;
 
@@ -62,7 +61,7 @@ final class Neighbours implements Nodes {
     this.self = config.self();
     this.gateway =
         new Gateway(config, environment, maps, shards.revocations, shards.verifier, this);
-    this.peers = new Peers(config, environment, maps, this::received, this::replied, this::serve, this::lost);
+    this.peers = new Peers(config, environment, maps, this::received, this::replied, this::lost);
     this.news = new MapFollower(config, environment, maps, this::ask, this::adopted);
     this.farewells = new Farewells(config, environment, maps);
     this.random = environment.random();
@@ -167,13 +166,6 @@ final class Neighbours implements Nodes {
   public Frame.Builder stamp(Frame.Builder frame) {
     frame.setRevocationsHash(shards.revocations.shortHash());
     return frame.setMapVersion(maps.current().version());
-  }
-
-  private void serve(int node, Link link, Frame request) {
-    gateway.revocations.heard(node, request.getRevocationsHash());
-    news.heard(node, request.getMapVersion());
-    gateway.heardOfLine(node, request);
-    shards.serve(request, link::send);
   }
 
   private void lost(int node) {

@@ -1,6 +1,5 @@
 package org.blindrelay.node;
 
-import org.blindrelay.replica.Shards;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,11 +52,6 @@ final class Peers {
 
   private static final Frame PING = Frame.newBuilder().setPing(Ping.getDefaultInstance()).build();
 
-  interface Requests {
-    void serve(int node, Link link, Frame request);
-  }
-
-  private final Requests requests;
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final Maps maps;
@@ -76,9 +70,7 @@ final class Peers {
       Maps maps,
       BiConsumer<Integer, Frame> received,
       BiConsumer<Integer, Reply> replied,
-      Requests requests,
       IntConsumer lost) {
-    this.requests = requests;
     this.config = config;
     this.environment = environment;
     this.maps = maps;
@@ -91,41 +83,6 @@ final class Peers {
   /** Sends a frame if it can, and returns whether the peer seems to be there. */
   boolean send(int node, Frame frame) {
     return !maps.current().isGone(node) && peers.computeIfAbsent(node, Peer::new).send(frame);
-  }
-
-  /** Hears of a link that a peer has dialled, and shares. Any thread may call. */
-  Link.Listener shared(int node) {
-    return new LoopListener(loop, new Link.Listener() {
-      private Peer peer() {
-        return peers.computeIfAbsent(node, Peer::new);
-      }
-
-      @Override
-      public void opened(Link link, Hash tlsPin) {
-        Link earlier = peer().shared;
-        peer().shared = link;
-        if (earlier != null) {
-          earlier.abort();
-          lost.accept(node);
-        }
-      }
-
-      @Override
-      public void received(Link link, Frame frame) {}
-
-      @Override
-      public void received(Link link, Reply reply) {
-        peer().received(link, reply);
-      }
-
-      @Override
-      public void closed(Link link, String reason) {
-        if (link.equals(peer().shared)) {
-          peer().shared = null;
-          peer().lose(reason);
-        }
-      }
-    });
   }
 
   /** Whether a peer has stopped answering. */
@@ -187,10 +144,6 @@ final class Peers {
     private final int node;
     private final ClusterMap.Node entry;
     private @Nullable Link link;
-
-    /** The peer's own link to this node, if it takes devices' requests over it. */
-    private @Nullable Link shared;
-
     private long mayDialAt = Long.MIN_VALUE;
     private boolean suspect;
     private boolean watching;
@@ -208,15 +161,7 @@ final class Peers {
       this.entry = maps.current().nodes().get(node);
     }
 
-    private long bytesReceived() {
-      return (link == null ? 0 : link.bytesReceived()) + (shared == null ? 0 : shared.bytesReceived());
-    }
-
     void hangUp() {
-      if (shared != null) {
-        shared.abort();
-        shared = null;
-      }
       if (link != null) {
         link.abort();
         link = null;
@@ -234,18 +179,15 @@ final class Peers {
           link.send(maps.update(turnedAwayBy).build());
           turnedAwayBy = 0;
         }
-        Frame hello = Hellos.ofNode(config.self(), config.signer(), entry.tlsPin());
-        boolean serves = config.self() < node && System.getenv("ONE_LINK") != null;
-        link.send(hello.toBuilder().setHello(hello.getHello().toBuilder().setServes(serves)).build());
+        link.send(Hellos.ofNode(config.self(), config.signer(), entry.tlsPin()));
         link.send(PING);
         silentChecks = 0;
-        bytesAtWatch = bytesReceived();
+        bytesAtWatch = 0;
       }
-      Link way = shared != null && Shards.isForDevice(frame) ? shared : link;
-      if (way == null || way.queuedBytes() > MAX_BEHIND_BYTES) {
+      if (link == null || link.queuedBytes() > MAX_BEHIND_BYTES) {
         return false;
       }
-      way.send(frame);
+      link.send(frame);
       if (!frame.hasRelease()) { // Nothing answers that.
         watch();
       }
@@ -267,13 +209,13 @@ final class Peers {
                 ? SUSPECT_AFTER_CHECKS
                 : SUSPECT_STRANGER_AFTER_CHECKS;
         silentChecks = 0;
-        bytesAtWatch = bytesReceived();
+        bytesAtWatch = link.bytesReceived();
         loop.after(CHECK_MILLIS, this::check);
       }
     }
 
     private void check() {
-      if (link == null || bytesReceived() != bytesAtWatch) {
+      if (link == null || link.bytesReceived() != bytesAtWatch) {
         watching = false;
         return;
       }
@@ -306,9 +248,7 @@ final class Peers {
       } else {
         noteAnswer(from);
       }
-      if (Shards.isForDevice(frame)) {
-        requests.serve(node, from, frame);
-      } else if (!frame.hasPulse() || frame.hasKnownRevocations()) {
+      if (!frame.hasPulse() || frame.hasKnownRevocations()) {
         received.accept(node, frame);
       }
     }
@@ -321,7 +261,7 @@ final class Peers {
     }
 
     private void noteAnswer(Link from) {
-      if (suspect && (from.equals(link) || from.equals(shared))) {
+      if (suspect && from.equals(link)) {
         suspect = false;
         suspectSince.remove(node);
         environment.events().log("node " + node + " is reachable");

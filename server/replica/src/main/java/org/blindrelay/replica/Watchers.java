@@ -222,18 +222,9 @@ final class Watchers {
       for (Item more : batch.subList(1, batch.size())) {
         push.addMore(pushOf(more));
       }
-      frames.add(bodyOf(push.setBacklog(isBacklog(batch))));
+      frames.add(bodyOf(push));
     }
     return frames;
-  }
-
-  private static boolean isBacklog(List<Item> items) {
-    for (Item item : items) {
-      if (item.changeCount() <= 1) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private static @Nullable PublicKey authorOf(Item item) {
