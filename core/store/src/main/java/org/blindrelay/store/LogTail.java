@@ -16,14 +16,20 @@ import org.jspecify.annotations.Nullable;
 final class LogTail {
   static final int MAX_ENTRIES = 1024;
 
-  private static final int STRIDE = LogEntry.MAX_ENCODED_BYTES;
+  private static final int ENTRY_BYTES = 2 * Hash.BYTES + 3 * Integer.BYTES + Long.BYTES;
   private static final int OVERHEAD_BYTES = 128;
   private static final byte[] NO_ROWS = {};
   private static final int[] NO_TAGS = {};
   private static final long[] NO_BODIES = {};
   private static final int LOOKUP_BYTES = 128;
 
-  private byte[] rows = NO_ROWS;
+  private byte[] ids = NO_ROWS;
+  private byte[] hashes = NO_ROWS;
+  private int[] sizes = NO_TAGS;
+  private int[] partCounts = NO_TAGS;
+
+  /** An open hash table of each entry's index plus one. */
+  private int[] slots = new int[1];
 
   /** Each id's hash code, to search by. */
   private int[] tags = NO_TAGS;
@@ -40,13 +46,17 @@ final class LogTail {
 
   int bytes() {
     return OVERHEAD_BYTES
-        + rows.length
-        + tags.length * (Integer.BYTES + Long.BYTES)
+        + slots.length * Integer.BYTES
+        + tags.length * ENTRY_BYTES
         + idRows.size() * LOOKUP_BYTES;
   }
 
   void clear() {
-    rows = NO_ROWS;
+    ids = NO_ROWS;
+    hashes = NO_ROWS;
+    sizes = NO_TAGS;
+    partCounts = NO_TAGS;
+    slots = new int[1];
     tags = NO_TAGS;
     bodies = NO_BODIES;
     idRows = new HashMap<>();
@@ -58,32 +68,49 @@ final class LogTail {
     if (count == MAX_ENTRIES) {
       count /= 2;
       move(count, 0);
+      index();
     }
     reserve(count + 1);
     set(count++, row);
+    if (2 * count > slots.length) {
+      index();
+    } else {
+      index(count - 1);
+    }
   }
 
   /** Adds the entries that come just before those here. All must fit. */
   void prepend(List<byte[]> earlier) {
+    if (earlier.isEmpty()) {
+      return;
+    }
     reserve(count + earlier.size());
     move(0, earlier.size());
     count += earlier.size();
     for (int i = 0; i < earlier.size(); i++) {
       set(i, earlier.get(i));
     }
+    index();
   }
 
   /** The entry that is so far before the last, and has this position. */
   LogEntry entry(int back, long position) {
-    return LogEntry.decode(position, row(count - 1 - back));
+    int i = count - 1 - back;
+    return new LogEntry(
+        hash(ids, i), new Cursor(position, hash(hashes, i)), sizes[i], partCounts[i]);
+  }
+
+  /** So many of the last entries, until the tail next changes. */
+  LogSlice last(int entries) {
+    return new LogSlice(ids, sizes, partCounts, count - entries, entries);
   }
 
   /** How far before the last entry an item's is, or -1 if it is not here. */
   int find(Hash id) {
     int tag = id.hashCode();
-    int[] searched = tags;
-    for (int i = count - 1; i >= 0; i--) {
-      if (searched[i] == tag && row(i).hash().equals(id)) {
+    for (int at = tag & (slots.length - 1); slots[at] != 0; at = (at + 1) & (slots.length - 1)) {
+      int i = slots[at] - 1;
+      if (tags[i] == tag && hash(ids, i).equals(id)) {
         return count - 1 - i;
       }
     }
@@ -115,18 +142,40 @@ final class LogTail {
     idRows.remove(id);
   }
 
-  private Decoder row(int index) {
-    return new Decoder(rows, index * STRIDE, STRIDE);
+  private static Hash hash(byte[] column, int index) {
+    return new Decoder(column, index * Hash.BYTES, Hash.BYTES).hash();
+  }
+
+  private void index() {
+    slots = new int[Integer.highestOneBit(count) * 4];
+    for (int i = 0; i < count; i++) {
+      index(i);
+    }
+  }
+
+  private void index(int i) {
+    int at = tags[i] & (slots.length - 1);
+    while (slots[at] != 0) {
+      at = (at + 1) & (slots.length - 1);
+    }
+    slots[at] = i + 1;
   }
 
   private void set(int index, byte[] row) {
-    System.arraycopy(row, 0, rows, index * STRIDE, Math.min(row.length, STRIDE));
-    tags[index] = row(index).hash().hashCode();
+    LogEntry entry = LogEntry.decode(0, new Decoder(row));
+    System.arraycopy(row, 0, ids, index * Hash.BYTES, Hash.BYTES);
+    System.arraycopy(row, Hash.BYTES, hashes, index * Hash.BYTES, Hash.BYTES);
+    sizes[index] = entry.bytes();
+    partCounts[index] = entry.partCount();
+    tags[index] = entry.id().hashCode();
     bodies[index] = BodyRing.NONE;
   }
 
   private void move(int from, int to) {
-    System.arraycopy(rows, from * STRIDE, rows, to * STRIDE, count * STRIDE);
+    System.arraycopy(ids, from * Hash.BYTES, ids, to * Hash.BYTES, count * Hash.BYTES);
+    System.arraycopy(hashes, from * Hash.BYTES, hashes, to * Hash.BYTES, count * Hash.BYTES);
+    System.arraycopy(sizes, from, sizes, to, count);
+    System.arraycopy(partCounts, from, partCounts, to, count);
     System.arraycopy(tags, from, tags, to, count);
     System.arraycopy(bodies, from, bodies, to, count);
   }
@@ -135,7 +184,10 @@ final class LogTail {
     if (entries > tags.length) {
       tags = Arrays.copyOf(tags, Math.min(MAX_ENTRIES, entries + entries / 2));
       bodies = Arrays.copyOf(bodies, tags.length);
-      rows = Arrays.copyOf(rows, tags.length * STRIDE);
+      ids = Arrays.copyOf(ids, tags.length * Hash.BYTES);
+      hashes = Arrays.copyOf(hashes, tags.length * Hash.BYTES);
+      sizes = Arrays.copyOf(sizes, tags.length);
+      partCounts = Arrays.copyOf(partCounts, tags.length);
     }
   }
 }

@@ -1,7 +1,9 @@
 package org.blindrelay.replica;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** One loop, and the replicas that run on it. They share its fsyncs, leases and background work. */
 final class Shard {
   private static final int BUSY_RETRY_MILLIS = 500;
+  private static final int MIN_SWEPT_SPACES = 4096;
 
   /** Peers announce at least every 4 s, and every 2 s while devices write. */
   private static final int OUT_OF_TOUCH_MILLIS = 5000;
@@ -79,6 +82,8 @@ final class Shard {
   final ReplicaManager seats;
   final Lanes lanes;
   private long deviceRequests;
+  private final Map<Hash, BusySpace> spaces = new HashMap<>();
+  private int sweepAt = MIN_SWEPT_SPACES;
   private long outOfTouchAt = Long.MAX_VALUE;
 
   /** Set before any replica is made, if at all. */
@@ -262,6 +267,18 @@ final class Shard {
       Consumer<Frame.Builder> reply) {
     Responder responder = new Responder(verifiedStore, reader, popularParts.cacheFor(frame));
     Hash space = Responder.spaceOf(frame);
+    BusySpace busy = reader != null && frame.hasList() ? busy(space).in(verifiedStore) : null;
+    if (busy != null && reader != null && busy.mayBeReadBy(reader)) {
+      Responder.Listed listed =
+          responder.listForMember(
+              busy.store(),
+              frame.getList(),
+              0,
+              new Responder.Budget(Responder.MAX_LISTED_IDS, Integer.MAX_VALUE));
+      reply.accept(Frame.newBuilder().setListing(listed.listing()));
+      Responder.send(listed.stream(), reply);
+      return;
+    }
     if (!frame.hasGet() || !verifiedStore.store().hasColdParts() || !responder.mayRead(space)) {
       responder.serve(frame, reply);
       return;
@@ -295,6 +312,22 @@ final class Shard {
       seats.replicas().forEach(replica -> replica.verifiedStore.reload());
       reply.accept(Wire.refusal(Refusal.Reason.MALFORMED, "the server could not handle a request"));
     }
+  }
+
+  BusySpace busy(Hash id) {
+    BusySpace space = spaces.get(id);
+    if (space == null) {
+      space = new BusySpace(id);
+      spaces.put(id, space);
+      if (spaces.size() == sweepAt) {
+        loop.execute(
+            () -> {
+              spaces.values().removeIf(BusySpace::isUnused);
+              sweepAt = 2 * spaces.size() + MIN_SWEPT_SPACES;
+            });
+      }
+    }
+    return space;
   }
 
   Replica replica(Hash space) {

@@ -16,7 +16,6 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.ReplyBody;
-import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
@@ -58,9 +57,9 @@ final class Watchers {
     }
   }
 
-  private static final class Watcher {
+  static final class Watcher {
     final PublicKey device;
-    final Set<Hash> spaces = new LinkedHashSet<>();
+    final Set<BusySpace> spaces = new LinkedHashSet<>();
     DeviceReplies reply;
     Loop.@Nullable Timer expiry;
     long expiresAt;
@@ -82,7 +81,6 @@ final class Watchers {
   private final Map<Hash, List<Item>> added = new LinkedHashMap<>();
 
   private final Map<Connection, Watcher> byConnection = new HashMap<>();
-  private final Map<Hash, Set<Watcher>> bySpace = new HashMap<>();
 
   Watchers(Loop loop, GroupCommit disk, StandbyPushes standbyPushes) {
     this.standbyPushes = standbyPushes;
@@ -97,7 +95,7 @@ final class Watchers {
   void watch(
       Frame request,
       PublicKey device,
-      Map<Hash, Boolean> spaces,
+      Map<BusySpace, Boolean> spaces,
       Set<Integer> firstPath,
       DeviceReplies reply) {
     Connection connection = Connection.of(request);
@@ -121,7 +119,7 @@ final class Watchers {
           } else if (pushes
               && watcher.spaces.size() < MAX_SPACES_PER_WATCHER
               && watcher.spaces.add(space)) {
-            bySpace.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(watcher);
+            space.watchers.add(watcher);
           }
         });
   }
@@ -150,16 +148,13 @@ final class Watchers {
     watcher.spaces.forEach(space -> unindex(space, watcher));
   }
 
-  private void unindex(Hash space, Watcher watcher) {
-    Set<Watcher> others = bySpace.get(space);
-    if (others != null && others.remove(watcher) && others.isEmpty()) {
-      bySpace.remove(space);
-    }
+  private static void unindex(BusySpace space, Watcher watcher) {
+    space.watchers.remove(watcher);
   }
 
   /** The items of one Put go in one frame, once they are durable. */
-  void added(VerifiedStore verifiedStore, Item item) {
-    if (!bySpace.containsKey(item.space())) {
+  void added(VerifiedStore verifiedStore, BusySpace space, Item item) {
+    if (space.watchers.isEmpty()) {
       return;
     }
     List<Item> items = added.computeIfAbsent(item.space(), unused -> new ArrayList<>());
@@ -168,17 +163,17 @@ final class Watchers {
       loop.execute(
           () -> {
             added.remove(item.space());
-            disk.whenDurable(() -> push(verifiedStore, item.space(), items));
+            disk.whenDurable(() -> push(verifiedStore, space, items));
           });
     }
   }
 
-  private void push(VerifiedStore verifiedStore, Hash space, List<Item> items) {
+  private void push(VerifiedStore verifiedStore, BusySpace space, List<Item> items) {
     Set<PublicKey> authors = new HashSet<>();
     items.forEach(item -> authors.add(authorOf(item)));
     List<ReplyBody> usual = encode(items, MAX_BATCH);
-    for (Watcher watcher : List.copyOf(bySpace.getOrDefault(space, Set.of()))) {
-      if (new Responder(verifiedStore, watcher.device).mayRead(space)) {
+    for (Watcher watcher : space.watchers.toArray(new Watcher[0])) {
+      if (space.in(verifiedStore).mayBeReadBy(watcher.device)) {
         boolean isUsual = watcher.takesBatches && !authors.contains(watcher.device);
         List<ReplyBody> pushes = isUsual ? usual : encodeFor(watcher, items);
         if (watcher.firstPath.isEmpty()) {

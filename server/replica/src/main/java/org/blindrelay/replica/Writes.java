@@ -49,6 +49,7 @@ final class Writes {
   private final Replica replica;
   private final VerifiedStore verifiedStore;
   private final SpaceStore space;
+  private final BusySpace busy;
   private final PublicKey uploader;
   private final Put put;
   private final Quota quota;
@@ -68,7 +69,8 @@ final class Writes {
   Writes(Replica replica, PublicKey uploader, Put put, Consumer<Frame.Builder> reply) {
     this.replica = replica;
     this.verifiedStore = replica.verifiedStore;
-    this.space = verifiedStore.store().space(Wire.hash(put.getSpace()));
+    this.busy = replica.shard.busy(Wire.hash(put.getSpace())).in(verifiedStore);
+    this.space = busy.store();
     this.uploader = uploader;
     this.put = put;
     this.quota = new Quota(verifiedStore.store(), uploader, replica.shard.host.config().quota());
@@ -113,13 +115,14 @@ final class Writes {
     Shard shard = replica.shard;
     Hash id = space.id();
     shard.reservations.tell(id);
-    boolean together = refused == null && !held.isEmpty() && shard.leases.isClear(id, lastPosition);
+    boolean together =
+        refused == null && !held.isEmpty() && shard.leases.isClear(busy, lastPosition);
     if (!together) {
       reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
     }
     if (!held.isEmpty()) {
       Runnable sign = () -> shard.refusing(() -> sendReceipt(together), reply);
-      shard.leases.whenClear(id, lastPosition, () -> shard.disk.whenDurable(sign));
+      shard.leases.whenClear(busy, lastPosition, () -> shard.disk.whenDurable(sign));
     }
   }
 
@@ -395,14 +398,14 @@ final class Writes {
   private void sendReceipt(boolean withStored) {
     replica.requireVoting(put.getEpoch());
     Invariant.hold(
-        replica.shard.leases.isClear(space.id(), lastPosition), "a receipt waits for read leases");
+        replica.shard.leases.isClear(busy, lastPosition), "a receipt waits for read leases");
     NodeConfig config = replica.shard.host.config();
     Receipt.Builder receipt =
         Receipt.newBuilder().setSpace(put.getSpace()).setEpoch(put.getEpoch());
     receipt.addAllIncarnations(replica.incarnations()).setIds(Wire.bytes(held));
     receipt.addAllPlacement(replica.quorums().signedPlacement());
     if (put.getWithContext()) {
-      receipt.setContext(replica.shard.contexts.of(replica, space.id()));
+      receipt.setContext(replica.shard.contexts.of(replica, busy));
     }
     Hash digest = ReceiptDigests.receiptDigest(config.map().cluster(), receipt);
     receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
