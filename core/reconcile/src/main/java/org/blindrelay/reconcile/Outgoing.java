@@ -24,15 +24,16 @@ public interface Outgoing {
   }
 
   static Outgoing of(Frame frame) {
+    int size = FlatWire.sizeOf(frame);
     return new Outgoing() {
       @Override
       public int size() {
-        return frame.getSerializedSize();
+        return size;
       }
 
       @Override
       public void writeTo(CodedOutputStream out) throws IOException {
-        frame.writeTo(out);
+        FlatWire.writeTo(frame, out);
       }
     };
   }

@@ -11,6 +11,7 @@ import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.TokenBucket;
+import org.blindrelay.reconcile.FlatWire;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
@@ -331,7 +332,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
 
   private static boolean isBulk(Frame first) {
     return first.hasPut()
-        && (first.getSerializedSize() > Wire.MAX_LIGHT_BYTES
+        && (FlatWire.sizeOf(first) > Wire.MAX_LIGHT_BYTES
             || first.getPut().getOfferedItems().size() > MAX_LIGHT_ITEMS * Hash.BYTES);
   }
 
@@ -550,7 +551,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
 
   private void send(Frame.Builder builder) {
     Frame frame = builder.build();
-    if (maySend(frame.getSerializedSize())) {
+    if (maySend(FlatWire.sizeOf(frame))) {
       link.send(frame);
     }
   }

@@ -2,6 +2,7 @@ package org.blindrelay.gateway;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.blindrelay.reconcile.FlatWire;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ final class Held {
 
   void add(Frame frame) {
     frames.add(frame);
-    count(frame.getSerializedSize());
+    count(FlatWire.sizeOf(frame));
   }
 
   @Nullable Frame first() {
@@ -28,7 +29,7 @@ final class Held {
   }
 
   void removeFirst() {
-    count(-frames.remove().getSerializedSize());
+    count(-FlatWire.sizeOf(frames.remove()));
   }
 
   void clear() {

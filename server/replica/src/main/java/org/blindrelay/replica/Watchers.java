@@ -14,6 +14,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.FlatWire;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.ReplyBody;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -201,7 +202,7 @@ final class Watchers {
   }
 
   private static ReplyBody bodyOf(Push.Builder push) {
-    return new ReplyBody.Encoded(Frame.BodyCase.PUSH, push.build().toByteString());
+    return java.util.Objects.requireNonNull(FlatWire.reply(Frame.newBuilder().setPush(push)));
   }
 
   private static List<ReplyBody> encodeFor(Watcher watcher, List<Item> items) {
