@@ -46,7 +46,8 @@ public final class ReceiptCount {
    */
   public List<Ack> add(int node, Receipt receipt, Predicate<Hash> awaited) {
     int slot = quorums.members().indexOf(node);
-    Hash digest = ReceiptDigests.receiptDigest(cluster, receipt);
+    Hash digest =
+        ReceiptDigests.inRound(ReceiptDigests.receiptDigest(cluster, receipt), receipt.getRound());
     byte[] signature = receipt.getSignature().toByteArray();
     FormatException.check(
         slot >= 0

@@ -71,6 +71,7 @@ final class Shard {
   final GroupCommit disk;
   final LogTails tails = new LogTails(LOG_TAIL_BYTES);
   final Leases leases;
+  final RoundSigner signer;
   final ReceiptContexts contexts;
   final Watchers watchers;
   final Reservations reservations;
@@ -96,6 +97,7 @@ final class Shard {
     this.host = host;
     this.loop = loop;
     this.disk = new GroupCommit(engine, syncer, loop);
+    this.signer = new RoundSigner(loop, host.config.signer());
     this.leases = new Leases(loop, host.events);
     this.contexts = new ReceiptContexts(host.revocations);
     this.watchers = new Watchers(loop, disk, new StandbyPushes(loop, host.peers));
@@ -140,7 +142,7 @@ final class Shard {
   void offer(Frame read, List<Ask> asks, DeviceReplies reply, JointAnswer answer) {
     if (!lanes.offer(read, () -> read(read, asks, reply, answer))) {
       refuseBusy(reply);
-      answer.add(List.of());
+      loop.execute(() -> answer.add(List.of(), signer));
     }
   }
 
@@ -153,10 +155,10 @@ final class Shard {
     refusing(
         () ->
             new Reads(this, standingDevice(frame), frame, answer.idsPerShard, reply)
-                .answer(asks, answer::add),
+                .answer(asks, vouched -> answer.add(vouched, signer)),
         refusal -> {
           reply.accept(refusal);
-          answer.add(List.of());
+          answer.add(List.of(), signer);
         });
   }
 

@@ -408,7 +408,16 @@ final class Writes {
       receipt.setContext(replica.shard.contexts.of(replica, busy));
     }
     Hash digest = ReceiptDigests.receiptDigest(config.map().cluster(), receipt);
-    receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
-    reply.accept(Frame.newBuilder().setReceipt(withStored ? receipt.setStored(stored) : receipt));
+    replica.shard.signer.sign(
+        digest,
+        put.getWithContext(),
+        (signature, place) -> {
+          if (place.getCount() > 0) {
+            receipt.setRound(place);
+          }
+          receipt.setSignature(signature);
+          reply.accept(
+              Frame.newBuilder().setReceipt(withStored ? receipt.setStored(stored) : receipt));
+        });
   }
 }
