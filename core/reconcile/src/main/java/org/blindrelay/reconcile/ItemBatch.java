@@ -2,22 +2,18 @@ package org.blindrelay.reconcile;
 
 import static org.blindrelay.format.FormatException.check;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleHeader;
-import org.blindrelay.format.Decoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.store.LogEntry;
-import org.blindrelay.store.LogSlice;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Ask;
@@ -141,37 +137,6 @@ final class ItemBatch {
     }
     listing.setStreamedBytes(itemBatch.totalBytes);
     return listing.getStreamedCount() == 0 ? List.of() : itemBatch.finish();
-  }
-
-  /** The same for the last entries of a log, none of which has parts. */
-  static List<Objects> stream(
-      VerifiedStore verifiedStore,
-      Hash space,
-      Ask ask,
-      LogSlice entries,
-      byte[] ids,
-      int budget,
-      Listing.Builder listing) {
-    long[] held = new long[ask.getHeldCount()];
-    Arrays.setAll(held, ask::getHeld);
-    Arrays.sort(held);
-    ByteBuffer starts = ByteBuffer.wrap(ids);
-    ItemBatch batch = null;
-    for (int i = 0; i < entries.count; i++) {
-      if (Arrays.binarySearch(held, starts.getLong(i * Hash.BYTES)) < 0) {
-        if (entries.bytes(i) > budget - (batch == null ? 0 : batch.totalBytes)) {
-          break;
-        }
-        batch = batch == null ? new ItemBatch(verifiedStore, space, false, true) : batch;
-        byte[] body = batch.space.bodyToSend(batch.space.end().position() - entries.count + 1 + i);
-        batch.add(
-            listing.getStreamedCount(),
-            body == null ? new Decoder(ids, i * Hash.BYTES, Hash.BYTES).hash() : Hash.ZERO,
-            body);
-        listing.addStreamed(i).setStreamedBytes(batch.totalBytes);
-      }
-    }
-    return batch == null ? List.of() : batch.finish();
   }
 
   private void addAttachmentsIfAllFit(List<byte[]> headers, int budget) {

@@ -22,7 +22,7 @@ public final class Mailbox {
 
   /** Queues the task that handles a frame, or returns false if there is no room. */
   public boolean offer(Frame frame, Runnable task) {
-    return offer(FlatWire.sizeOf(frame), task);
+    return offer(frame.getSerializedSize(), task);
   }
 
   boolean offer(int frameBytes, Runnable task) {

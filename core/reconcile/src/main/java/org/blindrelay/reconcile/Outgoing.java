@@ -24,16 +24,15 @@ public interface Outgoing {
   }
 
   static Outgoing of(Frame frame) {
-    int size = FlatWire.sizeOf(frame);
     return new Outgoing() {
       @Override
       public int size() {
-        return size;
+        return frame.getSerializedSize();
       }
 
       @Override
       public void writeTo(CodedOutputStream out) throws IOException {
-        FlatWire.writeTo(frame, out);
+        frame.writeTo(out);
       }
     };
   }

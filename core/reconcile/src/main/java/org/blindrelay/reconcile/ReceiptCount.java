@@ -46,8 +46,7 @@ public final class ReceiptCount {
    */
   public List<Ack> add(int node, Receipt receipt, Predicate<Hash> awaited) {
     int slot = quorums.members().indexOf(node);
-    Hash digest =
-        ReceiptDigests.inRound(ReceiptDigests.receiptDigest(cluster, receipt), receipt.getRound());
+    Hash digest = ReceiptDigests.receiptDigest(cluster, receipt);
     byte[] signature = receipt.getSignature().toByteArray();
     FormatException.check(
         slot >= 0

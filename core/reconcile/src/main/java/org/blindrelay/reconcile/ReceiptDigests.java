@@ -9,9 +9,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
-import org.blindrelay.format.MerkleTree;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.wire.Inclusion;
 import org.blindrelay.wire.ReceiptOrBuilder;
 
 /** What replicas sign. {@link Quorums} says which signatures are enough. */
@@ -45,19 +43,6 @@ public final class ReceiptDigests {
         receipt.getIds(),
         receipt.getPlacementList(),
         receipt.getContext());
-  }
-
-  /** What was signed for an answer or a receipt, which may have been one of a round's. */
-  public static Hash inRound(Hash digest, Inclusion place) {
-    return place.getCount() == 0
-        ? digest
-        : ofRound(
-            MerkleTree.rootFromPath(
-                digest, place.getIndex(), place.getCount(), Wire.hashes(place.getPath())));
-  }
-
-  public static Hash ofRound(Hash root) {
-    return Domain.ROUND.begin().id(root).hash();
   }
 
   static Hash receiptDigest(

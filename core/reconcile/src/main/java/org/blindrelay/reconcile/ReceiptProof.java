@@ -146,9 +146,6 @@ public record ReceiptProof(Validity validity, long generation) {
         receipt.hasInclusion()
             ? AnswerDigest.of(cluster, receipt)
             : ReceiptDigests.receiptDigest(cluster, receipt);
-    return verifier.signed(
-        node,
-        ReceiptDigests.inRound(digest, receipt.getRound()),
-        receipt.getSignature().toByteArray());
+    return verifier.signed(node, digest, receipt.getSignature().toByteArray());
   }
 }

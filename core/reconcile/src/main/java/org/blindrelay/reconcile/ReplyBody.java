@@ -18,10 +18,6 @@ public interface ReplyBody extends Outgoing {
 
   /** Null unless replicas send devices this kind of frame. */
   static @Nullable ReplyBody of(FrameOrBuilder frame) {
-    ReplyBody flat = FlatWire.reply(frame);
-    if (flat != null) {
-      return flat;
-    }
     BodyCase kind = frame.getBodyCase();
     MessageLite message = message(kind, frame);
     return message == null ? null : new Built(kind, message);

@@ -14,7 +14,6 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.LogEntry;
-import org.blindrelay.store.LogSlice;
 import org.blindrelay.store.SetTree;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.TreePath;
@@ -100,45 +99,6 @@ public final class Responder {
       requireMember(space);
       reply.accept(Frame.newBuilder().setTreeNodes(descend(space, request.getDescend())));
     }
-  }
-
-  /** As {@link #list}, for a reader whom the caller has found to be a member. */
-  public Listed listForMember(SpaceStore space, Ask ask, int slot, Budget budget) {
-    check(slot < ask.getPlacesCount(), "a request lacks a place in the log");
-    Place place = ask.getPlaces(slot);
-    int maxIds = ask.getMaxIds() > 0 ? Math.min(ask.getMaxIds(), budget.ids) : budget.ids;
-    LogSlice entries =
-        ask.getTopic().isEmpty()
-                && !place.getHash().isEmpty()
-                && space.end().position() - place.getPosition() <= maxIds
-                && space.passes(Wire.cursor(place))
-            ? space.tailAfter(place.getPosition())
-            : null;
-    if (entries == null) {
-      return list(ask, slot, budget);
-    }
-    Listing.Builder listing = Listing.newBuilder();
-    for (int i = 0; i < entries.count; i++) {
-      if (entries.partCount(i) > 0) {
-        return list(ask, slot, budget);
-      }
-      listing.addWeights(entries.bytes(i));
-    }
-    byte[] ids = entries.ids();
-    listing.setIds(Wire.bytes(ids));
-    int bytes = slot == ask.getSource() ? Math.min(ask.getStreamBytes(), budget.streamBytes) : 0;
-    return bytes <= 0 || entries.count == 0
-        ? new Listed(listing)
-        : new Listed(
-            listing,
-            ItemBatch.stream(
-                verifiedStore,
-                space.id(),
-                ask,
-                entries,
-                ids,
-                Math.min(bytes, ItemBatch.MAX_STREAM_BYTES),
-                listing));
   }
 
   /** Lists what follows one of the ask's places. */

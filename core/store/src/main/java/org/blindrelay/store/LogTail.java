@@ -16,20 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class LogTail {
   static final int MAX_ENTRIES = 1024;
 
-  private static final int ENTRY_BYTES = 2 * Hash.BYTES + 3 * Integer.BYTES + Long.BYTES;
+  private static final int STRIDE = LogEntry.MAX_ENCODED_BYTES;
   private static final int OVERHEAD_BYTES = 128;
   private static final byte[] NO_ROWS = {};
   private static final int[] NO_TAGS = {};
   private static final long[] NO_BODIES = {};
   private static final int LOOKUP_BYTES = 128;
 
-  private byte[] ids = NO_ROWS;
-  private byte[] hashes = NO_ROWS;
-  private int[] sizes = NO_TAGS;
-  private int[] partCounts = NO_TAGS;
-
-  /** An open hash table of each entry's index plus one. */
-  private int[] slots = new int[1];
+  private byte[] rows = NO_ROWS;
 
   /** Each id's hash code, to search by. */
   private int[] tags = NO_TAGS;
@@ -46,17 +40,13 @@ final class LogTail {
 
   int bytes() {
     return OVERHEAD_BYTES
-        + slots.length * Integer.BYTES
-        + tags.length * ENTRY_BYTES
+        + rows.length
+        + tags.length * (Integer.BYTES + Long.BYTES)
         + idRows.size() * LOOKUP_BYTES;
   }
 
   void clear() {
-    ids = NO_ROWS;
-    hashes = NO_ROWS;
-    sizes = NO_TAGS;
-    partCounts = NO_TAGS;
-    slots = new int[1];
+    rows = NO_ROWS;
     tags = NO_TAGS;
     bodies = NO_BODIES;
     idRows = new HashMap<>();
@@ -68,49 +58,32 @@ final class LogTail {
     if (count == MAX_ENTRIES) {
       count /= 2;
       move(count, 0);
-      index();
     }
     reserve(count + 1);
     set(count++, row);
-    if (2 * count > slots.length) {
-      index();
-    } else {
-      index(count - 1);
-    }
   }
 
   /** Adds the entries that come just before those here. All must fit. */
   void prepend(List<byte[]> earlier) {
-    if (earlier.isEmpty()) {
-      return;
-    }
     reserve(count + earlier.size());
     move(0, earlier.size());
     count += earlier.size();
     for (int i = 0; i < earlier.size(); i++) {
       set(i, earlier.get(i));
     }
-    index();
   }
 
   /** The entry that is so far before the last, and has this position. */
   LogEntry entry(int back, long position) {
-    int i = count - 1 - back;
-    return new LogEntry(
-        hash(ids, i), new Cursor(position, hash(hashes, i)), sizes[i], partCounts[i]);
-  }
-
-  /** So many of the last entries, until the tail next changes. */
-  LogSlice last(int entries) {
-    return new LogSlice(ids, sizes, partCounts, count - entries, entries);
+    return LogEntry.decode(position, row(count - 1 - back));
   }
 
   /** How far before the last entry an item's is, or -1 if it is not here. */
   int find(Hash id) {
     int tag = id.hashCode();
-    for (int at = tag & (slots.length - 1); slots[at] != 0; at = (at + 1) & (slots.length - 1)) {
-      int i = slots[at] - 1;
-      if (tags[i] == tag && hash(ids, i).equals(id)) {
+    int[] searched = tags;
+    for (int i = count - 1; i >= 0; i--) {
+      if (searched[i] == tag && row(i).hash().equals(id)) {
         return count - 1 - i;
       }
     }
@@ -142,40 +115,18 @@ final class LogTail {
     idRows.remove(id);
   }
 
-  private static Hash hash(byte[] column, int index) {
-    return new Decoder(column, index * Hash.BYTES, Hash.BYTES).hash();
-  }
-
-  private void index() {
-    slots = new int[Integer.highestOneBit(count) * 4];
-    for (int i = 0; i < count; i++) {
-      index(i);
-    }
-  }
-
-  private void index(int i) {
-    int at = tags[i] & (slots.length - 1);
-    while (slots[at] != 0) {
-      at = (at + 1) & (slots.length - 1);
-    }
-    slots[at] = i + 1;
+  private Decoder row(int index) {
+    return new Decoder(rows, index * STRIDE, STRIDE);
   }
 
   private void set(int index, byte[] row) {
-    LogEntry entry = LogEntry.decode(0, new Decoder(row));
-    System.arraycopy(row, 0, ids, index * Hash.BYTES, Hash.BYTES);
-    System.arraycopy(row, Hash.BYTES, hashes, index * Hash.BYTES, Hash.BYTES);
-    sizes[index] = entry.bytes();
-    partCounts[index] = entry.partCount();
-    tags[index] = entry.id().hashCode();
+    System.arraycopy(row, 0, rows, index * STRIDE, Math.min(row.length, STRIDE));
+    tags[index] = row(index).hash().hashCode();
     bodies[index] = BodyRing.NONE;
   }
 
   private void move(int from, int to) {
-    System.arraycopy(ids, from * Hash.BYTES, ids, to * Hash.BYTES, count * Hash.BYTES);
-    System.arraycopy(hashes, from * Hash.BYTES, hashes, to * Hash.BYTES, count * Hash.BYTES);
-    System.arraycopy(sizes, from, sizes, to, count);
-    System.arraycopy(partCounts, from, partCounts, to, count);
+    System.arraycopy(rows, from * STRIDE, rows, to * STRIDE, count * STRIDE);
     System.arraycopy(tags, from, tags, to, count);
     System.arraycopy(bodies, from, bodies, to, count);
   }
@@ -184,10 +135,7 @@ final class LogTail {
     if (entries > tags.length) {
       tags = Arrays.copyOf(tags, Math.min(MAX_ENTRIES, entries + entries / 2));
       bodies = Arrays.copyOf(bodies, tags.length);
-      ids = Arrays.copyOf(ids, tags.length * Hash.BYTES);
-      hashes = Arrays.copyOf(hashes, tags.length * Hash.BYTES);
-      sizes = Arrays.copyOf(sizes, tags.length);
-      partCounts = Arrays.copyOf(partCounts, tags.length);
+      rows = Arrays.copyOf(rows, tags.length * STRIDE);
     }
   }
 }

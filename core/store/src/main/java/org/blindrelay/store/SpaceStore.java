@@ -119,15 +119,6 @@ public final class SpaceStore {
     return entries;
   }
 
-  /** All that follows a position, or null if that does not fit in memory. */
-  public @Nullable LogSlice tailAfter(long position) {
-    long entries = end.position() - position;
-    if (entries > 0) {
-      extendTail(position);
-    }
-    return entries <= tail.count() ? tail.last((int) entries) : null;
-  }
-
   private List<byte[]> logRows(long after, long last) {
     List<byte[]> rows = new ArrayList<>();
     engine.scan(INDEX, logKey(after + 1), logKey(last + 1), (key, value) -> rows.add(value));
@@ -325,9 +316,6 @@ public final class SpaceStore {
     }
     putIdRow(batch, item.id(), position << 1);
     writeBody(batch, bodyKey(position), item.encoded(), item.id(), mends);
-    if (isNew && isInTail(position)) {
-      tail.setBody(0, tails.bodies.put(item.encoded()));
-    }
   }
 
   /**

@@ -57,7 +57,6 @@ public final class Store {
   private final Map<Long, Hash> byStart = new LruMap<>(MAX_CACHED_SPACES);
   private final Deque<Damage> failedReads = new ArrayDeque<>();
   private int logsMended;
-  private long drops;
   private int spaceCount;
   private long feedEnd;
 
@@ -146,7 +145,6 @@ public final class Store {
   /** Forgets everything that is cached in memory. */
   public void reload() {
     cache.clear();
-    drops++;
     hasColdParts = null;
     damageCount = -1;
     byte[] counters = meta(COUNTERS);
@@ -161,13 +159,7 @@ public final class Store {
     if (tails.hasMemory()) {
       tails = new LogTails(0);
       cache.clear();
-      drops++;
     }
-  }
-
-  /** Rises whenever a space that was returned may no longer be kept. */
-  public long drops() {
-    return drops;
   }
 
   public Engine engine() {
@@ -386,7 +378,6 @@ public final class Store {
     batch.deleteAll(engine, INDEX, key(Row.AWAITED).id(id).toBytes());
     engine.write(batch.delete(INDEX, key(Row.SPACE).id(id).toBytes()));
     cache.remove(id);
-    drops++;
     damageCount = -1;
   }
 
@@ -397,7 +388,6 @@ public final class Store {
       spaces.next().foldTreeIfBehind(TIDY_LAG_ENTRIES);
       if (cache.size() > MAX_CACHED_SPACES) {
         spaces.remove();
-        drops++;
       }
     }
   }

@@ -6,7 +6,6 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.reconcile.FlatWire;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Outgoing;
 import org.blindrelay.reconcile.Reply;
@@ -331,8 +330,7 @@ public abstract class FramedLink implements Link {
 
   private void deliver(byte[] encoded) {
     Reply reply = acceptor == null && relaysReplies() ? Reply.read(encoded) : null;
-    Frame frame = reply == null && relaysReplies() ? FlatWire.request(encoded) : null;
-    frame = reply == null && frame == null ? Wire.frame(encoded) : frame;
+    Frame frame = reply == null ? Wire.frame(encoded) : null;
     synchronized (calls) {
       if (closed || listener == null) {
         return;

@@ -13,7 +13,6 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.AnswerDigest;
 import org.blindrelay.reconcile.Briefs;
 import org.blindrelay.reconcile.Quorums;
-import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Answer;
 import org.blindrelay.wire.Ask;
@@ -109,10 +108,6 @@ final class SignedRead {
       return;
     }
     Map<Integer, Receipt> receipts = signed.receipts(answer.getSignature());
-    if (answer.hasRound()) {
-      receipts.replaceAll(
-          (ask, receipt) -> receipt.toBuilder().setRound(answer.getRound()).build());
-    }
     for (Listing listing : answer.getListingsList()) {
       batch.get(listing.getIndex()).answered(node, listing, receipts.get(listing.getIndex()));
     }
@@ -136,11 +131,7 @@ final class SignedRead {
     }
     byte[] signature = answer.getSignature().toByteArray();
     return key != null
-            && round
-                .host
-                .verifiedStore()
-                .verifier()
-                .signed(key, ReceiptDigests.inRound(signed.hash(), answer.getRound()), signature)
+            && round.host.verifiedStore().verifier().signed(key, signed.hash(), signature)
         ? signed
         : null;
   }

@@ -10,7 +10,6 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
-import org.blindrelay.reconcile.FlatWire;
 import org.blindrelay.reconcile.InFlight;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
@@ -125,7 +124,7 @@ final class ByteBudget {
 
   /** Whether a device's request must wait, and for what. */
   Lack lack(long session, Link link, Frame request) {
-    boolean uploading = request.hasPut() && FlatWire.sizeOf(request) > Wire.MAX_LIGHT_BYTES;
+    boolean uploading = request.hasPut() && request.getSerializedSize() > Wire.MAX_LIGHT_BYTES;
     if (!uploading && !request.hasRead() && !Responder.serves(request)) {
       return Lack.NOTHING;
     }
@@ -209,7 +208,7 @@ final class ByteBudget {
   }
 
   void sent(int node, Frame request) {
-    int bytes = FlatWire.sizeOf(request);
+    int bytes = request.getSerializedSize();
     uploads.sent(node, request, bytes > Wire.MAX_LIGHT_BYTES ? bytes : 0);
     replies.sent(node, request, ReplySize.of(request));
   }

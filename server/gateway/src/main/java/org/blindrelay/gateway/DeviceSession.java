@@ -11,7 +11,6 @@ import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.TokenBucket;
-import org.blindrelay.reconcile.FlatWire;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Refused;
@@ -332,7 +331,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
 
   private static boolean isBulk(Frame first) {
     return first.hasPut()
-        && (FlatWire.sizeOf(first) > Wire.MAX_LIGHT_BYTES
+        && (first.getSerializedSize() > Wire.MAX_LIGHT_BYTES
             || first.getPut().getOfferedItems().size() > MAX_LIGHT_ITEMS * Hash.BYTES);
   }
 
@@ -551,7 +550,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
 
   private void send(Frame.Builder builder) {
     Frame frame = builder.build();
-    if (maySend(FlatWire.sizeOf(frame))) {
+    if (maySend(frame.getSerializedSize())) {
       link.send(frame);
     }
   }

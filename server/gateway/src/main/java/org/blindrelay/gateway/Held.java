@@ -2,7 +2,6 @@ package org.blindrelay.gateway;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.blindrelay.reconcile.FlatWire;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ final class Held {
 
   void add(Frame frame) {
     frames.add(frame);
-    count(FlatWire.sizeOf(frame));
+    count(frame.getSerializedSize());
   }
 
   @Nullable Frame first() {
@@ -29,7 +28,7 @@ final class Held {
   }
 
   void removeFirst() {
-    count(-FlatWire.sizeOf(frames.remove()));
+    count(-frames.remove().getSerializedSize());
   }
 
   void clear() {

@@ -3,7 +3,6 @@ package org.blindrelay.gateway;
 import org.blindrelay.format.Hash;
 import org.blindrelay.host.TokenBucket;
 import org.blindrelay.reconcile.Briefs;
-import org.blindrelay.reconcile.FlatWire;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Read;
 
@@ -43,7 +42,7 @@ final class RequestCost {
         + frame.getRevocations().getEntriesCount()
         + frame.getDescend().getPathsCount()
         + idBytes / (Hash.BYTES * IDS_PER_OBJECT)
-        + ofBytes(FlatWire.sizeOf(frame));
+        + ofBytes(frame.getSerializedSize());
   }
 
   static double ofBytes(int bytes) {

@@ -46,7 +46,7 @@ final class JointAnswer {
   }
 
   /** Each shard calls it once, even with nothing. */
-  void add(List<Entry> vouched, RoundSigner signer) {
+  void add(List<Entry> vouched) {
     synchronized (entries) {
       entries.addAll(vouched);
       if (--shardsLeft > 0 || entries.isEmpty()) {
@@ -54,10 +54,10 @@ final class JointAnswer {
       }
     }
     Chunks.of(entries, Wire.MAX_ASKS, Wire.MAX_BATCH_BYTES, one -> one.listing.getSerializedSize())
-        .forEach(batch -> send(batch, signer));
+        .forEach(this::send);
   }
 
-  private void send(List<Entry> batch, RoundSigner signer) {
+  private void send(List<Entry> batch) {
     PublicKey device = PublicKey.fromBytes(request.getDevice().toByteArray());
     AnswerDigest signed = new AnswerDigest(config.map().cluster(), device, read);
     Answer.Builder answer = Answer.newBuilder();
@@ -65,17 +65,10 @@ final class JointAnswer {
       signed.add(entry.ask, entry.quorums, entry.slot, entry.listing);
       answer.addListings(entry.listing);
     }
-    signer.sign(
-        signed.hash(),
-        read.getWithReceipts(),
-        (signature, place) -> {
-          if (place.getCount() > 0) {
-            answer.setRound(place);
-          }
-          reply.accept(Frame.newBuilder().setAnswer(answer.setSignature(signature)));
-          for (Entry entry : batch) {
-            Responder.send(entry.stream, reply);
-          }
-        });
+    answer.setSignature(Wire.bytes(config.signer().sign(signed.hash())));
+    reply.accept(Frame.newBuilder().setAnswer(answer));
+    for (Entry entry : batch) {
+      Responder.send(entry.stream, reply);
+    }
   }
 }

@@ -2,7 +2,6 @@ package org.blindrelay.replica;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.blindrelay.reconcile.FlatWire;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Mailbox;
 import org.blindrelay.reconcile.Wire;
@@ -66,7 +65,7 @@ final class Lanes {
     return frame.hasRelease()
         || frame.getRead().getLeaseMs() > 0
         || frame.getRead().getWatch()
-        || (frame.getPut().getAlone() && FlatWire.sizeOf(frame) <= Wire.MAX_LIGHT_BYTES);
+        || (frame.getPut().getAlone() && frame.getSerializedSize() <= Wire.MAX_LIGHT_BYTES);
   }
 
   private void queueUrgent(Runnable task) {

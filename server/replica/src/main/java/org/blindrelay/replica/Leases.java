@@ -3,8 +3,11 @@ package org.blindrelay.replica;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.Measure;
@@ -28,24 +31,23 @@ final class Leases {
 
   private final Loop loop;
   private final NodeEvents events;
-  private final Map<ByteString, List<Lease>> byNonce = new HashMap<>();
+  private final Map<Hash, Set<Lease>> bySpace = new HashMap<>();
+  private final Map<ByteString, Set<Lease>> byNonce = new HashMap<>();
   private final Map<PublicKey, TokenBucket> allowances = new LruMap<>(MAX_REMEMBERED_DEVICES);
 
-  /** How far an answer showed a space's log. */
-  record Shown(BusySpace space, long position) {}
-
-  static final class Lease {
+  private static final class Lease {
     final PublicKey reader;
     final ByteString nonce;
 
-    final List<Shown> shown;
+    /** For each space, how far the answer showed its log. */
+    final Map<Hash, Long> shown;
 
     final long expiresAt;
     final List<Runnable> onEnd = new ArrayList<>();
     Loop.@Nullable Timer expiry;
     long stallingSince;
 
-    Lease(PublicKey reader, ByteString nonce, List<Shown> shown, long expiresAt) {
+    Lease(PublicKey reader, ByteString nonce, Map<Hash, Long> shown, long expiresAt) {
       this.expiresAt = expiresAt;
       this.reader = reader;
       this.nonce = nonce;
@@ -65,30 +67,34 @@ final class Leases {
   }
 
   /** Takes a lease on spaces whose logs an answer showed up to the given positions. */
-  void take(PublicKey reader, ByteString nonce, List<Shown> shown, long millis) {
+  void take(PublicKey reader, ByteString nonce, Map<Hash, Long> shown, long millis) {
     Lease lease = new Lease(reader, nonce, shown, loop.nowMillis() + millis);
-    for (Shown one : shown) {
-      one.space.add(lease, one.position);
-    }
-    byNonce.computeIfAbsent(nonce, unused -> new ArrayList<>(1)).add(lease);
+    shown.keySet().forEach(space -> index(bySpace, space, lease));
+    index(byNonce, nonce, lease);
     lease.expiry = loop.after(millis, () -> end(lease));
   }
 
   void release(ByteString nonce) {
-    List<Lease> ending = byNonce.remove(nonce);
-    for (int i = 0; ending != null && i < ending.size(); i++) {
-      end(ending.get(i));
-    }
+    new ArrayList<>(byNonce.getOrDefault(nonce, Set.of())).forEach(this::end);
   }
 
   /** Whether no lease stands whose answer missed this position of the space's log. */
-  boolean isClear(BusySpace space, long position) {
-    return space.missing(position) == null;
+  boolean isClear(Hash space, long position) {
+    return missing(space, position) == null;
+  }
+
+  private @Nullable Lease missing(Hash space, long position) {
+    for (Lease lease : bySpace.getOrDefault(space, Set.of())) {
+      if (lease.shown.getOrDefault(space, 0L) < position) {
+        return lease;
+      }
+    }
+    return null;
   }
 
   /** Runs a task once that position {@link #isClear}. */
-  void whenClear(BusySpace space, long position, Runnable task) {
-    Lease lease = space.missing(position);
+  void whenClear(Hash space, long position, Runnable task) {
+    Lease lease = missing(space, position);
     if (lease == null) {
       task.run();
       return;
@@ -103,13 +109,8 @@ final class Leases {
     if (lease.expiry != null) {
       lease.expiry.cancel();
     }
-    for (Shown one : lease.shown) {
-      one.space.remove(lease);
-    }
-    List<Lease> same = byNonce.get(lease.nonce);
-    if (same != null && same.remove(lease) && same.isEmpty()) {
-      byNonce.remove(lease.nonce);
-    }
+    lease.shown.keySet().forEach(space -> unindex(bySpace, space, lease));
+    unindex(byNonce, lease.nonce, lease);
     if (!lease.onEnd.isEmpty()) {
       long now = loop.nowMillis();
       // If this node stood still, the lease ends late, and that is not the reader's doing.
@@ -120,6 +121,17 @@ final class Leases {
           .spend((double) charged, now);
       events.took(Measure.LEASE_STALL, now - lease.stallingSince);
       lease.onEnd.forEach(Runnable::run);
+    }
+  }
+
+  private static <K> void index(Map<K, Set<Lease>> map, K key, Lease lease) {
+    map.computeIfAbsent(key, unused -> new LinkedHashSet<>()).add(lease);
+  }
+
+  private static <K> void unindex(Map<K, Set<Lease>> map, K key, Lease lease) {
+    Set<Lease> leases = map.get(key);
+    if (leases != null && leases.remove(lease) && leases.isEmpty()) {
+      map.remove(key);
     }
   }
 }

@@ -28,7 +28,7 @@ final class Reads {
   private static final int MAX_DAMAGED_IDS = 128;
   private static final int MAX_STREAM_BYTES = 8 * 1024 * 1024;
 
-  private record Entry(Replica replica, Ask ask, Responder.Listed listed, List<BusySpace> spaces) {}
+  private record Entry(Replica replica, Ask ask, Responder.Listed listed, Set<Hash> spaces) {}
 
   private final Shard shard;
   private final PublicKey device;
@@ -36,7 +36,7 @@ final class Reads {
   private final Read read;
   private final DeviceReplies reply;
   private final List<Entry> entries = new ArrayList<>();
-  private final List<Leases.Shown> shown = new ArrayList<>();
+  private final Map<Hash, Long> shown = new LinkedHashMap<>();
   private int idsLeft;
   private int streamBytesLeft = MAX_STREAM_BYTES;
 
@@ -66,7 +66,7 @@ final class Reads {
       }
     }
     if (read.getWatch()) {
-      Map<BusySpace, Boolean> watched = new LinkedHashMap<>();
+      Map<Hash, Boolean> watched = new LinkedHashMap<>();
       entries.forEach(
           one -> one.spaces.forEach(each -> watched.put(each, !one.ask.getUnwatched())));
       shard.watchers.watch(request, device, watched, firstPath(), reply);
@@ -75,12 +75,8 @@ final class Reads {
       shard.leases.take(device, read.getNonce(), shown, lease);
       shard.host.engine().leased(lease);
     }
-    List<Hash> ids = new ArrayList<>(shown.size());
-    for (Leases.Shown one : shown) {
-      ids.add(one.space().id);
-    }
     shard.disk.whenDurable(
-        ids,
+        shown.keySet(),
         () -> {
           List<JointAnswer.Entry> now = vouch();
           // Incarnations may have risen since.
@@ -112,31 +108,23 @@ final class Reads {
       BriefListing brief =
           new BriefListing(replica.verifiedStore.store(), responder, ask, replica.slot());
       entries.add(
-          new Entry(
-              replica,
-              ask,
-              new Responder.Listed(brief.listing, List.of()),
-              brief.readable.stream().map(shard::busy).toList()));
-      brief.shown.forEach((id, position) -> shown.add(new Leases.Shown(shard.busy(id), position)));
+          new Entry(replica, ask, new Responder.Listed(brief.listing, List.of()), brief.readable));
+      brief.shown.forEach(shown::putIfAbsent);
       return;
     }
     Responder.Budget budget =
         new Responder.Budget(
             Math.max(0, Math.min(idsLeft, Responder.MAX_LISTED_IDS)), streamBytesLeft);
-    BusySpace busy = shard.busy(space).in(replica.verifiedStore);
-    Responder.Listed listed =
-        busy.mayBeReadBy(device)
-            ? responder.listForMember(busy.store(), ask, replica.slot(), budget)
-            : responder.list(ask, replica.slot(), budget);
+    Responder.Listed listed = responder.list(ask, replica.slot(), budget);
     idsLeft -= listed.listing().getWeightsCount();
     Listing.Status status = listed.listing().getStatus();
     if (status == Listing.Status.FOLLOWS || status == Listing.Status.DIVERGED) {
-      nameDamage(busy.store(), listed.listing());
-      addReceipt(replica, busy, ask, listed.listing());
+      nameDamage(replica.verifiedStore.store().space(space), listed.listing());
+      addReceipt(replica, space, ask, listed.listing());
     }
     streamBytesLeft -= listed.listing().getStreamedBytes();
-    entries.add(new Entry(replica, ask, listed, List.of(busy)));
-    shown.add(new Leases.Shown(busy, busy.store().end().position()));
+    entries.add(new Entry(replica, ask, listed, Set.of(space)));
+    shown.putIfAbsent(space, replica.verifiedStore.store().space(space).end().position());
   }
 
   /** A damaged item is listed like any other, but a device that has it must not call it saved. */
@@ -152,14 +140,14 @@ final class Reads {
   }
 
   /** A reader that has nothing new gets none. */
-  private void addReceipt(Replica replica, BusySpace space, Ask ask, Listing.Builder listing) {
+  private void addReceipt(Replica replica, Hash space, Ask ask, Listing.Builder listing) {
     if (!read.getWithReceipts() || (ask.getUnproved().isEmpty() && listing.getIds().isEmpty())) {
       return;
     }
     List<Hash> unproved = Wire.hashes(ask.getUnproved());
     check(unproved.size() <= Wire.MAX_UNPROVED_IDS, "a read asks for too long a receipt");
     for (int index = 0; index < unproved.size(); index++) {
-      if (!space.store().holds(unproved.get(index))) {
+      if (!replica.verifiedStore.store().space(space).holds(unproved.get(index))) {
         listing.addLacking(index);
       }
     }

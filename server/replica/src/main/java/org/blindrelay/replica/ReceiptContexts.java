@@ -34,25 +34,7 @@ final class ReceiptContexts {
    * Call it once the items are stored. It is empty if this replica may have missed a revocation, or
    * cannot read a record.
    */
-  ByteString of(Replica replica, BusySpace space) {
-    long seconds = replica.shard.unixSeconds.getAsLong();
-    ByteString context = space.in(replica.verifiedStore).context;
-    if (context == null
-        || context.isEmpty()
-        || !revocations.isCurrent()
-        || space.contextSeconds != seconds
-        || space.contextGeneration != replica.quorums().generation()
-        || !space.contextRevocations.equals(revocations.list().hash())) {
-      context = of(replica, space.id);
-      space.context = context;
-      space.contextSeconds = seconds;
-      space.contextGeneration = replica.quorums().generation();
-      space.contextRevocations = revocations.list().hash();
-    }
-    return context;
-  }
-
-  private ByteString of(Replica replica, Hash space) {
+  ByteString of(Replica replica, Hash space) {
     VerifiedStore verifiedStore = replica.verifiedStore;
     if (!revocations.isCurrent() || verifiedStore.isAccessDamaged(space)) {
       return ByteString.EMPTY;

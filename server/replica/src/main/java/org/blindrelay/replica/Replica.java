@@ -556,7 +556,7 @@ final class Replica implements ColdKeeper.Owner {
   }
 
   private void added(Item item) {
-    shard.watchers.added(verifiedStore, shard.busy(item.space()), item);
+    shard.watchers.added(verifiedStore, item);
     feed.grew();
     announcer.added(item);
     cutoffs.added(item);

@@ -1,9 +1,7 @@
 package org.blindrelay.replica;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 /** One loop, and the replicas that run on it. They share its fsyncs, leases and background work. */
 final class Shard {
   private static final int BUSY_RETRY_MILLIS = 500;
-  private static final int MIN_SWEPT_SPACES = 4096;
 
   /** Peers announce at least every 4 s, and every 2 s while devices write. */
   private static final int OUT_OF_TOUCH_MILLIS = 5000;
@@ -71,7 +68,6 @@ final class Shard {
   final GroupCommit disk;
   final LogTails tails = new LogTails(LOG_TAIL_BYTES);
   final Leases leases;
-  final RoundSigner signer;
   final ReceiptContexts contexts;
   final Watchers watchers;
   final Reservations reservations;
@@ -83,8 +79,6 @@ final class Shard {
   final ReplicaManager seats;
   final Lanes lanes;
   private long deviceRequests;
-  private final Map<Hash, BusySpace> spaces = new HashMap<>();
-  private int sweepAt = MIN_SWEPT_SPACES;
   private long outOfTouchAt = Long.MAX_VALUE;
 
   /** Set before any replica is made, if at all. */
@@ -97,7 +91,6 @@ final class Shard {
     this.host = host;
     this.loop = loop;
     this.disk = new GroupCommit(engine, syncer, loop);
-    this.signer = new RoundSigner(loop, host.config.signer());
     this.leases = new Leases(loop, host.events);
     this.contexts = new ReceiptContexts(host.revocations);
     this.watchers = new Watchers(loop, disk, new StandbyPushes(loop, host.peers));
@@ -142,7 +135,7 @@ final class Shard {
   void offer(Frame read, List<Ask> asks, DeviceReplies reply, JointAnswer answer) {
     if (!lanes.offer(read, () -> read(read, asks, reply, answer))) {
       refuseBusy(reply);
-      loop.execute(() -> answer.add(List.of(), signer));
+      answer.add(List.of());
     }
   }
 
@@ -155,10 +148,10 @@ final class Shard {
     refusing(
         () ->
             new Reads(this, standingDevice(frame), frame, answer.idsPerShard, reply)
-                .answer(asks, vouched -> answer.add(vouched, signer)),
+                .answer(asks, answer::add),
         refusal -> {
           reply.accept(refusal);
-          answer.add(List.of(), signer);
+          answer.add(List.of());
         });
   }
 
@@ -269,18 +262,6 @@ final class Shard {
       Consumer<Frame.Builder> reply) {
     Responder responder = new Responder(verifiedStore, reader, popularParts.cacheFor(frame));
     Hash space = Responder.spaceOf(frame);
-    BusySpace busy = reader != null && frame.hasList() ? busy(space).in(verifiedStore) : null;
-    if (busy != null && reader != null && busy.mayBeReadBy(reader)) {
-      Responder.Listed listed =
-          responder.listForMember(
-              busy.store(),
-              frame.getList(),
-              0,
-              new Responder.Budget(Responder.MAX_LISTED_IDS, Integer.MAX_VALUE));
-      reply.accept(Frame.newBuilder().setListing(listed.listing()));
-      Responder.send(listed.stream(), reply);
-      return;
-    }
     if (!frame.hasGet() || !verifiedStore.store().hasColdParts() || !responder.mayRead(space)) {
       responder.serve(frame, reply);
       return;
@@ -314,22 +295,6 @@ final class Shard {
       seats.replicas().forEach(replica -> replica.verifiedStore.reload());
       reply.accept(Wire.refusal(Refusal.Reason.MALFORMED, "the server could not handle a request"));
     }
-  }
-
-  BusySpace busy(Hash id) {
-    BusySpace space = spaces.get(id);
-    if (space == null) {
-      space = new BusySpace(id);
-      spaces.put(id, space);
-      if (spaces.size() == sweepAt) {
-        loop.execute(
-            () -> {
-              spaces.values().removeIf(BusySpace::isUnused);
-              sweepAt = 2 * spaces.size() + MIN_SWEPT_SPACES;
-            });
-      }
-    }
-    return space;
   }
 
   Replica replica(Hash space) {

@@ -14,9 +14,9 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.reconcile.FlatWire;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.ReplyBody;
+import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
@@ -58,9 +58,9 @@ final class Watchers {
     }
   }
 
-  static final class Watcher {
+  private static final class Watcher {
     final PublicKey device;
-    final Set<BusySpace> spaces = new LinkedHashSet<>();
+    final Set<Hash> spaces = new LinkedHashSet<>();
     DeviceReplies reply;
     Loop.@Nullable Timer expiry;
     long expiresAt;
@@ -82,6 +82,7 @@ final class Watchers {
   private final Map<Hash, List<Item>> added = new LinkedHashMap<>();
 
   private final Map<Connection, Watcher> byConnection = new HashMap<>();
+  private final Map<Hash, Set<Watcher>> bySpace = new HashMap<>();
 
   Watchers(Loop loop, GroupCommit disk, StandbyPushes standbyPushes) {
     this.standbyPushes = standbyPushes;
@@ -96,7 +97,7 @@ final class Watchers {
   void watch(
       Frame request,
       PublicKey device,
-      Map<BusySpace, Boolean> spaces,
+      Map<Hash, Boolean> spaces,
       Set<Integer> firstPath,
       DeviceReplies reply) {
     Connection connection = Connection.of(request);
@@ -120,7 +121,7 @@ final class Watchers {
           } else if (pushes
               && watcher.spaces.size() < MAX_SPACES_PER_WATCHER
               && watcher.spaces.add(space)) {
-            space.watchers.add(watcher);
+            bySpace.computeIfAbsent(space, unused -> new LinkedHashSet<>()).add(watcher);
           }
         });
   }
@@ -149,13 +150,16 @@ final class Watchers {
     watcher.spaces.forEach(space -> unindex(space, watcher));
   }
 
-  private static void unindex(BusySpace space, Watcher watcher) {
-    space.watchers.remove(watcher);
+  private void unindex(Hash space, Watcher watcher) {
+    Set<Watcher> others = bySpace.get(space);
+    if (others != null && others.remove(watcher) && others.isEmpty()) {
+      bySpace.remove(space);
+    }
   }
 
   /** The items of one Put go in one frame, once they are durable. */
-  void added(VerifiedStore verifiedStore, BusySpace space, Item item) {
-    if (space.watchers.isEmpty()) {
+  void added(VerifiedStore verifiedStore, Item item) {
+    if (!bySpace.containsKey(item.space())) {
       return;
     }
     List<Item> items = added.computeIfAbsent(item.space(), unused -> new ArrayList<>());
@@ -164,17 +168,17 @@ final class Watchers {
       loop.execute(
           () -> {
             added.remove(item.space());
-            disk.whenDurable(() -> push(verifiedStore, space, items));
+            disk.whenDurable(() -> push(verifiedStore, item.space(), items));
           });
     }
   }
 
-  private void push(VerifiedStore verifiedStore, BusySpace space, List<Item> items) {
+  private void push(VerifiedStore verifiedStore, Hash space, List<Item> items) {
     Set<PublicKey> authors = new HashSet<>();
     items.forEach(item -> authors.add(authorOf(item)));
     List<ReplyBody> usual = encode(items, MAX_BATCH);
-    for (Watcher watcher : space.watchers.toArray(new Watcher[0])) {
-      if (space.in(verifiedStore).mayBeReadBy(watcher.device)) {
+    for (Watcher watcher : List.copyOf(bySpace.getOrDefault(space, Set.of()))) {
+      if (new Responder(verifiedStore, watcher.device).mayRead(space)) {
         boolean isUsual = watcher.takesBatches && !authors.contains(watcher.device);
         List<ReplyBody> pushes = isUsual ? usual : encodeFor(watcher, items);
         if (watcher.firstPath.isEmpty()) {
@@ -202,7 +206,7 @@ final class Watchers {
   }
 
   private static ReplyBody bodyOf(Push.Builder push) {
-    return java.util.Objects.requireNonNull(FlatWire.reply(Frame.newBuilder().setPush(push)));
+    return new ReplyBody.Encoded(Frame.BodyCase.PUSH, push.build().toByteString());
   }
 
   private static List<ReplyBody> encodeFor(Watcher watcher, List<Item> items) {

@@ -49,7 +49,6 @@ final class Writes {
   private final Replica replica;
   private final VerifiedStore verifiedStore;
   private final SpaceStore space;
-  private final BusySpace busy;
   private final PublicKey uploader;
   private final Put put;
   private final Quota quota;
@@ -69,8 +68,7 @@ final class Writes {
   Writes(Replica replica, PublicKey uploader, Put put, Consumer<Frame.Builder> reply) {
     this.replica = replica;
     this.verifiedStore = replica.verifiedStore;
-    this.busy = replica.shard.busy(Wire.hash(put.getSpace())).in(verifiedStore);
-    this.space = busy.store();
+    this.space = verifiedStore.store().space(Wire.hash(put.getSpace()));
     this.uploader = uploader;
     this.put = put;
     this.quota = new Quota(verifiedStore.store(), uploader, replica.shard.host.config().quota());
@@ -115,14 +113,13 @@ final class Writes {
     Shard shard = replica.shard;
     Hash id = space.id();
     shard.reservations.tell(id);
-    boolean together =
-        refused == null && !held.isEmpty() && shard.leases.isClear(busy, lastPosition);
+    boolean together = refused == null && !held.isEmpty() && shard.leases.isClear(id, lastPosition);
     if (!together) {
       reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
     }
     if (!held.isEmpty()) {
       Runnable sign = () -> shard.refusing(() -> sendReceipt(together), reply);
-      shard.leases.whenClear(busy, lastPosition, () -> shard.disk.whenDurable(sign));
+      shard.leases.whenClear(id, lastPosition, () -> shard.disk.whenDurable(sign));
     }
   }
 
@@ -398,26 +395,17 @@ final class Writes {
   private void sendReceipt(boolean withStored) {
     replica.requireVoting(put.getEpoch());
     Invariant.hold(
-        replica.shard.leases.isClear(busy, lastPosition), "a receipt waits for read leases");
+        replica.shard.leases.isClear(space.id(), lastPosition), "a receipt waits for read leases");
     NodeConfig config = replica.shard.host.config();
     Receipt.Builder receipt =
         Receipt.newBuilder().setSpace(put.getSpace()).setEpoch(put.getEpoch());
     receipt.addAllIncarnations(replica.incarnations()).setIds(Wire.bytes(held));
     receipt.addAllPlacement(replica.quorums().signedPlacement());
     if (put.getWithContext()) {
-      receipt.setContext(replica.shard.contexts.of(replica, busy));
+      receipt.setContext(replica.shard.contexts.of(replica, space.id()));
     }
     Hash digest = ReceiptDigests.receiptDigest(config.map().cluster(), receipt);
-    replica.shard.signer.sign(
-        digest,
-        put.getWithContext(),
-        (signature, place) -> {
-          if (place.getCount() > 0) {
-            receipt.setRound(place);
-          }
-          receipt.setSignature(signature);
-          reply.accept(
-              Frame.newBuilder().setReceipt(withStored ? receipt.setStored(stored) : receipt));
-        });
+    receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
+    reply.accept(Frame.newBuilder().setReceipt(withStored ? receipt.setStored(stored) : receipt));
   }
 }
