@@ -94,8 +94,12 @@ public final class Rights {
   }
 
   private @Nullable Role highestCurrentRole(PublicKey device) {
+    List<AccessRecord> grants = grantsOf.getOrDefault(device, List.of());
     Role best = null;
-    for (AccessRecord record : currentGrants(device)) {
+    for (AccessRecord record :
+        removals.isEmpty() && discounted.isEmpty() && grants.size() < 2
+            ? grants
+            : currentGrants(device)) {
       Role role = record.roleOf(device);
       best = best == null || role.includes(best) ? role : best;
     }
