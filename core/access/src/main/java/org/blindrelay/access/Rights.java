@@ -94,12 +94,8 @@ public final class Rights {
   }
 
   private @Nullable Role highestCurrentRole(PublicKey device) {
-    List<AccessRecord> grants = grantsOf.getOrDefault(device, List.of());
     Role best = null;
-    for (AccessRecord record :
-        removals.isEmpty() && discounted.isEmpty() && grants.size() < 2
-            ? grants
-            : currentGrants(device)) {
+    for (AccessRecord record : currentGrants(device)) {
       Role role = record.roleOf(device);
       best = best == null || role.includes(best) ? role : best;
     }

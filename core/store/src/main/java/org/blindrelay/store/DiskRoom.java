@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * write works as soon as room has been made.
  */
 public final class DiskRoom {
-  private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final File place;
   private final long reserveBytes;

@@ -316,9 +316,6 @@ public final class SpaceStore {
     }
     putIdRow(batch, item.id(), position << 1);
     writeBody(batch, bodyKey(position), item.encoded(), item.id(), mends);
-    if (isNew && isInTail(position)) {
-      tail.setBody(0, tails.bodies.put(item.encoded()));
-    }
   }
 
   /**

@@ -225,7 +225,6 @@ final class Reactor implements Loop {
       while (nanosLeft() > 0) {
         LockSupport.parkNanos(nanosLeft());
       }
-      workers.resume();
     }
     workers.submit(this::readAll, Turn.LOOP);
   }

@@ -28,7 +28,7 @@ final class Workers {
   /** Together these bound a node's silence, to under the 100 ms between its pulses. */
   private static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private static final Duration LOOK_EVERY = Duration.ofMillis(50);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(25);
 
   /** After a look that found every worker at rest. Looking is most of an idle node's work. */
   private static final Duration LOOK_AGAIN_AT_REST = Duration.ofMillis(75);
@@ -106,13 +106,6 @@ final class Workers {
   void leaveSelector() {
     synchronized (lock) {
       selecting = null;
-      ((Worker) Thread.currentThread()).activate();
-    }
-  }
-
-  /** The calling job has slept, and may have been taken for stuck. It needs no stand-in now. */
-  void resume() {
-    synchronized (lock) {
       ((Worker) Thread.currentThread()).activate();
     }
   }
