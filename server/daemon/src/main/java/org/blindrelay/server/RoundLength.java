@@ -12,8 +12,11 @@ import java.util.concurrent.TimeUnit;
  * of frames would not show that, since one device can send many.
  */
 final class RoundLength {
-  /** On one core. A round's wake-ups, fsync and packets are no more on a node that has several. */
-  static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  /** Each further 10 ms adds about 100 to live acks' p99. See journal/live-acks.md. */
+  static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Divided by the cores: a round's wake-ups, fsync and packets are no more with several. */
+  private static final long MAX_CORE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   static final int WINDOW_MILLIS = 200;
   static final int MANY_DEVICES = 8;
@@ -22,7 +25,7 @@ final class RoundLength {
   /** A request waits half a round at each of three hops, which makes half a round trip. */
   private static final int ROUNDS_PER_TRIP = 3;
 
-  private final long longestNanos;
+  final long longestNanos;
   private final long[] tripNanos = new long[HANDSHAKES];
   private int oldestTrip;
   private long nanos;
@@ -34,7 +37,7 @@ final class RoundLength {
   private long window;
 
   RoundLength(int cores) {
-    longestNanos = MAX_NANOS / cores;
+    longestNanos = Math.min(MAX_NANOS, MAX_CORE_NANOS / cores);
   }
 
   /** Takes any number that is the same for one device, and evenly spread over all. */

@@ -130,7 +130,7 @@ class ReactorTest {
     Reactor reactor = start(cores);
     hearForEver(reactor, RoundLength.MANY_DEVICES, FAR);
     ThreadLoop disk = new ThreadLoop("disk");
-    long fifteenRounds = Duration.ofNanos(15 * RoundLength.MAX_NANOS / cores).toMillis();
+    long fifteenRounds = Duration.ofNanos(15 * reactor.roundLength.longestNanos).toMillis();
     try {
       assertThat(millisForChain(reactor::write, 20)).isGreaterThan(fifteenRounds);
       assertThat(millisForChain(reactor.inRounds(disk), 20)).isGreaterThan(fifteenRounds);
@@ -188,7 +188,7 @@ class ReactorTest {
   void aNodeWithMoreCoresHasShorterRounds() {
     RoundLength length = new RoundLength(4);
     hear(length, RoundLength.MANY_DEVICES, FAR);
-    assertThat(length.nanos(0)).isEqualTo(RoundLength.MAX_NANOS / 4);
+    assertThat(length.nanos(0)).isEqualTo(7_500_000);
   }
 
   private static void hear(RoundLength length, int devices, Duration roundTrip) {
