@@ -148,6 +148,44 @@ class OverwrittenTextTest extends TwoTypists {
     assertThat(b.conflicts()).isEmpty();
   }
 
+  // note-20
+  @ParameterizedTest
+  @ValueSource(strings = {"{'o':{}}", "{}", "{'o':{'t':''}}"})
+  void twoWhoEachErasePartOfARemnantSettleNothing(String removal) {
+    for (boolean keepsText : List.of(true, false)) {
+      shareRemnant(removal);
+      a.edit(edit -> edit.splice("/o/t", 0, 5, ""));
+      b.edit(edit -> edit.splice("/o/t", 5, 6, ""));
+      merged();
+      a.takeSnapshot();
+      assertThat(a.view()).contains("'Bow ok. Weld torn.'");
+      if (keepsText) {
+        a.choose("'Bow ok. Weld torn.'");
+      } else {
+        a.resolve(only(), 0);
+      }
+      assertThat(merged().contains("Weld torn")).isEqualTo(keepsText);
+      assertThat(b.conflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  void oneWhoErasesAllOfARemnantSettlesItsConflict() {
+    shareRemnant("{'o':{}}");
+    a.edit(edit -> edit.splice("/o/t", 0, 5, ""));
+    b.edit(edit -> edit.splice("/o/t", 5, 6, ""));
+    b.edit(edit -> edit.splice("/o/t", 0, 5, ""));
+    assertThat(merged()).isEqualTo("{'o':{'t':''}}");
+    assertThat(texts(only())).containsOnly("", " torn.");
+  }
+
+  private void shareRemnant(String removal) {
+    start("{'o':{'t':'Bow ok.'}}");
+    a.put(removal);
+    b.edit(edit -> edit.splice("/o/t", 7, 0, " Weld torn."));
+    assertThat(merged()).isEqualTo("{'o':{'t':' Weld torn.'}}");
+  }
+
   @Test
   void aRemovedRowIsOfferedAsEachEditorLeftIt() {
     start("{'l':[{'t':'Plate 12 mm'}]}");

@@ -24,6 +24,20 @@ class SentenceConflictTest extends TwoTypists {
     assertThat(merged()).isEqualTo("{'t':'Bow sound at 9 mm. " + added + "End.'}");
   }
 
+  @Test
+  void aWordingThatIsOlderThanTheSentenceBeforeItIsOfferedWithASpace() {
+    shareText("Bow ok. Gap 3/4.");
+    a.edit(edit -> edit.splice("/t", 8, 0, "Keel 12 mm. "));
+    change(b, "Bow ok. Gap 5/4.", Style.SPLICE);
+    b.pull(a);
+    change(b, "Bow ok. Keel 17 mm. Gap 5/4.", Style.SPLICE);
+    change(a, "Bow ok. Keel 12 mm. Gap 3/8.", Style.SPLICE);
+    merged();
+    assertThat(texts(only()))
+        .contains("Bow ok. Keel 17 mm. Gap 5/4.", "Bow ok. Keel 17 mm. Gap 3/8.")
+        .hasSize(3);
+  }
+
   // note-19
   @Test
   void aLaterCorrectionIsNotCarriedOverToAnotherSentenceWithTheSameFigure() {

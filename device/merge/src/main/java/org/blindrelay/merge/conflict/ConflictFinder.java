@@ -402,6 +402,9 @@ public final class ConflictFinder {
             suspect instanceof GoneItem
                 ? Removed.item(path, editors, own, recall, history)
                 : Removed.value(path, editors, own, recall, history);
+        if (removed == null && suspect instanceof AtSlot at && !at.slot().isVisible()) {
+          removed = Removed.behindRemnant(path, editors, own, recall, history);
+        }
       }
     }
     if (suspect instanceof AtSlot at && at.slot().isVisible()) {

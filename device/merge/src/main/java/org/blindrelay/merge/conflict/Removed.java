@@ -97,6 +97,25 @@ record Removed(
         history);
   }
 
+  /**
+   * A value whose remnant these changes have erased between them. None of them settled its conflict
+   * if each left a part. Null if they had no such conflict.
+   */
+  static @Nullable Removed behindRemnant(
+      Path place,
+      Set<Integer> erasers,
+      Map<Integer, JsonElement> own,
+      PathHistory pathHistory,
+      History history) {
+    Set<Integer> typists = new TreeSet<>();
+    erasers.stream()
+        .sorted(history::compare)
+        .limit(Clash.MAX_SIDES)
+        .map(eraser -> slotIn(Frontier.of(eraser, history), place, pathHistory.at(place), history))
+        .forEach(remnant -> remnant.forEachWriter(typists::add));
+    return value(place, typists, own, pathHistory, history);
+  }
+
   private static @Nullable Removed rebuild(
       Path place,
       List<Step> steps,

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
 import org.blindrelay.merge.text.Clash;
@@ -96,6 +97,7 @@ public final class TextOrigins {
     }
     if (replacedText) {
       addTypists(typedInOldText);
+      addErasedApart(write, typedInOldText);
     }
     if (!showsStranded()) {
       // What stood beside the write has been removed since, but perhaps not all splices of that.
@@ -110,6 +112,18 @@ public final class TextOrigins {
       }
     }
     stranded.addAll(shownStranded);
+  }
+
+  /** Several may have erased what was stranded between them. That settles nothing. */
+  private void addErasedApart(int write, Predicate<Integer> isStranded) {
+    List<Run> erased = new ArrayList<>(showsStranded() ? List.of() : transcript.runs);
+    erased.removeIf(run -> run.isShown() || !isStranded.test(run.inserter()));
+    IntStream erasers = erased.stream().flatMapToInt(run -> IntStream.of(run.erasers));
+    Frontier last = Frontier.of(erasers.filter(eraser -> history.saw(eraser, write)), history);
+    if (last.size() > 1
+        && last.branches().stream().noneMatch(own -> transcript.text(erased, own).isEmpty())) {
+      erased.forEach(run -> stranded.add(run.inserter()));
+    }
   }
 
   /** The first splice of a string erases what was stranded behind it, which settles nothing. */

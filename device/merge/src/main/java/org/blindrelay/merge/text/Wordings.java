@@ -58,9 +58,9 @@ public final class Wordings {
     return new ArrayList<>(found.values());
   }
 
-  /** Where nothing of the passage shows, no space follows a sentence that was added before it. */
+  /** A side that lacks the sentence before the passage may lack the space after that too. */
   private String setApart(String wording, Side side) {
-    if (!present.isEmpty() || wording.isEmpty() || clash.from() == 0) {
+    if (wording.isEmpty() || clash.from() == 0) {
       return wording;
     }
     int stop = clash.from() - 1;
