@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * the device's lock. Memory follows the longest line.
  */
 public final class Importer {
-  private static final int BATCH_DOCUMENTS = 256;
+  private static final int BATCH_DOCUMENTS = 1024;
 
   /** Of the heap, which a batch's lines take, and the values that they replace. */
   private static final long BATCH_BYTES = Math.min(16 << 20, Footprint.LIMIT / 4);

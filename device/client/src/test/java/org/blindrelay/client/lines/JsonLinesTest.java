@@ -296,7 +296,9 @@ class JsonLinesTest {
   @Test
   void anImportThatIsCutOffGoesOnWhenRunAgain() {
     String text =
-        IntStream.range(0, 600).mapToObj(i -> "{\"id\":" + i + "}\n").collect(Collectors.joining());
+        IntStream.range(0, 2400)
+            .mapToObj(i -> "{\"id\":" + i + "}\n")
+            .collect(Collectors.joining());
     InputStream failing =
         new InputStream() {
           @Override
@@ -310,10 +312,10 @@ class JsonLinesTest {
           }
         };
     InputStream cut =
-        new SequenceInputStream(new ByteArrayInputStream(text.getBytes(UTF_8), 0, 4000), failing);
+        new SequenceInputStream(new ByteArrayInputStream(text.getBytes(UTF_8), 0, 16_000), failing);
     assertThatThrownBy(() -> to.importJsonLines(cut, PLAIN))
-        .hasMessageContainingAll("pulled out", "line 257");
-    assertThat(load(text, PLAIN)).isEqualTo(new ImportResult(344, 256, 0, List.of()));
+        .hasMessageContainingAll("pulled out", "line 1025");
+    assertThat(load(text, PLAIN)).isEqualTo(new ImportResult(1376, 1024, 0, List.of()));
   }
 
   @Test
