@@ -25,7 +25,10 @@ class LongReport extends Timer {
         run("read", () -> List.of(report.json(), report.conflicts()));
         run("list", tablet.space("aurora")::documents);
       }
+      run("first page of history", () -> report.historyPage(0, 100));
+      time("further page", 3, i -> report.historyPage(100 * (i + 1), 100));
       run("history", report::history);
+      time("remove a row", 3, i -> report.edit(edit -> edit.remove("/list/7")));
     }
   }
 
