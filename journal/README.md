@@ -73,6 +73,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [The surge on the new data path](surge-at-full-size.md)
 - [Four fleets on 48 servers](four-fleets.md)
 - [15,000 tablets that stay online](tablets-that-stay-online.md)
+- [A notice board that the whole fleet reads](notice-board.md)
 - [The two storms, side by side](side-by-side-storms.md)
 
 ## Storage

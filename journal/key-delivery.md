@@ -63,4 +63,20 @@ The second is one run of its trial with 40,000 members, on a machine so busy tha
 | A second secret that only new epochs deliver, never grants, and under which the next key is sealed | It makes an outsider's revocation cost one wrap. But on a fleet's board nearly every revoked tablet is a member, and it needs a new kind of record. |
 | Let the edit commit first, and wrap later | A change's hash covers its epoch's id, which covers the wraps. |
 
-So a writer still wraps to everyone if it hears of a revocation before it can get the admin's key: at sea, or in the seconds for which that sync is wrapping.
+### Is a key ever provably needless?
+
+It is if the revoked device cannot have the present key. A grant brings that key, and reaches its device by a shipmate or a file with nobody else hearing of it. We built three rules, and reverted each.
+
+| Start no key if | Result |
+| --- | --- |
+| The writer knows no grant to the device (52cefa61) | The revoked device had the key of a later edit, in two scripted tests and at seed 10 of `RevokedKeysPropertyTest`. |
+| The same, and the writer is the revoker and the only admin that the space has had (0750e9d5) | The 20 seeds pass. But the recovery key administers every space, and `evenTheOnlyAdminCannotTellThatADeviceIsInNoSpace` shows the leak. An admin whose folder was restored could also have forgotten a grant of its own. |
+| The entry repeats a revocation that the epoch's author had (0174152d) | Its test passes. But two devices whose lists have one hash can disagree on whether the first entry is late, so this is no proof either. It would save a key only when someone adds `--erase` afterwards. |
+
+| Argued only | Why it fails |
+| --- | --- |
+| The device has never synced, or its inbox has no notice | A grant at sea needs neither, and that is the host's word. |
+| Every admin of the space signs that it has heard, and never granted the device | That is a proof. But one of them is the recovery key, which lies in a safe, and writers need a key until it has signed. |
+| A grant brings no key until the cluster has acked it | A crew could add nobody at sea, and the host could hide the grant from the revoker. |
+
+So **a voucher remains the only entry that starts no key.** A writer still wraps to everyone if it hears of a revocation before it can get the admin's key: at sea, or in the seconds for which that sync is wrapping.

@@ -110,7 +110,7 @@ A desk's status also walked all its spaces at each push. It now counts only thos
 | Bytes sent then | 3.1 | **2.5** |
 
 Three nodes hold the file, so each sends a third of it to the fleet. Only a cache of parts at the gateways can mend that. A gateway decides
-nothing, so it would name the parts that it has, and the replica would check the reader and say "send your copy". That was not built.
+nothing, so it would name the parts that it has, and the replica would check the reader and say "send your copy". [Another form of that](notice-board.md) was built later.
 
 | A post, p50 in ms, with readers on 600 ms links | 10 readers | 100 readers |
 | --- | --: | --: |

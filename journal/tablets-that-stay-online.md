@@ -43,10 +43,38 @@ The first three drops cost no wait, and the waits then start at 500 ms. A story 
 | Those that the kill caught, the slowest | 128 | 8,289 | | 4,478 |
 | The largest node's memory, MB | 303 | 2,400 | | 1,007 |
 
-**The goal for arrivals, 1.5 times the p99 without followers, is still missed** after these two attempts. Every wait over 420 ms came in the seconds after the kill, while that node's followers looked for new links.
+**The goal for arrivals, 1.5 times the p99 without followers, was still missed** after these two attempts. Every wait over 420 ms came in the seconds after the kill, while that node's followers looked for new links.
 No node exited in any run. In the half hour, those that stayed up grew by at most 2% from the minute after the kill to the end.
 
-Not tried: spreading the followers' redials over some seconds, the full half hour with the fix, and four nodes with the shipped limit.
+## Spreading what idle followers do at a failure
+
+We had blamed the redials. The record and the code show three things.
+
+- The six arrivals of the first 4 s after the kill took 3.4 s on average. No other took over 650 ms.
+- A gateway tells each device that has read from the dead node, and each then ran a whole sync within 10 ms. That is most followers, not only the quarter that lost a link. Those who lost their first link also took leases, and went first in line.
+- Three nodes accepted 79, 6 and 4 links in eight minutes. They were probably full, but the report's `links_refused` was never counted, and so always 0.
+
+| Option | Verdict |
+| --- | --- |
+| Only wait before redialling | Not built. It leaves the syncs, and a tablet would be offline while it waits. |
+| The gateway moves its devices' watches to another replica | Not built. It would have to keep each device's spaces, and the device must still read what it missed. |
+| **An idle follower takes over its standby, syncs at a random time within 10 s, and redials after 10 to 30 s** | Built (73308043). An edit or a push ends the wait, and an edit needs no dial. |
+
+In a story with 30 followers on four nodes, the half second after the kill had 34 dials and 25 whole syncs, 9 with leases. Now it has no dial and 6 syncs, with no lease.
+The price is that a follower whose standby and pushing replica were both on that node hears nothing for up to 2 s.
+
+The question for the third run was whether that meets the goal over the whole half hour. Its control now had the same 32 machines for devices. The first control had four, whose JVMs were warmer, so the 2.3 times was not like for like.
+
+| One run each of eb968897, 30 minutes | With the followers | Without |
+| --- | --: | --: |
+| Arrivals, p50 / p99 / maximum, ms | 89 / 274 / 773 | 79 / 216 / 471 |
+| The seven that the kill caught, the slowest | 103 | 93 |
+| Live acks, p99 / maximum | 57 / 236 | 49 / 228 |
+
+**The goal is met, at 1.27 times.** The longer run would have lowered the p99 by itself, since a few seconds hold under 1% of its arrivals. The change's own gain is the second row, which was 4,478 ms, and the slowest live ack, which was 6,444.
+The restarted node also got 3,616 links, where it had stayed nearly empty. Three nodes were indeed full, and refused 803 to 1,408 links.
+
+Not tried: four nodes with the shipped limit on descriptors.
 
 ## The third question
 
