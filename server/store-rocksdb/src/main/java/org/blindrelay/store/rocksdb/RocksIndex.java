@@ -6,13 +6,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -212,7 +212,7 @@ final class RocksIndex implements Closeable {
       }
       try (older) {
         older.seek(from);
-        merge(new ArrayDeque<>(newer), older, visitor);
+        merge(new PriorityQueue<>(newer), older, visitor); // Many scans want only the first row.
       }
     }
   }

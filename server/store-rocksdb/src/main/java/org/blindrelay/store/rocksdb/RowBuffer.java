@@ -101,7 +101,7 @@ final class RowBuffer {
     rows.clear();
   }
 
-  /** A family's rows from one key up to but not including another, or to the end, in order. */
+  /** A family's rows from one key up to but not including another, or to the end, in any order. */
   List<Row> between(Family family, byte[] from, byte @Nullable [] to) {
     int first = prefix(from);
     int last = to == null ? Integer.MAX_VALUE : prefix(to);
@@ -110,13 +110,12 @@ final class RowBuffer {
       if (prefixes[i] >= first && prefixes[i] <= last) {
         Row row = rows.get(i);
         if (row.family == family
-            && Arrays.compareUnsigned(row.key, from) >= 0
-            && (to == null || Arrays.compareUnsigned(row.key, to) < 0)) {
+            && (prefixes[i] > first || Arrays.compareUnsigned(row.key, from) >= 0)
+            && (prefixes[i] < last || Arrays.compareUnsigned(row.key, to) < 0)) {
           found.add(row);
         }
       }
     }
-    found.sort(null);
     return found;
   }
 
