@@ -18,9 +18,12 @@ Each seed was run with and without row ids, unless the table says otherwise. A s
 | e216aa1c | 100,000 from 204,000,000 | 1 | 0 | 1 |
 | b400b7d7 | 100,000 from 205,000,000 | 0 | 0 | 0 |
 | The fix of [note-18](bugs/note-18-an-erasure-in-a-remnant.md), just before f57ff379 | 100,000 from 105,000,000 | 0 | 0 | 0 |
-| **0f14d1a3**, with that fix | **100,000 from 106,000,000** | **3** | 0 | [3](#the-three-reports-after-note-18) |
+| 0f14d1a3, with that fix | 100,000 from 106,000,000 | 3 | 0 | [3](#the-three-reports-after-note-18) |
+| 94323f47, with [the exact judge](#an-exact-judge) | 100,000 from 107,000,000 | 2 | 2 | 0 |
+| **e17344aa**, which fixes both | **100,000 from 108,000,000** | **0** | 0 | 0 |
 
-On b400b7d7, 50,000 seeds of `AtSeaTest` from 206,000,000, run both ways, gave no report. Nor did 100,000 from 48,000,000 on 0f14d1a3.
+On b400b7d7, 50,000 seeds of `AtSeaTest` from 206,000,000, run both ways, gave no report. Nor did 100,000 from 48,000,000 on 0f14d1a3,
+from 49,000,000 on 94323f47, or from 50,000,000 on e17344aa.
 One clean run does not show that nothing is left: note-18 was found after that on b400b7d7, and the three runs before it still found three faults of the product in 600,000 seeds.
 
 ## The product's faults
@@ -33,6 +36,9 @@ One clean run does not show that nothing is left: note-18 was found after that o
 | 202000580 | An undo restored a sentence that a shipmate had brought back elsewhere in the text. | An undo is refused if it would repeat a sentence more often than the text does now, or did before the edit. |
 | AtSea's 43231747 | One goes back to a removed row, declines its original, and undoes the going back. The row was gone. | No undo removes a row that has been chosen since. |
 | 200005417, 201019324, 202142357, 95047657, 203069677 | An author's wording stopped being offered. | These went with the last fixes of [text conflicts](sentence-conflicts.md). |
+| 201043186 | [rows-11](bugs/rows-11-a-kept-copy-is-offered-as-its-remover-left-it.md) | A removed row is offered as its chooser left it too. |
+| 107099059 | [note-20](bugs/note-20-two-erasures-end-a-remnants-conflict.md) | Erasing a remnant settles its conflict only if one person left nothing of it. |
+| 107045717 | An author's wording was offered without a space after the sentence before it, which that author had lacked. The old judge passed this. | The space is added, whether or not any of the passage shows. |
 
 **A rule that was too wide.** For 43231747 I first refused every undo inside a chosen row. `RestoredRowTest.anObjectThatIsRemovedFromOneCopyStaysRemoved` failed at 60 seeds:
 removing a copy chooses the other, and so barred undoing one's own earlier edits there. Only the row's removal is refused now.
