@@ -31,6 +31,9 @@ final class Admission {
   /** A look is late by up to a round. One that is later still has found the node stalled. */
   static final int MAX_LOOKS_AT_ONCE = 4;
 
+  /** A line that has stood this long is no passing burst. */
+  static final int OVERLOADED_MILLIS = 300;
+
   /** A device in line. */
   interface Waiter {
     void admit();
@@ -78,6 +81,10 @@ final class Admission {
   /** How long the first in line has waited. */
   long waitMillis() {
     return line.isEmpty() ? 0 : loop.nowMillis() - line.first().sinceMillis;
+  }
+
+  boolean isOverloaded() {
+    return waitMillis() >= OVERLOADED_MILLIS;
   }
 
   /** A sync has begun, or ceased, to wait for replicas. */

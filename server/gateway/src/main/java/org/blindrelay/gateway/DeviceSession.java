@@ -54,6 +54,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   /** Of its age. Long lines always differ a little, and each move costs the nodes a handshake. */
   private static final int TOLERATED_FRACTION = 4;
 
+  /** With a longer round trip, a move would cost a device more than this node's lag does. */
+  private static final int NEAR_MILLIS = 200;
+
   private enum Stage {
     /** It has yet to ask for anything. */
     GREETED,
@@ -94,6 +97,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   /** It tells each gateway its age, and so loses no turn by moving. */
   private final boolean mayMove;
 
+  /** It is near, and has not come back for lack of another gateway. */
+  private final boolean gainsByMoving;
+
   /** Runs while it is in line. */
   private Loop.@Nullable Timer patience;
 
@@ -129,13 +135,19 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     this.fetches = new Held(room);
     this.reading = new ReadAhead(link, loop, this::stopped);
     this.relay = new Relay(gateway, this::send);
-    this.heartbeats = new Heartbeats(loop, this::pulse, relay::watch);
+    this.heartbeats = new Heartbeats(loop, this::pulse, this::onBeat);
     this.resumes = hello.getHello().getResumes();
     long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
     this.mayMove = waited > 0;
+    this.gainsByMoving = mayMove && !hello.getHello().getInsist() && link.millisSinceHandshake() < NEAR_MILLIS;
     // An overloaded node may read a hello seconds after it was written.
     this.beganAt =
         loop.nowMillis() - link.millisSinceHandshake() - Math.min(waited, MAX_EARLIER_WAIT_MILLIS);
+  }
+
+  private void onBeat() {
+    relay.watch();
+    moveOnIfLagging();
   }
 
   private void pulse(Pulse.Builder pulse) {
@@ -236,6 +248,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       expected = false;
       endArrival();
     }
+    if (!frame.hasRelease() && moveOnIfLagging()) {
+      return;
+    }
     (Responder.serves(frame) ? fetches : held).add(frame);
     if (needsTurn) {
       joinLine();
@@ -292,9 +307,21 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       patience = loop.after(MIN_PATIENCE_MILLIS, () -> moveOnIfOvertaken(since));
       return;
     }
+    moveOn("its line is long");
+  }
+
+  /** Every step of a sync waits for its gateway, so one under way moves too. */
+  private boolean moveOnIfLagging() {
+    if (gainsByMoving && !idle && !isDismissed() && relay.mayBeBrokenOff() && gateway.otherLines.mostFindLag(loop.nowMillis())) {
+      moveOn("it is slow");
+    }
+    return isDismissed();
+  }
+
+  private void moveOn(String why) {
     gateway.events.measured(Measure.DEVICES_SENT_ON, 1);
     serveNoMore();
-    Reception.sendOn(link, "its line is long");
+    Reception.sendOn(link, why);
   }
 
   private void leaveLine() {

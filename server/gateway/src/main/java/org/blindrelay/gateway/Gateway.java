@@ -91,7 +91,7 @@ public final class Gateway {
             nodes::isSuspect,
             this::spares);
     this.parts = new PartCache(loop, events, config.bufferBytes() / PART_CACHE_FRACTION);
-    this.replyTimes = new ReplyTimes();
+    this.replyTimes = new ReplyTimes(this::diskMillis);
     this.reception = new Reception(loop, nodes::isCaughtUp);
     this.revocations =
         new RevocationService(
@@ -212,18 +212,27 @@ public final class Gateway {
   private boolean keepsUp() {
     return nodes.backlogMillis() < MAX_BACKLOG_MILLIS
         && replyTimes.medianMillis(loop.nowMillis())
-            < MAX_REPLY_MILLIS + FSYNCS_PER_REPLY * nodes.usualFsyncMillis()
+            < MAX_REPLY_MILLIS + diskMillis()
         && !room.isFull();
+  }
+
+  private long diskMillis() {
+    return FSYNCS_PER_REPLY * nodes.usualFsyncMillis();
   }
 
   /** Whether to leave a node out of what others can do as well. */
   boolean spares(int node) {
-    return nodes.isSuspect(node) || replyTimes.isSlow(node, loop.nowMillis());
+    return nodes.isSuspect(node) || replyTimes.isSlow(node, loop.nowMillis()) || findsLagging(node);
   }
 
-  /** Notes what another gateway's request says of its line. Any thread may call. */
+  /** While all are overloaded some node always lags, and nobody has room for its devices. */
+  boolean findsLagging(int node) {
+    return replyTimes.lags(node, loop.nowMillis()) && !admission.isOverloaded();
+  }
+
+  /** Notes what another gateway's request says of its line, and of this node. Any thread may call. */
   public void heardOfLine(int node, Frame request) {
-    otherLines.heard(node, Integer.toUnsignedLong(request.getLineMs()), loop.nowMillis());
+    otherLines.heard(node, Integer.toUnsignedLong(request.getLineMs()), request.getReceiverLags(), loop.nowMillis());
   }
 
   /** Takes what a node has replied to a request, or has pushed. */

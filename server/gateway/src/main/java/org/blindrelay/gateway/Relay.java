@@ -125,11 +125,16 @@ final class Relay {
     }
     gateway.replyTimes.sent(node, request, now);
     Frame fitted = gateway.room.fit(node, request);
-    boolean sent = !gateway.room.isBehind(node, fitted) && gateway.nodes.send(node, fitted);
+    boolean sent = !gateway.room.isBehind(node, fitted) && tell(node, fitted);
     if (sent) {
       gateway.room.sent(node, fitted);
     }
     return sent;
+  }
+
+  private boolean tell(int node, Frame request) {
+    return gateway.nodes.send(
+        node, gateway.findsLagging(node) ? request.toBuilder().setReceiverLags(true).build() : request);
   }
 
   private void noteLease(int node, Read read) {
@@ -146,7 +151,7 @@ final class Relay {
           Release.Builder release = request.getRelease().toBuilder();
           boolean areFew = spaces.size() < MAX_RELEASED_BYTES;
           release.setSpaces(areFew ? Wire.bytes(spaces.toBytes()) : ByteString.EMPTY);
-          gateway.nodes.send(node, request.toBuilder().setRelease(release).build());
+          tell(node, request.toBuilder().setRelease(release).build());
         });
     leased.clear();
     if (request.getRelease().getIdle()) {
@@ -198,7 +203,7 @@ final class Relay {
   void close(Frame unwatch) {
     keepsPlace = false;
     awaitNothing();
-    pushing.stream().forEach(node -> gateway.nodes.send(node, unwatch));
+    pushing.stream().forEach(node -> tell(node, unwatch));
   }
 
   /** Says whether the device takes a place although it may be waiting for no reply. */
@@ -210,6 +215,11 @@ final class Relay {
   /** Live edits wait in no line, so they take no place: they could keep it from ever moving. */
   void setLive(boolean now) {
     live = now;
+  }
+
+  /** A lease that is left behind holds up writers, and a live edit is over before a handshake. */
+  boolean mayBeBrokenOff() {
+    return !live && leased.isEmpty();
   }
 
   private void updateBusy() {

@@ -11,7 +11,9 @@ import org.blindrelay.wire.Put;
 import org.junit.jupiter.api.Test;
 
 class ReplyTimesTest {
-  private final ReplyTimes times = new ReplyTimes();
+  private static final int DISK_MILLIS = 100;
+
+  private final ReplyTimes times = new ReplyTimes(() -> DISK_MILLIS);
   private long now;
   private long requests;
 
@@ -27,13 +29,17 @@ class ReplyTimesTest {
   /** Node 0 takes its own time, which must be the longer. */
   private void replies(int ownMillis, int othersMillis) {
     for (int i = 0; i < 30; i++) {
-      Frame request = request();
-      IntStream.range(0, 3).forEach(node -> times.sent(node, request, now));
-      times.replied(1, reply(request, false), now + othersMillis);
-      times.replied(2, reply(request, false), now + othersMillis);
-      now += ownMillis;
-      times.replied(0, reply(request, false), now);
+      oneReply(request(), ownMillis, othersMillis);
     }
+  }
+
+  private void oneReply(Frame own, int ownMillis, int othersMillis) {
+    Frame request = request();
+    IntStream.range(0, 3).forEach(node -> times.sent(node, node == 0 ? own : request, now));
+    times.replied(1, reply(request, false), now + othersMillis);
+    times.replied(2, reply(request, false), now + othersMillis);
+    now += ownMillis;
+    times.replied(0, reply(own, false), now);
   }
 
   private List<Integer> slow() {
@@ -78,6 +84,43 @@ class ReplyTimesTest {
     IntStream.range(0, 3).forEach(node -> times.sent(node, request(), now));
     now += 300;
     assertThat(slow()).isEmpty();
+  }
+
+  @Test
+  void aNodeLagsAfterTwoLateRepliesInARowButNotAfterOnePause() {
+    replies(2, 2);
+    oneReply(request(), 400, 2);
+    oneReply(request(), 2, 2);
+    oneReply(request(), 80, 2);
+    assertThat(times.lags(0, now)).isFalse();
+    oneReply(request(), 80, 2);
+    assertThat(times.lags(0, now)).isTrue();
+    assertThat(times.lags(1, now)).isFalse();
+    assertThat(times.lags(0, now + 1000)).isFalse();
+  }
+
+  @Test
+  void noNodeLagsForItsDistanceOrWhileAllAreBusy() {
+    replies(120, 2);
+    assertThat(times.lags(0, now)).isFalse();
+    replies(400, 200);
+    assertThat(times.lags(0, now)).isFalse();
+  }
+
+  @Test
+  void aNodeThatGetsOnlyUploadsLagsUntilThoseTakeNoLongerThanTheDiskDoes() {
+    replies(2, 2);
+    replies(80, 2);
+    uploads(DISK_MILLIS + 80);
+    assertThat(times.lags(0, now)).isTrue();
+    uploads(DISK_MILLIS);
+    assertThat(times.lags(0, now)).isFalse();
+  }
+
+  private void uploads(int millis) {
+    for (int i = 0; i < 30; i++) {
+      oneReply(request().toBuilder().setPut(Put.getDefaultInstance()).build(), millis, 2);
+    }
   }
 
   @Test
