@@ -44,6 +44,7 @@ final class Admission {
   private final Loop loop;
   private final int shards;
   private final BooleanSupplier keepsUp;
+  private final Throttle throttle;
   private final Map<Waiter, Ticket> tickets = new HashMap<>();
   private final NavigableSet<Ticket> line =
       new TreeSet<>(
@@ -53,10 +54,11 @@ final class Admission {
   private boolean admitting;
   private boolean lookDue;
 
-  Admission(Loop loop, int shards, BooleanSupplier keepsUp) {
+  Admission(Loop loop, int shards, BooleanSupplier keepsUp, Throttle throttle) {
     this.loop = loop;
     this.shards = shards;
     this.keepsUp = keepsUp;
+    this.throttle = throttle;
   }
 
   /** Returns false if the line is too long to join. A wait in another line counts in this one. */
@@ -104,8 +106,9 @@ final class Admission {
       return;
     }
     int places = MIN_PLACES_PER_SHARD * shards;
-    if (morePlaces > 0 && busy >= places && busy < MAX_PLACES && keepsUp.getAsBoolean()) {
-      places = Math.min(busy + morePlaces, MAX_PLACES);
+    int most = throttle.narrow(MAX_PLACES);
+    if (morePlaces > 0 && busy >= places && busy < most && keepsUp.getAsBoolean()) {
+      places = Math.min(busy + morePlaces, most);
     }
     admitting = true;
     while (!line.isEmpty() && busy < places) {

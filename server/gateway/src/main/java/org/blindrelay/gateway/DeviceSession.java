@@ -139,7 +139,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     this.resumes = hello.getHello().getResumes();
     long waited = Integer.toUnsignedLong(hello.getHello().getWaitedMs());
     this.mayMove = waited > 0;
-    this.gainsByMoving = mayMove && !hello.getHello().getInsist() && link.millisSinceHandshake() < NEAR_MILLIS;
+    this.gainsByMoving =
+        mayMove && !hello.getHello().getInsist() && link.millisSinceHandshake() < NEAR_MILLIS;
     // An overloaded node may read a hello seconds after it was written.
     this.beganAt =
         loop.nowMillis() - link.millisSinceHandshake() - Math.min(waited, MAX_EARLIER_WAIT_MILLIS);
@@ -312,7 +313,11 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
 
   /** Every step of a sync waits for its gateway, so one under way moves too. */
   private boolean moveOnIfLagging() {
-    if (gainsByMoving && !idle && !isDismissed() && relay.mayBeBrokenOff() && gateway.otherLines.mostFindLag(loop.nowMillis())) {
+    if (gainsByMoving
+        && !idle
+        && !isDismissed()
+        && relay.mayBeBrokenOff()
+        && gateway.otherLines.mostFindLag(loop.nowMillis())) {
       moveOn("it is slow");
     }
     return isDismissed();

@@ -58,6 +58,7 @@ public final class Gateway {
   final OtherLines otherLines = new OtherLines();
   final Reception reception;
   final NodeEvents events;
+  private final Throttle throttle;
   private final Organization organization;
   private final Verifier verifier;
   private final Map<Long, DeviceSession> sessions = new LinkedHashMap<>();
@@ -80,7 +81,8 @@ public final class Gateway {
     this.verifier = verifier;
     this.loop = environment.gateway();
     this.events = environment.events();
-    this.admission = new Admission(loop, environment.shards().size(), this::keepsUp);
+    this.throttle = new Throttle(this::isCongested, loop.nowMillis());
+    this.admission = new Admission(loop, environment.shards().size(), this::keepsUp, throttle);
     this.room =
         new ByteBudget(
             loop,
@@ -89,7 +91,8 @@ public final class Gateway {
             config.bufferBytes(),
             maps::current,
             nodes::isSuspect,
-            this::spares);
+            this::spares,
+            throttle);
     this.parts = new PartCache(loop, events, config.bufferBytes() / PART_CACHE_FRACTION);
     this.replyTimes = new ReplyTimes(this::diskMillis);
     this.reception = new Reception(loop, nodes::isCaughtUp);
@@ -209,11 +212,18 @@ public final class Gateway {
   }
 
   /** A backlog may also wait in sockets, or at other nodes. Then only the replies show it. */
+  private boolean hasBacklog(double replyMillis) {
+    return nodes.backlogMillis() >= MAX_BACKLOG_MILLIS
+        || replyMillis >= MAX_REPLY_MILLIS + diskMillis();
+  }
+
   private boolean keepsUp() {
-    return nodes.backlogMillis() < MAX_BACKLOG_MILLIS
-        && replyTimes.medianMillis(loop.nowMillis())
-            < MAX_REPLY_MILLIS + diskMillis()
-        && !room.isFull();
+    return !hasBacklog(replyTimes.medianMillis(loop.nowMillis())) && !room.isFull();
+  }
+
+  /** Distance does not count, since far nodes need wide limits. */
+  private boolean isCongested() {
+    return admission.isOverloaded() && hasBacklog(replyTimes.medianQueuedMillis(loop.nowMillis()));
   }
 
   private long diskMillis() {
@@ -230,9 +240,15 @@ public final class Gateway {
     return replyTimes.lags(node, loop.nowMillis()) && !admission.isOverloaded();
   }
 
-  /** Notes what another gateway's request says of its line, and of this node. Any thread may call. */
+  /**
+   * Notes what another gateway's request says of its line, and of this node. Any thread may call.
+   */
   public void heardOfLine(int node, Frame request) {
-    otherLines.heard(node, Integer.toUnsignedLong(request.getLineMs()), request.getReceiverLags(), loop.nowMillis());
+    otherLines.heard(
+        node,
+        Integer.toUnsignedLong(request.getLineMs()),
+        request.getReceiverLags(),
+        loop.nowMillis());
   }
 
   /** Takes what a node has replied to a request, or has pushed. */
@@ -250,6 +266,7 @@ public final class Gateway {
       room.replied(node, reply);
     }
     replyTimes.replied(node, reply, loop.nowMillis());
+    throttle.update(loop.nowMillis());
     DeviceSession session = sessions.get(reply.session());
     if (session != null) {
       session.replied(node, reply);

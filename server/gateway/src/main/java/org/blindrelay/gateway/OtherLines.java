@@ -33,10 +33,7 @@ final class OtherLines {
 
   /** The median, since a device that is sent on picks its next gateway itself. */
   long usualWaitMillis(long now) {
-    long[] waits =
-fresh(now)            .mapToLong(Line::waitMillis)
-            .sorted()
-            .toArray();
+    long[] waits = fresh(now).mapToLong(Line::waitMillis).sorted().toArray();
     return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
   }
 

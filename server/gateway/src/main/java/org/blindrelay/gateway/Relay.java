@@ -134,7 +134,8 @@ final class Relay {
 
   private boolean tell(int node, Frame request) {
     return gateway.nodes.send(
-        node, gateway.findsLagging(node) ? request.toBuilder().setReceiverLags(true).build() : request);
+        node,
+        gateway.findsLagging(node) ? request.toBuilder().setReceiverLags(true).build() : request);
   }
 
   private void noteLease(int node, Read read) {

@@ -54,7 +54,9 @@ final class ReplyTimes {
 
     /** For how long the timed request has been out, if there is one. */
     long outMillis(long now) {
-      return timed == null || now - timed.sentAt > MAX_TIMED_MILLIS ? -1 : Math.max(0, now - timed.sentAt);
+      return timed == null || now - timed.sentAt > MAX_TIMED_MILLIS
+          ? -1
+          : Math.max(0, now - timed.sentAt);
     }
 
     /** What a reply takes at present, or -1 if that is not known. */
@@ -113,7 +115,8 @@ final class ReplyTimes {
     if (node == null) {
       return false;
     }
-    return now < node.behindUntil || node.replyMillis(now) > Math.max(MIN_SLOW_MILLIS, LATE_RATIO * medianMillis(now));
+    return now < node.behindUntil
+        || node.replyMillis(now) > Math.max(MIN_SLOW_MILLIS, LATE_RATIO * medianMillis(now));
   }
 
   /**
@@ -132,7 +135,9 @@ final class ReplyTimes {
   private void noteLag(Node node, long now) {
     if (node.timed != null) {
       long queued = Math.min(node.timed.lastMillis, node.outMillis(now)) - node.leastMillis;
-      if (queued > TOLERATED_MILLIS && queued > LATE_RATIO * medianMillis(now) && canCompare(node, now)) {
+      if (queued > TOLERATED_MILLIS
+          && queued > LATE_RATIO * medianMillis(now)
+          && canCompare(node, now)) {
         node.lagsUntil = now + VERDICT_MILLIS;
       }
     }
@@ -140,7 +145,11 @@ final class ReplyTimes {
 
   /** Beside this node's own replicas alone, any other seems slow. */
   private boolean canCompare(Node late, long now) {
-    return nodes.values().stream().filter(node -> now < node.meanUntil && !node.equals(late)).limit(2).count() == 2;
+    return nodes.values().stream()
+            .filter(node -> now < node.meanUntil && !node.equals(late))
+            .limit(2)
+            .count()
+        == 2;
   }
 
   /** When an answer is late. */
@@ -156,6 +165,13 @@ final class ReplyTimes {
       medianMillis = median(node -> node.replyMillis(now));
     }
     return medianMillis;
+  }
+
+  /** How much longer a reply takes than the quickest did, at the median node. */
+  double medianQueuedMillis(long now) {
+    return median(
+        node ->
+            node.replyMillis(now) < 0 ? -1 : Math.max(0, node.replyMillis(now) - node.leastMillis));
   }
 
   /** Leaves out what is negative, as unknown. */
