@@ -15,7 +15,7 @@ final class BenchBoardCommand implements Callable<Integer> {
   @Option(
       names = "--tablets",
       paramLabel = "N",
-      defaultValue = "600",
+      defaultValue = "2400",
       converter = Converters.Positive.class,
       description = "How many read it. Default: ${DEFAULT-VALUE}.")
   int tablets;

@@ -48,15 +48,17 @@ public final class BoardBench {
   private static final int CREW = 4;
   private static final int WRITERS = 50;
   private static final int SLOW_READERS = 100;
+  private static final int MAX_ONLINE = 1200;
   private static final int FILE_BYTES = 2_000_000;
   private static final int POSTS = 30;
+  private static final int DELIVERED_POSTS = 10;
   private static final int WARM_UP_WAVES = 5;
   private static final Workload.Link SATELLITE = new Workload.Link(5, 20, 600, false);
 
   /** One amount over all nodes. */
   public record Spread(long total, double busiestToMean, List<Long> byNode) {}
 
-  /** What one sync of every tablet cost the nodes. */
+  /** What one step cost the nodes. */
   public record Load(Spread cpuMs, Spread bytesWritten, Spread links, long partCacheMisses) {}
 
   /**
@@ -122,10 +124,18 @@ public final class BoardBench {
     measureLoads(tablets, writers);
     Tasks.allAtOnce(slow, BoardBench::sync);
     for (List<Device> readers : List.of(slow.subList(0, SLOW_READERS / 10), slow)) {
-      postWhileOnline(writers, readers);
+      whileOnline(readers, () -> timePosts(readers.size() + " readers stay online", writers));
       postWhileSyncing(writers, readers);
     }
     timePosts("nobody reads", writers);
+    List<Device> crowd = tablets.subList(WRITERS, Math.min(count, WRITERS + MAX_ONLINE));
+    String pushed = crowd.size() + " on fast links stay online";
+    whileOnline(
+        crowd,
+        () -> {
+          timePosts(pushed, writers);
+          measureLoad(pushed, () -> timeDeliveries(writers.get(0), crowd));
+        });
     return new Result(count, cluster.map().partitionOf(board.id()).replicas(), loads, posts);
   }
 
@@ -151,12 +161,16 @@ public final class BoardBench {
 
   private void syncAll(String after, List<Device> tablets) {
     progress.accept("Every tablet syncs: " + after);
+    measureLoad(after, () -> Tasks.forEach(tablets, BoardBench::sync));
+  }
+
+  private void measureLoad(String step, Runnable work) {
     Supplier<Spread> links = meter("links_accepted");
     Supplier<Spread> misses = meter("part_cache_misses");
     Supplier<Spread> bytes = meter(node -> Proc.writtenBytes(cluster.pid(node)));
     Supplier<Spread> cpu = meter(cluster::cpuMillis);
-    Tasks.forEach(tablets, BoardBench::sync);
-    loads.put(after, new Load(cpu.get(), bytes.get(), links.get(), misses.get().total));
+    work.run();
+    loads.put(step, new Load(cpu.get(), bytes.get(), links.get(), misses.get().total));
   }
 
   private Supplier<Spread> meter(String measure) {
@@ -174,11 +188,11 @@ public final class BoardBench {
     };
   }
 
-  private void postWhileOnline(List<Device> writers, List<Device> readers) {
+  private static void whileOnline(List<Device> readers, Runnable work) {
     List<BackgroundSync> online = new ArrayList<>();
     readers.forEach(reader -> online.add(reader.syncInBackground(BackgroundOptions.defaults())));
     Tasks.allAtOnce(readers, BoardBench::sync);
-    timePosts(readers.size() + " readers stay online", writers);
+    work.run();
     Tasks.allAtOnce(online, BackgroundSync::close);
   }
 
@@ -213,6 +227,23 @@ public final class BoardBench {
     posts.put(meanwhile, times.times());
   }
 
+  private void timeDeliveries(Device writer, List<Device> crowd) {
+    Samples times = new Samples();
+    for (int i = 0; i < DELIVERED_POSTS; i++) {
+      long start = Clock.now();
+      post(writer);
+      String post = postOf(writer, writer).json();
+      for (Device reader : crowd) {
+        while (!post.equals(postOf(writer, reader).json())) {
+          require(Clock.now() - start < TimeUnit.MINUTES.toNanos(10));
+          pause(20);
+        }
+      }
+      times.add(Clock.now() - start);
+    }
+    posts.put("until all " + crowd.size() + " have it", times.times());
+  }
+
   private List<Device> enrol(String prefix, int count, Supplier<DeviceOptions> options) {
     return IntStream.range(0, count)
         .mapToObj(i -> sandbox.enrol(prefix + i, options.get()))
@@ -245,7 +276,7 @@ public final class BoardBench {
 
   private static void require(boolean readAsWritten) {
     if (!readAsWritten) {
-      throw new BlindrelayException("a tablet that is up to date has another post than its author");
+      throw new BlindrelayException("a tablet does not have a post as it was written");
     }
   }
 
