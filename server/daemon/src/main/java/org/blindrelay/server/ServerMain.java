@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.blindrelay.host.Popularity;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
@@ -159,7 +160,7 @@ public final class ServerMain {
         Organization.fromJson(organization),
         directory.settings().quota(),
         Runtime.getRuntime().maxMemory() / BUFFER_FRACTION,
-        NodeConfig.POPULAR_SENDS);
+        Popularity.DEFAULT);
   }
 
   private static Dialer dialer(Dialer network) {

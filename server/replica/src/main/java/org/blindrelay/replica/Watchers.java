@@ -77,6 +77,8 @@ final class Watchers {
   private final Loop loop;
   private final GroupCommit disk;
   private final StandbyPushes standbyPushes;
+  private final PacedPushes<Watcher> paced;
+  private final int crowd;
 
   /** What the running task has added to watched spaces. */
   private final Map<Hash, List<Item>> added = new LinkedHashMap<>();
@@ -84,7 +86,10 @@ final class Watchers {
   private final Map<Connection, Watcher> byConnection = new HashMap<>();
   private final Map<Hash, Set<Watcher>> bySpace = new HashMap<>();
 
-  Watchers(Loop loop, GroupCommit disk, StandbyPushes standbyPushes) {
+  /** If more than {@code crowd} links watch a space, about so many a second are pushed to. */
+  Watchers(Loop loop, GroupCommit disk, StandbyPushes standbyPushes, int crowd) {
+    this.crowd = crowd;
+    this.paced = new PacedPushes<>(loop, crowd);
     this.standbyPushes = standbyPushes;
     this.disk = disk;
     this.loop = loop;
@@ -176,8 +181,13 @@ final class Watchers {
   private void push(VerifiedStore verifiedStore, Hash space, List<Item> items) {
     Set<PublicKey> authors = new HashSet<>();
     items.forEach(item -> authors.add(authorOf(item)));
+    List<Watcher> all = new ArrayList<>(bySpace.getOrDefault(space, Set.of()));
+    if (all.size() > crowd) {
+      nameInTurn(verifiedStore, items.get(items.size() - 1), all);
+      return;
+    }
     List<ReplyBody> usual = encode(items, MAX_BATCH);
-    for (Watcher watcher : List.copyOf(bySpace.getOrDefault(space, Set.of()))) {
+    for (Watcher watcher : all) {
       if (new Responder(verifiedStore, watcher.device).mayRead(space)) {
         boolean isUsual = watcher.takesBatches && !authors.contains(watcher.device);
         List<ReplyBody> pushes = isUsual ? usual : encodeFor(watcher, items);
@@ -189,6 +199,26 @@ final class Watchers {
         }
       }
     }
+  }
+
+  /** A device that lacks the item reads the space, and so gets all that came before its turn. */
+  private void nameInTurn(VerifiedStore verifiedStore, Item newest, List<Watcher> all) {
+    Hash space = newest.space();
+    ReplyBody named = bodyOf(pushOf(newest).clearItem());
+    all.removeIf(watcher -> watcher.device.equals(authorOf(newest)));
+    paced.add(
+        space,
+        all,
+        watcher -> {
+          if (!bySpace.getOrDefault(space, Set.of()).contains(watcher)
+              || !new Responder(verifiedStore, watcher.device).mayRead(space)) {
+            return;
+          } else if (watcher.firstPath.isEmpty()) {
+            watcher.reply.push(named);
+          } else {
+            standbyPushes.hold(watcher.firstPath, () -> watcher.reply.push(named));
+          }
+        });
   }
 
   private static void send(Watcher watcher, List<ReplyBody> pushes) {

@@ -68,7 +68,7 @@ final class Server implements Durability.Replica {
             organization,
             QuotaPolicy.defaults(() -> 0),
             NodeConfig.DEFAULT_BUFFER_BYTES,
-            world.popularSends);
+            world.popularity);
     this.holdsPartitions =
         world.map.partitions().stream().anyMatch(partition -> partition.replicas().contains(node));
     memory = new Memory();
@@ -90,7 +90,7 @@ final class Server implements Durability.Replica {
                 QuotaPolicy.DEFAULT_BYTES_PER_DAY,
                 () -> world.scheduler.now() / MILLI),
             world.bufferBytes,
-            world.popularSends);
+            world.popularity);
   }
 
   Organization organization() {

@@ -4,6 +4,7 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 
 import java.util.Map;
 import java.util.function.Consumer;
+import org.blindrelay.host.Popularity;
 import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.Violation;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,8 @@ public final class Simulation {
                     : Scenario.drawWithMoves(scheduler));
     world.note("host " + world.scenario.host(), world.scenario);
     if (seed % 3 != 0) {
-      world.popularSends = 1; // So few devices would make no part popular.
+      // So few devices would make nothing popular.
+      world.popularity = new Popularity(1, seed % 3 == 1 ? 1 : Popularity.DEFAULT.watchers());
     }
     Erasures erasures = erases ? new Erasures(world) : null;
     if (hasBuckets) {

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.blindrelay.host.Popularity;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -80,7 +81,7 @@ final class World {
   /** What a server that is configured from now on may keep for its devices' links. */
   long bufferBytes = NodeConfig.DEFAULT_BUFFER_BYTES;
 
-  int popularSends = NodeConfig.POPULAR_SENDS;
+  Popularity popularity = Popularity.DEFAULT;
   long quotaBytes = QuotaPolicy.DEFAULT_BYTES;
 
   /** Null if the servers have no cold tier. */

@@ -9,6 +9,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.host.Popularity;
 import org.blindrelay.client.Document;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Wire;
@@ -41,7 +42,7 @@ class PartCacheStoriesTest {
 
   @BeforeEach
   void sendEveryoneToOneGateway() {
-    quay.world.popularSends = 2;
+    quay.world.popularity = new Popularity(2, Popularity.DEFAULT.watchers());
     quay.world.servers.forEach(Server::configure);
     quay.world.servers.forEach(server -> server.kill(quay.scheduler.now()));
     quay.awaitVoting();
