@@ -33,7 +33,7 @@ The 32 are as many as one reader's file has. We take it that its reply overtook 
 Our first trial had 600 tablets on four busy cores, and seemed to fail: 1.66 for CPU and 1.72 for bytes. At that size the 50 writers are a twelfth of the fleet, and take the board's replicas as their gateways.
 The first 32 sends also count for more. With no board at all, 150 ships fell so unevenly that one node had 1.3 to 1.6 times the links. With 900 tablets the figures were 1.48 and 1.46.
 
-**Items are not cached,** so when the only news is text or grants, the replicas still write 2.3 to 2.5 times the mean. For 50 posts that is about 16 MB a replica. By arithmetic, naming each small item would give 1.7,
+**Items are not cached,** so when the only news is text or grants, the replicas still write 2.3 to 2.5 times the mean. For 50 posts that is about 15 MB a replica. By arithmetic, naming each small item would give 1.7,
 since two replicas must list its id to each reader anyway. And an erased bundle keeps its id while its bytes change, so the replica would have to read and hash it for each reader.
 The cache's effect on the storms was not timed by itself.
 

@@ -93,7 +93,9 @@ final class Shard {
     this.disk = new GroupCommit(engine, syncer, loop);
     this.leases = new Leases(loop, host.events);
     this.contexts = new ReceiptContexts(host.revocations);
-    this.watchers = new Watchers(loop, disk, new StandbyPushes(loop, host.peers), host.config.popularity().watchers());
+    this.watchers =
+        new Watchers(
+            loop, disk, new StandbyPushes(loop, host.peers), host.config.popularity().watchers());
     this.reservations = new Reservations(loop);
     this.popularParts = new PopularParts(loop, host.config.popularity().sends());
     this.slowLane = new SlowLane(loop);
