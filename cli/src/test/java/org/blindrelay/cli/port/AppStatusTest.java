@@ -88,7 +88,12 @@ class AppStatusTest {
       tablet.space("stuck").document("survey").put("{}");
 
       browser.press("Not getting through · 1 to send");
-      browser.awaitText(".sync-details", "unreachable");
+      // The second comes alone if the stops outlast the last node's lease of the revocation list.
+      Browser.eventually(
+          () ->
+              assertThat(browser.find(".sync-details").getText())
+                  .containsPattern(
+                      "node [01] is unreachable|node 2: it reaches too few other nodes"));
     } finally {
       port.cluster.up();
     }
