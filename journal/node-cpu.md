@@ -31,7 +31,7 @@ A device's 810 frames leave the nodes in 380 writes. A quarter of the frames are
 | Change | Without | With | Kept |
 | --- | --: | --: | --- |
 | Rounds of 20 ms for far devices, not 10 | 106.2 | 93.6 | Yes |
-| Rounds of 30 ms | 106.2 | 85.5 | For nodes of one core |
+| Rounds of 30 ms | 106.2 | 85.5 | For nodes of one core, [at first](live-acks.md) |
 | Small things together: no sorted sets or streams for each frame, a heap of timers, one timer for a watcher's life, an inbox's id hashed once | 98.8 | 96.8 | Yes |
 | [AWS-LC](native-verifier.md) signs and verifies | 96.8 | 94.4 | Yes |
 | Partitions are measured less often (that thread's own CPU) | 1.7 | 0.6 | Yes |

@@ -124,7 +124,7 @@ I did not run the two commits side by side, or try to shorten a download.
 
 ## The settings in 0.4.0
 
-A round lasts at least a third of the devices' round trip, up to 30 ms divided by the node's cores. The node takes that trip from the median of its last 15 handshakes, which
+A round lasts at least a third of the devices' round trip, up to 30 ms divided by the node's cores, and [never more than 20](live-acks.md). The node takes that trip from the median of its last 15 handshakes, which
 are also slow when it is full. Within the round, writes wait up to 3 ms for the fsync, so that its receipts leave with them. A node waits for nothing
 unless other gateways have brought it requests of eight devices within 200 to 400 ms.
 

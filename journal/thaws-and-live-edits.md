@@ -18,7 +18,7 @@ A restarted node sends devices on, is spared and copies slowly until it is level
 | Live acks | 93 | 164 |
 | Server CPU a device, ms; the devices' | 28.7; 116 | 35.8; 133 |
 
-The bump has gone. The second VM was slower, as the devices' CPU shows, so one pair cannot tell whether the rest is a cost.
+The bump has gone. The second VM was slower, as the devices' CPU shows, so one pair cannot tell whether the rest is a cost. [Three later pairs](live-acks.md#the-rule-for-thawed-nodes-is-not-the-cause) of `busy-small.json` showed none.
 
 A wrong guess on the way: a quota story began to hang, and I took it for a bug in the sync. It hung on three of eight seeds before the change too.
 The simulation's hasty scrub reclaims parts within seconds, so an upload of 90 s never ends. With the scrub off, all eight pass.
