@@ -24,15 +24,15 @@ The servers' other changes between the two commits concern the cold tier, erasur
 Two profiles of each commit's devices, in a fifth of the workload on four overloaded cores, showed no method of ours whose share had grown by more than 0.6% of the whole.
 Those runs cost 497 and 510 ms a device at a1e1cdab, and 527 and 534 at 4aef89d6. So a rise of about 5% in the devices is **neither explained nor ruled out**.
 
-Today's unchanged code spans 486 to 555 ms, which is as wide as the reported rise. The p99 is the 18th worst of 1,778 acks, and the nodes that the faults hit differed between runs.
+The runs of 4aef89d6 alone span 486 to 555 ms, which is as wide as the reported rise. The p99 is the 18th worst of 1,778 acks, and the nodes that the faults hit differed between runs.
 I think that the rise in acks was chance, but a1e1cdab was not run again on a quiet machine.
 
 ## What the slow acks wait for
 
-The records of those six runs have 32 to 47 acks over 430 ms each.
+The records of those six runs have 28 to 44 acks over 430 ms each.
 
 - **More than half first waited over 100 ms for the same device's last sync.** A simulated live device runs a whole sync after each edit, and its next edit is timed from when it was due.
-- **About a quarter were due in the two seconds after the pause began,** and a few at the kill. Leases that a frozen gateway cannot release would explain that, but I did not trace them.
+- **Three in ten were due in the two seconds after the pause began,** and a few at the kill. Leases that a frozen gateway cannot release would explain that, but I did not trace them.
 
 So a slow ack is usually an upload, a leased read and a second upload, often with a wait for another reader's lease. Each step waits for rounds at three hops, which makes the round's length count about ten times.
 
