@@ -130,3 +130,14 @@ Each of these faults was planted in the product, and both judges ran seeds 0 to 
 | Copies of a row are no conflict | 47 | 47 |
 
 The judge still does not look for garbles in a conflict's outcomes. Reading stories for this work turned one up, which is fixed as [note-19](bugs/note-19-a-correction-is-offered-in-another-sentence.md).
+
+## The property tests at twenty times their seeds
+
+To check these fixes, six of the module's property tests ran with `-Dmerge.seeds=20`. `NoEditIsLostTest`, `IncrementalConflictTest`, `RestoredRowTest` and `SavedRowsTest` passed.
+The other two stopped at three seeds, which do the same at 4aef89d6. None loses an edit or shows a wrong value.
+
+| Seed | What happens | State |
+| --- | --- | --- |
+| `ConvergenceTest`, 1482 | Two devices' snapshots of one version differ in a byte. A snapshot of a linear history called every text free of conflicts, and that outlived the first fork. A replay then finds an erasure that erased nothing, as one of held typing does. | Fixed, with a test that failed before. |
+| `ConvergenceTest`, 1495 | A choice beneath a held removal does not end its conflict. | The test chooses without the mark that a client adds beside held edits. With the mark the conflict ends. The test was not changed. |
+| `RandomUndoTest`, 3358 | A redo is refused as `CHANGED`, though nothing has changed. The undo had removed a row from a list that had outlived its own removal, and so also marked that list as kept. | Open. The refusal writes nothing, and the user can make the edit again. |

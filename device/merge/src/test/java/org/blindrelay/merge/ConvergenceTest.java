@@ -28,6 +28,26 @@ class ConvergenceTest {
   }
 
   @Test
+  void norDoesOneFromBeforeTheFirstForkWithAnErasureOfHeldTyping() {
+    List<Device> pair = Device.sharing(2, "{'t':'Crack 120 mm'}");
+    Device device = pair.get(0);
+    Change erasure = device.edit(edit -> edit.splice("/t", 8, 1, ""));
+    pair.get(1).receive(erasure);
+    Change typing = device.edit(edit -> edit.splice("/t", 0, 0, "No "));
+    device.edit(edit -> edit.splice("/t", 0, 2, ""));
+    List<Change> changes = new ArrayList<>(device.log.values());
+    changes.replaceAll(change -> change.equals(typing) ? Device.held(change) : change);
+    Document loaded = Device.reload(Device.replay(changes));
+
+    Change fork = pair.get(1).edit(edit -> edit.set("/mm", 12));
+    loaded.apply(fork);
+    changes.add(fork);
+    Document replayed = Device.replay(changes);
+    assertThat(loaded.conflicts(changes::forEach)).isEqualTo(replayed.conflicts(changes::forEach));
+    assertThat(loaded.snapshot().root()).isEqualTo(replayed.snapshot().root());
+  }
+
+  @Test
   void anEditThatThrowsLeavesNoTrace() {
     Seeds.forEach(
         80,

@@ -100,7 +100,10 @@ public final class SharedText implements Container {
     NavigableMap<Long, Erasures.Piece> erased = erasures.pieces(sequence(), out.history);
     Erasures.write(erased, out);
     erasers.write(out.root, out.numbering);
-    boolean isQuiet = review(writes, out.history, () -> erased) == null;
+    // A linear history is not reviewed, but what is written must still hold once it has forked.
+    boolean isQuiet =
+        review(writes, out.history, () -> erased) == null
+            && !(out.history.isLinear() && hasLostErasure(writes, out.history));
     disputes.write(out);
     out.root.varint(isQuiet ? 1 : 0);
   }
@@ -122,7 +125,7 @@ public final class SharedText implements Container {
       review = new TextReview(transcript(erased.get()), disputes, writes, history);
     }
     disputes = review.past;
-    quiet = review.isQuiet() && !erasers.anyMatch(eraser -> isLost(eraser, writes, history));
+    quiet = review.isQuiet() && !hasLostErasure(writes, history);
     lastReview = quiet ? null : new SoftReference<>(review);
     return quiet ? null : review;
   }
@@ -157,14 +160,18 @@ public final class SharedText implements Container {
   void forEachLostErasure(List<Slot.Write> writes, History history, IntConsumer action) {
     erasers.forEach(
         eraser -> {
-          if (!quiet && isLost(eraser, writes, history)) {
+          if (!quiet && !history.isLinear() && isLost(eraser, writes, history)) {
             action.accept(eraser);
           }
         });
   }
 
+  private boolean hasLostErasure(List<Slot.Write> writes, History history) {
+    return erasers.anyMatch(eraser -> isLost(eraser, writes, history));
+  }
+
   private boolean isLost(int eraser, List<Slot.Write> writes, History history) {
-    if (history.isLinear() || writes.stream().anyMatch(write -> write.node() == eraser)) {
+    if (writes.stream().anyMatch(write -> write.node() == eraser)) {
       return false;
     }
     // It may have had a write that is left, and yet have erased in a rival of that.
