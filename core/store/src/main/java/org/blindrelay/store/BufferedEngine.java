@@ -121,13 +121,6 @@ public final class BufferedEngine extends ForwardingEngine {
   private void flushThen(Runnable call) {
     Batch batch = new Batch();
     unwritten.values().forEach(rows -> batch.writes().addAll(rows.values()));
-    if (batch.writes().size() > 512 && Boolean.getBoolean("sort")) {
-      batch
-          .writes()
-          .sort(
-              java.util.Comparator.comparing(Batch.Write::table)
-                  .thenComparing(Batch.Write::key, java.util.Arrays::compareUnsigned));
-    }
     try {
       if (!batch.writes().isEmpty()) {
         super.write(batch);
