@@ -75,7 +75,7 @@ Four faults are planted. The first seed catches three, and `erased-item-is-taken
 since its next round succeeds; `ErasureApiTest` catches that.
 
 `chaos --extras` erases under its faults, and then searches the devices' stores, the nodes' files and the buckets. By hand, devices of 0.3.0 stopped at an erasure, asked for an upgrade,
-and carried it out after one, with their unsent edits saved. [The guide](../docs/benchmarks/erasure.md) has the timings.
+and carried it out after one, with their unsent edits saved. [The manual](../docs/benchmarks/timings.md#erasure) has the timings.
 
 ## What is left
 
@@ -102,3 +102,17 @@ That is one form in place of two. `query` keeps its released output, and has `--
 **The guide passed the plan's code to `confirm` unread,** and so confirmed anyone's request. It now names its document, and its test leaves a second request pending.
 
 **In the library, an empty list meant all that is pending.** A retention job whose query found nothing would have planned and confirmed a thief's requests. It now throws, and what is pending has calls of its own.
+
+## A space of 50,000 reports
+
+This is one run of `timing/head-office erasure` at e180c33c, on four cores of a busy machine. The space has 1 GB.
+
+| In wall milliseconds | One report | A tenth of them |
+| --- | --: | --: |
+| `plan` | 16 | 1,100 |
+| `confirm` | 760 | 4,900 |
+| The member's sync that brings it | 970 | 4,500 |
+| The command `erasure confirm` | 3,100 | 9,200 |
+
+The longest rewrite of a node's files took 830 ms, against 660 with 10,000 reports and 33 with 100.
+A space with no erasure sends no more bytes or requests for the feature: each item costs a look at an empty set in memory.

@@ -177,9 +177,9 @@ Most old ones came from a busy machine, and the cores differ, so only the bytes 
 In one run of three, a member's first sync of that space moved 6.1 MB instead of 3.2. The cause was not sought.
 `ApiBenchmark` no longer ran to its end, since it undid an edit that was in conflict. It now undoes first.
 
-## Seven changes that are not in 0.4.0
+## Seven changes that waited
 
-These were built, but never timed on a quiet machine, and so were left out. Their code is in 14aec509, which the next commit reverts.
+These were built in 14aec509, and reverted until they had been tested. All are in now.
 The figures are single runs on four cores of a busy one.
 
 | Change | What was seen |
@@ -194,3 +194,57 @@ The figures are single runs on four cores of a busy one.
 
 A third of the first list is then the rows from a document's id to its number, whose keys are random.
 A page of history takes 0.3 to 1 s: 31% describes changes that are not on the page, 25% decrypts, 13% reads bundles and 11% orders. Only a kept total and tips would end that.
+
+The review found one fault. The shortcut in `readAt` threw for a document with a damaged bundle, whose other versions must stay readable, and the test of that had been
+changed to avoid it. The shortcut now applies only where every stored change is in effect, and that test is as it was.
+
+## Reading the long report in under 100 ms
+
+With the seven changes, the first five reads took 74 to 128 ms on the busy machine. Of a read's 82 ms, 30 went to finding conflicts, 22 to printing, 10 to sending,
+8 to the value and 9 to scans of the outbox. Unless they say otherwise, the figures below are from four cores of that machine, at a load of 50 to 150.
+
+| Change | Gain by itself |
+| --- | --- |
+| Keep the conflicts under each top-level key until an operation goes there | Finding them from 30 ms to 7, and the five reads to between 41 and 91 |
+| Huge pages for the app and a device's commands. A young generation of 1.7 GB made every answer fault its pages in. | Side by side on a quiet machine, over three runs: reads from between 55 and 100 ms to between 46 and 73, and the command's first list from 3.1 s to 2.5. It costs memory: `status` peaks at 170 MB, not 139. |
+| Keep a hash of each row's likeness, and print only the rows that share one | Removing a row of 20,000 from about 120 ms of CPU to between 7 and 16, and one of the long report from 65 to 84 ms to 26 to 28. These include the mixing of ids. |
+| Pass over rows that are plain values | `conflicts()` after a cell's edit from 27 and 118 ms to 17 and 84, in two pairs of runs |
+| Work out each version of a disputed text once, and copy it by runs | `conflicts()` after a key from 296 and 312 ms to 225 and 273 |
+| Work out a dispute's merge once | It was 28% of such a read's samples, and then 8%. Timing showed no gain. |
+| A young generation of 128 MB | None above the noise. Not kept. |
+
+Removing a row was the worst gap that the new timings found in an everyday call: each removal printed every row of its list twice, to look for copies.
+
+The kept conflicts serve only readers. A choice or an undo finds them anew, so no stored byte can depend on them. Nor are they kept once an edit has been held, since a change
+under one key can then alter the conflicts under another. To check all this, 6,000 new stories of `FiguresTest` and `AtSeaTest` ran on the old merge and the new, and 3,000 again
+after the last two changes to it. Sums of the hashes of every change, snapshot and listing were equal.
+
+**Still slow.** A key in the disputed text costs the next read 250 to 550 ms. That text is one sentence of 700 KB, and each of its outcomes is built anew; only an incremental review would end that.
+A new row has its whole list examined again. In a table of 20,000 rows that has met a shipmate's edits, a list after an edit takes 115 to 170 ms, against the study's 47 for 0.2.0,
+and a `put` with one cell changed 0.4 to 0.5 s. Revoking one person of 40,000 takes 11 s, and was not profiled.
+
+## A page of history
+
+A kept list of revisions would have helped only the second page, and could go stale with each receipt, renaming or hold. So nothing is kept. The loaded document already has the
+change graph, which gives the total, the tips and the order with no change decrypted. The page's changes are then sought backwards from the end of the log, along with those from which they take their times.
+Through the local API, a page of the long report went from between 0.3 and 1.4 s to 98 ms at first, and then about 40. Most of that is sorting the graph.
+Held tips and unreadable bundles are not in the graph, so such a history is still read whole.
+
+## Bulk work against 0.2.0
+
+| Change | Gain by itself |
+| --- | --- |
+| Keep one reader for a pass of the catalog. Each step's new one scanned for attachments, which flushed the write buffer. | With the next change, the first lists went from 1,860 samples of the caller to 1,271 |
+| Make no cipher, and no second empty state, for each document | They were 14% of a short document's merge, and 4% of an import |
+| Commit 1,024 imported documents at once, which had shown nothing before | 8.5 and 7.9 s against 9.0 and 9.0 |
+| Sort a large batch's rows by key ("Try sorting a large batch's rows by key", and reverted) | The first list seemed to gain 12% on the busy machine. On the quiet one it took 5.1 s against 4.9. |
+
+**The comparison on the quiet machine was spoiled.** To save time, three long reports were being made on its other cores while the new code ran, and nothing while 0.2.0 did.
+
+| The library's seconds there | New, beside that load | 0.2.0, without it |
+| --- | --- | --- |
+| Import | 8.6, 8.3, 7.2 | 6.3, 6.7, 6.8 |
+| First list | 4.9, 4.9, 5.3 | 3.9, 4.0, 4.2 |
+| Export | 3.4, 2.9, 3.4 | 3.6, 4.0, 4.1 |
+
+[The manual](../docs/benchmarks/timings.md#import-first-list-and-export) has a comparison under equal loads.
