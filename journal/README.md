@@ -71,6 +71,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [The busy storm at full size](busy-at-full-size.md)
 - [Slow, frozen, cut-off and wiped nodes in a storm](faults-in-a-storm.md)
 - [A thawed node, live edits in an overload, and 15,000 followers](thaws-and-live-edits.md)
+- [A node with a slow CPU, and live edits in an overload](slow-nodes-and-overload.md)
 - [The surge on the new data path](surge-at-full-size.md)
 - [Four fleets on 48 servers](four-fleets.md)
 - [15,000 tablets that stay online](tablets-that-stay-online.md)
