@@ -1,18 +1,18 @@
 package org.blindrelay.store;
 
-import java.nio.ByteBuffer;
+import static org.bouncycastle.util.Arrays.compareUnsigned;
+
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers writes, and passes on the last one of each row, table by table, in one batch. It also
- * answers repeated lookups in the index, and those of absent private rows. Storing an item looks up
+ * answers repeated lookups in the index, and those of small or absent private rows. Storing an item looks up
  * the same few rows many times, and rewrites its space's head.
  *
  * <p>What is passed on is always a run of whole batches, so a crash still keeps a prefix. A write
@@ -22,14 +22,40 @@ public final class BufferedEngine extends ForwardingEngine {
   private static final int MAX_UNWRITTEN_BYTES = 2 << 20;
   private static final int MAX_KNOWN_BYTES = 1 << 20;
   private static final int ROW_OVERHEAD_BYTES = 128;
+  private static final int MAX_KNOWN_PRIVATE_BYTES = 256;
 
-  private final Map<Table, Map<ByteBuffer, Batch.Write>> unwritten = new EnumMap<>(Table.class);
+  /** A row's table and key, which are hashed only once. */
+  private static final class Name implements Comparable<Name> {
+    private final Table table;
+    private final byte[] key;
+    private final int hash;
 
-  /** Rows of the index that were looked up, as the writes that would make them what they are. */
-  private final Map<ByteBuffer, Batch.Write> known = new HashMap<>();
+    Name(Table table, byte[] key) {
+      this.table = table;
+      this.key = key;
+      this.hash = Arrays.hashCode(key);
+    }
 
-  /** Private rows that were looked up in vain. */
-  private final Set<ByteBuffer> absent = new HashSet<>();
+    @Override
+    public int compareTo(Name other) {
+      return table == other.table ? compareUnsigned(key, other.key) : table.compareTo(other.table);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Name name && table == name.table && Arrays.equals(key, name.key);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
+
+  private final Map<Table, Map<Name, Batch.Write>> unwritten = new EnumMap<>(Table.class);
+
+  /** Rows that were looked up, as the writes that would make them what they are. */
+  private final Map<Name, Batch.Write> known = new HashMap<>();
 
   private final EmptyRanges empty = new EmptyRanges();
   private long unwrittenBytes;
@@ -41,12 +67,12 @@ public final class BufferedEngine extends ForwardingEngine {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    ByteBuffer name = ByteBuffer.wrap(key);
+    Name name = new Name(table, key);
     Batch.Write row = unwritten.getOrDefault(table, Map.of()).get(name);
-    if (row == null && table == Table.INDEX) {
+    if (row == null) {
       row = known.get(name);
     }
-    if (row == null && table == Table.PRIVATE && (absent.contains(name) || empty.rulesOut(key))) {
+    if (row == null && table == Table.PRIVATE && empty.rulesOut(key)) {
       return null;
     } else if (row == null) {
       try {
@@ -75,14 +101,15 @@ public final class BufferedEngine extends ForwardingEngine {
   @Override
   public void write(Batch batch) {
     for (Batch.Write row : batch.writes()) {
-      ByteBuffer name = ByteBuffer.wrap(row.key());
+      Name name = new Name(row.table(), row.key());
       unwritten.computeIfAbsent(row.table(), unused -> new LinkedHashMap<>()).put(name, row);
       unwrittenBytes += ROW_OVERHEAD_BYTES + row.bytes();
-      if (row.table() == Table.INDEX) {
-        Batch.Write old = known.replace(name, row);
-        knownBytes += old == null ? 0 : row.bytes() - old.bytes();
-      } else if (row.table() == Table.PRIVATE) {
-        absent.remove(name);
+      Batch.Write old = known.remove(name);
+      if (old != null) {
+        knownBytes -= ROW_OVERHEAD_BYTES + old.bytes();
+        remember(name, row);
+      }
+      if (row.table() == Table.PRIVATE) {
         empty.written(row.key());
       }
     }
@@ -143,7 +170,6 @@ public final class BufferedEngine extends ForwardingEngine {
 
   private void forgetKnown() {
     known.clear();
-    absent.clear();
     empty.clear();
     knownBytes = 0;
   }
@@ -153,17 +179,14 @@ public final class BufferedEngine extends ForwardingEngine {
     unwrittenBytes = 0;
   }
 
-  private void remember(ByteBuffer name, Batch.Write row) {
+  private void remember(Name name, Batch.Write row) {
     if (knownBytes > MAX_KNOWN_BYTES) {
       forgetKnown();
     }
-    if (row.table() == Table.INDEX) {
+    if (row.table() == Table.INDEX
+        || (row.table() == Table.PRIVATE && row.bytes() <= MAX_KNOWN_PRIVATE_BYTES)) {
       known.put(name, row);
-    } else if (row.table() == Table.PRIVATE && row.value() == null) {
-      absent.add(name);
-    } else {
-      return;
+      knownBytes += ROW_OVERHEAD_BYTES + row.bytes();
     }
-    knownBytes += ROW_OVERHEAD_BYTES + row.bytes();
   }
 }

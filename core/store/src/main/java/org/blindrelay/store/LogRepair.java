@@ -124,6 +124,7 @@ public final class LogRepair {
     new TopicIndex(space(), engine, false)
         .add(batch, cutTopics.getOrDefault(oldPosition, List.of()), space().position(item));
     engine.write(batch);
+    store.reload();
   }
 
   private boolean isKept(byte[] idKey, long last) {

@@ -43,6 +43,11 @@ final class TopicIndex {
   private long openBlock;
   private boolean mayHaveUnsorted = true;
 
+  /** A device asks for a space's new access records at each step, and seldom has any. */
+  private long noRecordFoundAfter = Long.MAX_VALUE;
+
+  private long lastRecordAdded;
+
   TopicIndex(SpaceStore space, Engine engine, boolean putsOff) {
     this.space = space;
     this.engine = engine;
@@ -67,7 +72,7 @@ final class TopicIndex {
         }
       }
       batch.put(INDEX, key(bytes, row.first), row.value());
-      cache.add(topic, position);
+      added(topic, position);
     }
   }
 
@@ -83,13 +88,20 @@ final class TopicIndex {
         if (putsOff || engine.get(INDEX, key) == null) {
           batch.put(INDEX, key, EMPTY);
         }
-        cache.add(topic, position);
+        added(topic, position);
       }
     }
     byte[] list = unsorted.toBytes();
     if (list.length > 0) {
       batch.put(INDEX, space.key(Row.UNSORTED).fixed(position, POSITION_BYTES).toBytes(), list);
       mayHaveUnsorted = true;
+    }
+  }
+
+  private void added(Topic topic, long position) {
+    cache.add(topic, position);
+    if (topic.equals(Topic.ACCESS)) {
+      lastRecordAdded = Math.max(lastRecordAdded, position);
     }
   }
 
@@ -102,11 +114,25 @@ final class TopicIndex {
   }
 
   List<Long> positions(Topic topic, long after, int limit) {
+    if (!putsOff && topic.equals(Topic.ACCESS)) {
+      return records(after, limit);
+    }
     List<Long> cached =
         putsOff || mayHaveUnsorted
             ? null
             : cache.positions(topic, after, limit, engine, () -> space.key(Row.TOPIC).toBytes());
     return cached != null ? cached : search(topic, after, limit);
+  }
+
+  private List<Long> records(long after, int limit) {
+    if (after >= Math.max(noRecordFoundAfter, lastRecordAdded)) {
+      return new ArrayList<>();
+    }
+    List<Long> found = search(Topic.ACCESS, after, limit);
+    if (found.isEmpty()) {
+      noRecordFoundAfter = Math.min(noRecordFoundAfter, after);
+    }
+    return found;
   }
 
   private List<Long> search(Topic topic, long after, int limit) {
@@ -151,6 +177,7 @@ final class TopicIndex {
   void move(Batch batch, Map<Long, Long> moves) {
     cache.clear();
     open.clear();
+    moves.values().forEach(position -> lastRecordAdded = Math.max(lastRecordAdded, position));
     List<byte[]> added = new ArrayList<>();
     byte[] prefix = space.key(Row.TOPIC).toBytes();
     engine.scan(

@@ -117,6 +117,17 @@ class BufferedEngineTest {
   }
 
   @Test
+  void aPrivateRowIsRememberedOnlyWhileItIsSmall() {
+    for (int bytes : List.of(10, 20, 1000)) {
+      engine.write(new Batch().put(Table.PRIVATE, key(1), value(1, bytes)));
+      engine.sync();
+      assertThat(engine.get(Table.PRIVATE, key(1))).isEqualTo(value(1, bytes));
+      assertThat(engine.get(Table.PRIVATE, key(1))).isEqualTo(value(1, bytes));
+    }
+    assertThat(faulty.reads).isEqualTo(3);
+  }
+
+  @Test
   void aCrashKeepsAPrefixOfTheBatches() {
     for (int i = 0; i < 100; i++) {
       engine.write(new Batch().put(BODIES, key(i), value(i, 50_000)).put(INDEX, key(0), key(i)));

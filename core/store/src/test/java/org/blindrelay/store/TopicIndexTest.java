@@ -109,6 +109,28 @@ class TopicIndexTest {
   }
 
   @Test
+  void theLackOfNewRecordsIsRememberedUntilOneIsAddedOrMoved() {
+    Batch first = new Batch();
+    eager.append(first, List.of(Topic.ACCESS), 2);
+    assertThat(eager.positions(Topic.ACCESS, 1, 9)).isEmpty();
+    eagerRows.write(first);
+    assertThat(eager.positions(Topic.ACCESS, 1, 9)).containsExactly(2L);
+    assertThat(eager.positions(Topic.ACCESS, 2, 9)).isEmpty();
+
+    Batch move = new Batch();
+    eager.move(move, Map.of(2L, 5L));
+    eagerRows.write(move);
+    assertThat(eager.positions(Topic.ACCESS, 2, 9)).containsExactly(5L);
+
+    Batch unseen = new Batch();
+    open(eagerRows, false).add(unseen, List.of(Topic.ACCESS), 7);
+    eagerRows.write(unseen);
+    assertThat(eager.positions(Topic.ACCESS, 5, 9)).as("it does not search").isEmpty();
+    eager.add(new Batch(), List.of(Topic.ACCESS), 7);
+    assertThat(eager.positions(Topic.ACCESS, 5, 9)).containsExactly(7L);
+  }
+
+  @Test
   void aBundleCostsOneRowUntilADocumentIsAskedForAndThenABoundedShare() {
     topics.remove(Topic.ACCESS);
     for (int position = 1; position <= 500; position++) {
