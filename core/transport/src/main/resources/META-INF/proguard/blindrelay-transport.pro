@@ -1,3 +1,3 @@
-# Gson reads and writes the cluster map through these records' names and types.
+# Gson writes the cluster map through these classes' fields.
 -keepattributes Signature,Record
--keep class org.blindrelay.transport.ClusterMapJson$*Text { *; }
+-keep class org.blindrelay.transport.MapText,org.blindrelay.transport.MapText$* { <fields>; }

@@ -1,6 +1,7 @@
 package org.blindrelay.transport;
 
-import com.google.gson.Gson;
+import static java.util.stream.Collectors.toList;
+
 import com.google.gson.JsonParseException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,32 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster map as the text of cluster.json. It holds nothing secret. */
 public final class ClusterMapJson {
-  private static final Gson GSON = JsonFiles.gson().create();
-
-  /** What is null is left out, and has the value that it has in a new cluster's map. */
-  private record MapText(
-      String cluster,
-      @Nullable Long version,
-      @Nullable Long generation,
-      List<NodeText> nodes,
-      List<PartitionText> partitions,
-      @Nullable List<String> seeds,
-      @Nullable String fences,
-      @Nullable Map<Integer, String> foundingKeys) {}
-
-  private record NodeText(
-      String address,
-      String zone,
-      String key,
-      String tlsPin,
-      @Nullable Long serial,
-      @Nullable String endorsement,
-      @Nullable String state,
-      @Nullable Long changed) {}
-
-  private record PartitionText(
-      Long epoch, List<Integer> replicas, @Nullable Integer from, @Nullable Integer to) {}
-
   private ClusterMapJson() {}
 
   public static String print(ClusterMap map) {
@@ -73,40 +48,40 @@ public final class ClusterMapJson {
   }
 
   private static String print(ClusterMap map, Map<Integer, String> foundingKeys) {
-    MapText text =
-        new MapText(
-            map.cluster().toString(),
-            map.version(),
-            map.generation() == 0 ? null : map.generation(),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            map.seeds().isEmpty() ? null : map.seeds(),
-            map.fences().isEmpty() ? null : FixedBytes.hex(map.fences().encode()),
-            foundingKeys.isEmpty() ? null : foundingKeys);
-    map.nodes().forEach(node -> text.nodes.add(text(node)));
-    for (ClusterMap.Partition partition : map.partitions()) {
-      ClusterMap.Move move = partition.move();
-      text.partitions.add(
-          new PartitionText(
-              partition.epoch(),
-              partition.replicas(),
-              move == null ? null : move.from(),
-              move == null ? null : move.to()));
-    }
-    return GSON.toJson(text) + "\n";
+    MapText text = new MapText();
+    text.cluster = map.cluster().toString();
+    text.version = map.version();
+    text.generation = map.generation() == 0 ? null : map.generation();
+    text.nodes = map.nodes().stream().map(ClusterMapJson::text).collect(toList());
+    text.partitions = map.partitions().stream().map(ClusterMapJson::text).collect(toList());
+    text.seeds = map.seeds().isEmpty() ? null : map.seeds();
+    text.fences = map.fences().isEmpty() ? null : FixedBytes.hex(map.fences().encode());
+    text.foundingKeys = foundingKeys.isEmpty() ? null : foundingKeys;
+    return text.print();
   }
 
-  private static NodeText text(ClusterMap.Node node) {
+  private static MapText.Partition text(ClusterMap.Partition partition) {
+    ClusterMap.Move move = partition.move();
+    MapText.Partition text = new MapText.Partition();
+    text.epoch = partition.epoch();
+    text.replicas = partition.replicas();
+    text.from = move == null ? null : move.from();
+    text.to = move == null ? null : move.to();
+    return text;
+  }
+
+  private static MapText.Node text(ClusterMap.Node node) {
     ClusterMap.Endorsement endorsement = node.endorsement();
-    return new NodeText(
-        node.address(),
-        node.zone(),
-        node.key().toString(),
-        node.tlsPin().toString(),
-        endorsement == null ? null : endorsement.serial(),
-        endorsement == null ? null : endorsement.signature(),
-        node.state() == ClusterMap.State.ACTIVE ? null : name(node.state()),
-        node.changed() == 1 ? null : node.changed());
+    MapText.Node text = new MapText.Node();
+    text.address = node.address();
+    text.zone = node.zone();
+    text.key = node.key().toString();
+    text.tlsPin = node.tlsPin().toString();
+    text.serial = endorsement == null ? null : endorsement.serial();
+    text.endorsement = endorsement == null ? null : endorsement.signature();
+    text.state = node.state() == ClusterMap.State.ACTIVE ? null : name(node.state());
+    text.changed = node.changed() == 1 ? null : node.changed();
+    return text;
   }
 
   /** Throws {@link FormatException} unless the text is a whole and consistent map. */
@@ -124,16 +99,16 @@ public final class ClusterMapJson {
 
   private static ClusterMap parse(String json, boolean withFoundingKeys) {
     try {
-      MapText text = present(GSON.fromJson(json, MapText.class), "content");
+      MapText text = MapText.parse(json);
       List<ClusterMap.Node> nodes = new ArrayList<>();
-      present(text.nodes, "nodes").forEach(node -> nodes.add(node(present(node, "node"))));
+      present(text.nodes, "nodes").forEach(node -> nodes.add(node(node)));
       List<ClusterMap.Node> founded = founded(nodes, text.foundingKeys);
       List<ClusterMap.Partition> partitions = new ArrayList<>();
-      for (PartitionText partition : present(text.partitions, "partitions")) {
-        partitions.add(partition(present(partition, "partition")));
+      for (MapText.Partition partition : present(text.partitions, "partitions")) {
+        partitions.add(partition(partition));
       }
       List<String> seeds = text.seeds == null ? List.of() : text.seeds;
-      seeds.forEach(seed -> Addresses.parse(present(seed, "seed")));
+      seeds.forEach(Addresses::parse);
       PublicKey cluster = PublicKey.fromHex(present(text.cluster, "cluster"));
       return new ClusterMap(
           cluster,
@@ -177,18 +152,16 @@ public final class ClusterMapJson {
     return founded;
   }
 
-  private static ClusterMap.Partition partition(PartitionText partition) {
-    List<Integer> replicas = present(partition.replicas, "replicas");
-    replicas.forEach(replica -> present(replica, "replica"));
+  private static ClusterMap.Partition partition(MapText.Partition partition) {
     return new ClusterMap.Partition(
         present(partition.epoch, "epoch"),
-        replicas,
+        present(partition.replicas, "replicas"),
         partition.from == null && partition.to == null
             ? null
             : new ClusterMap.Move(present(partition.from, "from"), present(partition.to, "to")));
   }
 
-  private static ClusterMap.Node node(NodeText node) {
+  private static ClusterMap.Node node(MapText.Node node) {
     Addresses.parse(present(node.address, "address"));
     return new ClusterMap.Node(
         node.address,

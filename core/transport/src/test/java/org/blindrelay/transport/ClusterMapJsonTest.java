@@ -49,6 +49,12 @@ class ClusterMapJsonTest {
   }
 
   @Test
+  void membersThatAreUnknownOrNullArePassedOver() {
+    String later = ClusterMapJson.print(MAP).replace("{", "{\"new\":[{}],\"to\":null,");
+    assertThat(ClusterMapJson.parse(later)).isEqualTo(MAP);
+  }
+
+  @Test
   void anythingButAWholeMapIsRefusedWithAdvice() {
     String good = ClusterMapJson.print(MAP);
     for (String bad :
@@ -58,6 +64,8 @@ class ClusterMapJsonTest {
             "{}",
             "<html>",
             good + "x",
+            good + "{}",
+            good.replace("\"epoch\":7", "\"epoch\":7.5"),
             good.replace("[2,0,1]", "[2,0,3]"),
             good.replace("[2,0,1]", "[2,0,null]"),
             good.replace("\"epoch\":7,", ""),
