@@ -41,7 +41,7 @@ public final class BundleBuilder {
    */
   public boolean add(Change change, Collection<Hash> itsSources, Collection<Hash> itsParts) {
     int headerIds = sources.size() + parts.size() + itsSources.size() + itsParts.size();
-    if (!change.context().equals(context)
+    if (!change.context().digest().equals(context.digest())
         || OVERHEAD_BYTES + body.out.size() + bound(change, headerIds) > Item.MAX_BYTES) {
       return false;
     }

@@ -21,7 +21,18 @@ public final class ReceiptCount {
   /** Items, and the receipts by node that ack them. */
   public record Ack(List<Hash> items, Map<Integer, Receipt> receipts) {}
 
-  private record Signed(int node, Vote vote, Receipt receipt) {}
+  /** Compared by identity, since hashing a receipt walks all its fields. */
+  private static final class Signed {
+    final int node;
+    final Vote vote;
+    final Receipt receipt;
+
+    Signed(int node, Vote vote, Receipt receipt) {
+      this.node = node;
+      this.vote = vote;
+      this.receipt = receipt;
+    }
+  }
 
   private final PublicKey cluster;
   private final Hash space;
@@ -62,7 +73,7 @@ public final class ReceiptCount {
       if (awaited.test(id)) {
         List<Signed> sofar = signers.computeIfAbsent(id, unused -> new ArrayList<>());
         sofar.add(signed);
-        List<Signed> quorum = quorums.find(sofar, Signed::vote);
+        List<Signed> quorum = quorums.find(sofar, one -> one.vote);
         if (!quorum.isEmpty()) {
           matches.computeIfAbsent(quorum, unused -> new ArrayList<>()).add(id);
           signers.remove(id);

@@ -29,6 +29,17 @@ public final class ReceiptDigests {
     boolean agreesOn(int member, Vote other) {
       return incarnations.get(member).equals(other.incarnations.get(member));
     }
+
+    // Written out to spare a first sync the generated ones' set-up. See journal/cold-sync.md.
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Vote that && slot == that.slot && incarnations.equals(that.incarnations);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * slot + incarnations.hashCode();
+    }
   }
 
   private ReceiptDigests() {}

@@ -1,6 +1,7 @@
 package org.blindrelay.sync;
 
 import java.util.List;
+import java.util.Objects;
 import org.blindrelay.format.ClusterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,7 @@ final class Rotation {
   }
 
   private void followMap() {
-    if (!host.map().equals(map)) {
+    if (!Objects.equals(map, host.map())) {
       map = host.map();
       nodes = Gateways.inOrder(host);
       place = 0;
