@@ -33,7 +33,9 @@ public final class ReceiptDigests {
     // Written out to spare a first sync the generated ones' set-up. See journal/cold-sync.md.
     @Override
     public boolean equals(Object other) {
-      return other instanceof Vote that && slot == that.slot && incarnations.equals(that.incarnations);
+      return other instanceof Vote that
+          && slot == that.slot
+          && incarnations.equals(that.incarnations);
     }
 
     @Override

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers writes, and passes on the last one of each row, table by table, in one batch. It also
- * answers repeated lookups in the index, and those of small or absent private rows. Storing an item looks up
- * the same few rows many times, and rewrites its space's head.
+ * answers repeated lookups in the index, and those of small or absent private rows. Storing an item
+ * looks up the same few rows many times, and rewrites its space's head.
  *
  * <p>What is passed on is always a run of whole batches, so a crash still keeps a prefix. A write
  * may fail in a later call, which then drops all that is gathered. Not thread-safe.

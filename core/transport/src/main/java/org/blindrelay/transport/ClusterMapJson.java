@@ -162,9 +162,10 @@ public final class ClusterMapJson {
   }
 
   private static ClusterMap.Node node(MapText.Node node) {
-    Addresses.parse(present(node.address, "address"));
+    String address = present(node.address, "address");
+    Addresses.parse(address);
     return new ClusterMap.Node(
-        node.address,
+        address,
         present(node.zone, "zone"),
         PublicKey.fromHex(present(node.key, "key")),
         Hash.fromHex(present(node.tlsPin, "tls_pin")),

@@ -58,7 +58,9 @@ final class MapText {
     try (JsonReader in = new JsonReader(new StringReader(json))) {
       in.setStrictness(Strictness.STRICT);
       MapText text = map(in);
-      in.peek(); // Throws if anything follows.
+      if (in.peek() != JsonToken.END_DOCUMENT) {
+        throw new JsonSyntaxException("more follows the map");
+      }
       return text;
     } catch (IOException | IllegalStateException | NumberFormatException e) {
       throw new JsonSyntaxException(e);
