@@ -46,7 +46,7 @@ The first attempt had timed posts beside 100 readers who stay online. With 1,200
 | Leave the confirming to the next whole sync | On paper. A tablet would show "Syncing" for as long as anyone posts. |
 | One push for each gateway, which copies it | On paper. It saves the pushes, and leaves the signed answers. |
 | Pace the whole items | On paper. A replica would hold them for many seconds, past an erasure. |
-| **Above 512 watchers at a replica, name only the newest item, to 510 of them a second** | Kept. A reader's one read fetches and confirms all that was posted since its last turn. |
+| **Above 512 watchers at a replica, name only the newest item, to 510 of them a second** | Kept (8e7074bd). A reader's one read fetches and confirms all that was posted since its last turn. |
 
 | 1,200 readers stay online | Without | With |
 | --- | --- | --- |
@@ -72,3 +72,10 @@ With few readers a post often meets only the rest of one lease. With many it alw
 | Give leases on a busy space only every few seconds, all at once | Posts would wait as little with any number of readers. But with 3 s, every port sync would take 1.5 s longer on average. |
 
 Readers who stay online do not wait for that ack, since a push follows the fsync.
+
+## Checks
+
+Two thirds of the seeded runs now take every part for popular, and a third pace their pushes. 800 fresh seeds had 4,774 parts filled in from a cache, and 6 that were not there.
+
+One of them failed, 300005073, which had both off. The fault was the check's. A sync had a complete round that was too late for its lease, then fetched the parts of an attachment whose header it held, and ran out of time.
+Its "current as of" was true of that round, but the check demanded that the attachment be saved too. It now leaves out those that were completed after the round that the result names.

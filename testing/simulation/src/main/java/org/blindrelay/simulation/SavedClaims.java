@@ -59,17 +59,28 @@ final class SavedClaims {
   }
 
   /** A device that is up to date must call saved all that it held when it was asked to sync. */
-  void checkAllSaved(Map<Hash, Long> held) {
+  void checkAllSaved(Map<Hash, Long> held, Set<Hash> completedLater) {
     for (Hash space : world.spaces) {
       SpaceStore stored = stored(space);
       BitSet unsaved = unsaved(space).get(0, Math.toIntExact(held.getOrDefault(space, 0L) + 1));
       for (int position : unsaved.stream().toArray()) {
         Hash id = stored.entry(position).id();
-        if (stored.holds(id) && !stored.isCache(id) && hasHadCopy(id)) {
+        if (stored.holds(id)
+            && !stored.isCache(id)
+            && hasHadCopy(id)
+            && !completedLater.contains(id)) {
           throw new Violation(run.tablet() + " is up to date, but " + id.brief() + " is not saved");
         }
       }
     }
+  }
+
+  /** The attachments of which it has so far had at most the header. */
+  Set<Hash> attachmentsWithoutCopy() {
+    Set<Hash> ids = new HashSet<>();
+    world.ledger.entries().forEach(entry -> ids.add(entry.item().id()));
+    ids.removeIf(this::hasHadCopy);
+    return ids;
   }
 
   /** So an attachment that was evicted before it was saved counts, unless the host may lose it. */

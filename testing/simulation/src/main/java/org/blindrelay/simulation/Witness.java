@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,12 @@ final class Witness implements SyncListener {
   private Map<Hash, Long> heldWhenAsked = Map.of();
   private boolean accessOnly;
 
+  /** By the date of each round that another followed, the attachments lacking at its end. */
+  private final Map<Instant, Set<Hash>> lackedAfterRound = new HashMap<>();
+
+  private Instant roundBegan = Instant.MIN;
+  private Set<Hash> completedLater = Set.of();
+
   Witness(Tablet.Run run) {
     this.run = run;
     this.tablet = run.tablet();
@@ -49,7 +56,11 @@ final class Witness implements SyncListener {
 
   /** The nanoseconds count the acks so far, so that a result says which of them it must have. */
   private Instant dateRound() {
-    return world.date.plusNanos(world.ledger.acked().size());
+    if (!roundBegan.equals(Instant.MIN)) {
+      lackedAfterRound.put(roundBegan, claims.attachmentsWithoutCopy());
+    }
+    roundBegan = world.date.plusNanos(world.ledger.acked().size());
+    return roundBegan;
   }
 
   /** The user asks for a sync, which must save every edit made so far. */
@@ -62,7 +73,10 @@ final class Witness implements SyncListener {
   /** A sync that is only current as of some moment must have saved as much as any other. */
   void answered(boolean current) {
     claims.checkSaved();
-    claims.checkAllSaved(current ? heldWhenAsked : Map.of());
+    claims.checkAllSaved(current ? heldWhenAsked : Map.of(), completedLater);
+    completedLater = Set.of();
+    lackedAfterRound.clear();
+    roundBegan = Instant.MIN;
     accessOnly = false;
     mustBeAcked.clear();
   }
@@ -132,8 +146,11 @@ final class Witness implements SyncListener {
   /** A sync with a round too slow for its lease must have all that was acked before that round. */
   void endedLate(Instant currentAsOf, List<SyncProblem> problems) {
     world.note("sync ended as of its last round", tablet);
+    boolean wasLast = problems.size() == 1 && problems.get(0).kind() == SyncProblem.Kind.TOO_SLOW;
+    if (!wasLast) {
+      completedLater = lackedAfterRound.getOrDefault(currentAsOf, Set.of());
+    }
     if (world.scenario.host().keepsAcks()) {
-      boolean wasLast = problems.size() == 1 && problems.get(0).kind() == SyncProblem.Kind.TOO_SLOW;
       checkDisk(wasLast ? run.acksBeforeLastRead : currentAsOf.get(ChronoField.NANO_OF_SECOND));
     }
   }
