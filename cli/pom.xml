@@ -67,6 +67,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-commons</artifactId>
+      <version>9.10.1</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>com.guardsquare</groupId>
       <artifactId>proguard-base</artifactId>
       <version>7.6.1</version>
@@ -183,9 +189,10 @@
             </goals>
             <configuration>
               <executable>${java.home}/bin/java</executable>
+              <classpathScope>compile</classpathScope>
               <arguments>
                 <argument>-cp</argument>
-                <argument>${project.build.outputDirectory}</argument>
+                <classpath/>
                 <argument>org.blindrelay.cli.JarSplitter</argument>
                 <argument>${project.build.directory}/blindrelay.jar</argument>
               </arguments>

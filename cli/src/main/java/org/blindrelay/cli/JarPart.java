@@ -26,7 +26,8 @@ enum JarPart {
       "META-INF/(?!services/java.sql|versions/)"),
 
   DEVICE(
-      "org/blindrelay/cli/(?!demo/|Demo|Bench|Chaos|Fleet|PowerCut|Rebuild|Restart|Completion|Jar)",
+      "org/blindrelay/cli/(?!demo/|Demo|Bench|Chaos|Fleet|PowerCut|Rebuild|Restart|Completion|Jar"
+          + "|Desugarer|LambdaClass)",
       "org/blindrelay/(secrets|merge|sync|client|discovery|app|store/sqlite)/",
       "(?!org/blindrelay/)"),
 

@@ -18,9 +18,12 @@ import java.util.stream.Stream;
 final class JarSplitter {
   private JarSplitter() {}
 
-  /** Takes the full jar, and writes the other two beside it. */
+  /** Takes the full jar, desugars it, and writes the other two beside it. */
   public static void main(String[] args) throws IOException {
     Path full = Path.of(args[0]);
+    try (FileSystem jar = FileSystems.newFileSystem(full)) {
+      Desugarer.rewrite(jar.getPath("/"));
+    }
     copy(full, "blindrelay-server.jar", Set.of(JarPart.COMMON, JarPart.SERVER));
     copy(full, "blindrelay-device.jar", Set.of(JarPart.COMMON, JarPart.DEVICE));
   }
