@@ -140,4 +140,4 @@ The other two stopped at three seeds, which do the same at 4aef89d6. None loses 
 | --- | --- | --- |
 | `ConvergenceTest`, 1482 | Two devices' snapshots of one version differ in a byte. A snapshot of a linear history called every text free of conflicts, and that outlived the first fork. A replay then finds an erasure that erased nothing, as one of held typing does. | Fixed, with a test that failed before. |
 | `ConvergenceTest`, 1495 | A choice beneath a held removal does not end its conflict. | The test chooses without the mark that a client adds beside held edits. With the mark the conflict ends. The test was not changed. |
-| `RandomUndoTest`, 3358 | A redo is refused as `CHANGED`, though nothing has changed. The undo had removed a row from a list that had outlived its own removal, and so also marked that list as kept. | Open. The refusal writes nothing, and the user can make the edit again. |
+| `RandomUndoTest`, 3358 | A redo is refused as `CHANGED`, though nothing has changed. The undo had removed a row from a list that had outlived its own removal, and so also marked that list as kept. | Not fixed, and among [the undo's limits](../docs/guides/undo.md#limits). The redo takes that mark for a write of the whole list, which holds a shipmate's row. It writes nothing. |
