@@ -22,10 +22,12 @@ These are three alternating runs of 4aef89d6 with seed 640217, with and without 
 
 The servers' other changes between the two commits concern the cold tier, erasure and the digest of brief asks. The devices' code was mostly moved between packages, and I read only part of it.
 Two profiles of each commit's devices, in a fifth of the workload on four overloaded cores, showed no method of ours whose share had grown by more than 0.6% of the whole.
-Those runs cost 497 and 510 ms a device at a1e1cdab, and 527 and 534 at 4aef89d6. So a rise of about 5% in the devices is **neither explained nor ruled out**.
+Those runs cost 497 and 510 ms a device at a1e1cdab, and 527 and 534 at 4aef89d6. But they ran one after another, on a machine whose speed drifts.
+So I then ran a1e1cdab and a commit just after 4aef89d6 **at the same time,** on the same four cores. In three pairs the devices cost 595, 570 and 552 ms with the old code, and 519, 585 and 557 with the new.
+The servers cost 165, 165 and 154, against 146, 168 and 155. Neither rise recurred.
 
 The runs of 4aef89d6 alone span 486 to 555 ms, which is as wide as the reported rise. The p99 is the 18th worst of 1,778 acks, and the nodes that the faults hit differed between runs.
-I think that the rise in acks was chance, but a1e1cdab was not run again on a quiet machine.
+I think that the rises were chance and drift, but a1e1cdab was not run again on a quiet machine.
 
 ## What the slow acks wait for
 
@@ -60,4 +62,4 @@ I expected to save 10 ms of CPU, and was wrong. A gateway has only 1.5 devices t
 Neither gain shows by itself, probably because a round's first write pays for the cold caches. The one run of both suggests up to 5%, which was not repeated. They were reverted (af2f9622):
 the one adds a second way for a peer to fail, and the other delays followers.
 
-**Why 20 ms.** No option meets [the goal for CPU](rest-of-the-flat-path.md), and this one shortens what users wait for. It should cost little capacity, since [full nodes gather work anyway](node-cpu.md#all-together).
+**Why 20 ms.** Rounds of 30 ms miss [the goal for CPU](rest-of-the-flat-path.md) too, and these shorten what users wait for. The gain rests on that one pair of replays, without faults. It should cost little capacity, since [full nodes gather work anyway](node-cpu.md#all-together).
