@@ -52,6 +52,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [A device's CPU in a storm](device-in-a-storm.md)
 - [A tablet's CPU in the port sync](tablet-cpu.md)
 - [A tablet's CPU, profiled in the whole storm](tablet-cpu-at-full-size.md)
+- [What is left of a tablet's CPU](tablet-cpu-floor.md)
 - [The CPU of a cold `sync`](cold-sync.md)
 - [Testing a key's order with a pairing](subgroup-check.md)
 - [What limits the heavy knobs](heavy-knobs.md)

@@ -48,4 +48,28 @@ Five alternating runs, through each release's launcher, on two cores of a machin
 | The library's first `sync()`, with no archive and both compilers | 1.50, 1.51, 1.65, 1.73, 1.61 | 1.61, 1.84, 1.73, 1.69, 1.41 | **1.05** |
 
 **The library gained nothing**, since it cannot choose its JVM's options. Of what the command has left, compiling is a third, snapshots a seventh, linking lambdas a tenth, and stretching the passphrase a tenth.
-Turning lambdas into classes at build time, as Android's tools do, is the one step that would help both. It was not tried.
+Turning lambdas into classes at build time, as Android's tools do, is the one step that would help both. It came next.
+
+## Lambdas, Gson and records
+
+A profile of the library's first sync showed 427 lambdas of ours, each made by the JVM as it was first reached. Linking them took 8% of the samples, and the code that does so was the largest part of what the quick compiler compiled.
+
+| Change | Its own gain, on a busy machine |
+| --- | --- |
+| The build turns lambdas into classes | In five alternating runs, the medians fell from 1.48 to 1.25 s for the library, and from 1.57 to 1.29 s for the command. |
+| The cluster map is read with `JsonReader`, not by reflection | Reading it fell from 60 to 14 ms in one pair of profiles. |
+| A sync calls no record's generated `equals` or `hashCode` | Linking those took 34 ms. Most of that falls on whichever comes first: with one left, it still took 19. |
+
+We knew of no tool on Maven Central that desugars Java 17's classes and leaves the rest alone, so `Desugarer` does it with ASM. It rewrites the three jars only.
+**The library's own artifacts do not get that gain, and neither does an Android app,** whose build already does the same, for records too. Only the second change helps there.
+
+These are three alternating runs on two cores of a quiet AMD EPYC VM, each the median of three syncs. The host kept the second run of the new code waiting for 19 s, and no other for over 2.
+
+| | a32073fe | With all three | Ratio |
+| --- | --- | --- | --: |
+| `blindrelay sync` | 2.60, 2.50, 2.65 | 1.29, 1.76, 1.37 | 0.53 |
+| The library's first `sync()`, from `blindrelay.jar` | 1.52, 1.58, 1.61 | 1.29, 1.73, 1.33 | **0.84** |
+| The same with its lambdas, as in its own artifacts | 1.56, 1.69, 1.70 | 1.55, 1.97, 1.68 | **0.99** |
+
+So the command meets the goal, and **the library misses it.** Of what it has left, the JVM's compilers take 42%, loading and linking classes 16%, the JDK's TLS 11%, and its ciphers and hashes 9%; the last three overlap.
+A library controls little of that, and Android has other costs there. No Android device was timed.

@@ -86,7 +86,7 @@ The host kept the second run of fbc95dbe waiting over three times as long as any
 
 In `port-dense.json`, every median lies inside a1e1cdab's range. **Three figures of `busy-small.json` were worse in every pair of runs.**
 Live acks rose by 70 ms, far more than either range, and so miss the goal of 500 ms that a1e1cdab met here. The two CPU figures are less certain, since their ranges overlap.
-The change for thawed nodes was suspected, and [later runs cleared it](live-acks.md).
+The change for thawed nodes was suspected, and [later runs cleared it](live-acks.md). The devices [do the same work](tablet-cpu-floor.md#the-rise) at both commits.
 
 The set took 28 minutes, about 265 s for each run of both workloads, where 15 had been planned. So fbc95dbe was not run beside a32073fe or [the baseline](baseline.md).
 Multiplying by the earlier sets' ratios gives 0.85 of a32073fe's server CPU in `port-dense.json` by way of 479b241e, and 0.90 by way of 7ad6ba7d. In `busy-small.json` it gives 0.60 for the servers and 0.74 for the devices.
