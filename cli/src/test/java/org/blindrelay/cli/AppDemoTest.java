@@ -63,7 +63,7 @@ class AppDemoTest {
           browser.press("Forms and approvers");
           browser.choose(".schema", form);
           browser.awaitText("dialog", "“Thickness measurement” is published");
-          browser.find("dialog input:not(:checked)").click();
+          browser.tap("dialog input:not(:checked)");
           browser.awaitText("dialog", "tablet-2 may sign reports off");
           browser.press("Close");
           browser.choose(".reports-csv", surveys);
@@ -179,7 +179,7 @@ class AppDemoTest {
 
   private static void flip(Browser browser, String tablet) {
     browser.driver.switchTo().defaultContent();
-    browser.find("[aria-label='" + tablet + " offline']").click();
+    browser.tap("[aria-label='" + tablet + " offline']");
     on(browser, tablet);
   }
 

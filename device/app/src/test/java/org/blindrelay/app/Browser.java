@@ -131,6 +131,11 @@ public final class Browser implements AutoCloseable {
     eventually(() -> shown(By.xpath(path)).click());
   }
 
+  /** Clicks an element, which the page may redraw or move just after it was found. */
+  public void tap(String css) {
+    eventually(() -> shown(By.cssSelector(css)).click());
+  }
+
   /** Taps twice at one point, 150 ms apart by the events' clock, whatever is there by then. */
   public void doubleTap(String css) {
     List<?> point =
@@ -164,7 +169,7 @@ public final class Browser implements AutoCloseable {
   }
 
   public void rate(String item, String rating) {
-    find("[aria-label='%s'] label.%s".formatted(item, rating)).click();
+    tap("[aria-label='%s'] label.%s".formatted(item, rating));
   }
 
   public void awaitText(String css, String words) {

@@ -124,7 +124,7 @@ class ConflictsPageTest extends OpenSurvey {
     browser.awaitText(".sheet", "Leave it out\nremoved by admin");
     browser.awaitText(".sheet", "Bring back: Worn anode · Critical\nedited by tablet-1");
     browser.screenshot("conflict-removed");
-    browser.find(".sheet .option:last-child").click();
+    browser.tap(".sheet .option:last-child");
     eventually(() -> assertThat(value(browser.field("/findings/0/text"))).isEqualTo("Worn anode"));
     assertThat(stored("/findings/0/severity")).isEqualTo("critical");
     assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
@@ -144,7 +144,7 @@ class ConflictsPageTest extends OpenSurvey {
 
     browser.press("1 to decide");
     eventually(() -> assertThat(widths(".sheet img")).containsExactlyInAnyOrder("400", "300"));
-    browser.find(".sheet .option:nth-child(2)").click();
+    browser.tap(".sheet .option:nth-child(2)");
     eventually(() -> assertThat(widths(".photo img")).containsExactly(hidden));
     assertThat(ship.ours(SURVEY).attachments()).containsExactly("IMG_0001.png");
   }
@@ -197,7 +197,7 @@ class ConflictsPageTest extends OpenSurvey {
     browser.press("1 to decide");
     browser.awaitText(".sheet", "Finding 2 (Cracked weld), location");
     browser.screenshot("conflict-sheet");
-    browser.find(".sheet .option").click();
+    browser.tap(".sheet .option");
     eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
     eventually(() -> assertThat(browser.driver.findElements(By.className("sheet"))).isEmpty());
   }

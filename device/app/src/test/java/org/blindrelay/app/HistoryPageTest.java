@@ -54,7 +54,7 @@ class HistoryPageTest extends OpenSurvey {
     ship.meet();
     browser.field("/findings/2/text");
     browser.press("History");
-    browser.find(".history button").click();
+    browser.tap(".history button");
     browser.find(".sheet [name='/notes']");
     assertThat(browser.driver.findElements(By.cssSelector(".sheet .finding"))).hasSize(3);
     assertThat(browser.driver.findElements(By.cssSelector(".sheet .monitor :checked"))).hasSize(1);
@@ -108,7 +108,7 @@ class HistoryPageTest extends OpenSurvey {
     ship.theirs(SURVEY).attach("keel.raw", new byte[1]);
     ship.meet();
     browser.press("History");
-    browser.find(".history li:nth-child(3) button").click();
+    browser.tap(".history li:nth-child(3) button");
     browser.find(".sheet [name='/notes']");
     browser.screenshot("past-photos");
     browser.press("Go back to this version");

@@ -25,7 +25,7 @@ class LostAnswersTest extends OpenSurvey {
     disagree();
     String shown = stored("/vessel");
     loseTheNextAnswerTo("/resolve");
-    browser.find(".option:last-child").click();
+    browser.tap(".option:last-child");
     eventually(() -> assertThat(stored("/vessel")).isNotEqualTo(shown));
     browser.press("Undo");
     browser.awaitText(".unsent-list", "where there was a conflict");
@@ -37,7 +37,7 @@ class LostAnswersTest extends OpenSurvey {
   void aChoiceThatAShipmateForestalledWhileTheAppWasDownIsNamed() {
     Conflict conflict = disagree();
     ship.stop();
-    browser.find(".option:last-child").click();
+    browser.tap(".option:last-child");
     browser.awaitText(".unsent-warning", "This browser keeps");
     ship.theirs(SURVEY).resolve(conflict.id(), 0);
     ship.meet();

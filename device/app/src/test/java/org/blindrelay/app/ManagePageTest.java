@@ -30,7 +30,7 @@ class ManagePageTest extends OpenSurvey {
     browser.awaitText("dialog", "is published");
     assertThat(office.forms().list()).containsExactly(Form.parse(Files.readString(THICKNESS)));
 
-    browser.find("dialog .check input").click();
+    browser.tap("dialog .check input");
     browser.awaitText("dialog", "tablet-1 may sign reports off");
     assertThat(office.approvers()).containsExactly("tablet-1");
     browser.screenshot("manage");

@@ -42,7 +42,7 @@ class PhotosPageTest extends OpenSurvey {
 
     browser.press("Photo storage");
     awaitPictureOf("64");
-    browser.find("dialog option[value=pinned]").click();
+    browser.tap("dialog option[value=pinned]");
     browser.screenshot("photo-storage");
 
     eventually(

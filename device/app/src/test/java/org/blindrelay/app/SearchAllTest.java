@@ -17,7 +17,7 @@ class SearchAllTest extends OpenSurvey {
     borealis.document(SURVEY).put("{\"title\": \"Dock survey\", \"notes\": \"Cracked frame\"}");
     ship.meet();
     browser.find("[type=search]").sendKeys("cracked");
-    browser.find(".scope input").click();
+    browser.tap(".scope input");
     browser.awaitText(".list", "2 reports");
     browser.screenshot("all-spaces");
     browser.press("In borealis");

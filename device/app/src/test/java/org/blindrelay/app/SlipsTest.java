@@ -362,7 +362,7 @@ class SlipsTest extends OpenSurvey {
     ship.meet();
     browser.awaitText(".conflict", "bent");
     ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", edit.length("/notes") - 4, 3, "wet"));
-    browser.find(".conflict .option").click();
+    browser.tap(".conflict .option");
     eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
     String settled = stored("/notes");
     ship.meet();

@@ -46,7 +46,7 @@ class UndoPageTest extends OpenSurvey {
 
   private void goBackToRow(int row) {
     browser.press("History");
-    browser.find(".history li:nth-child(" + row + ") button").click();
+    browser.tap(".history li:nth-child(" + row + ") button");
     browser.press("Go back to this version");
   }
 

@@ -210,7 +210,7 @@ class WebAppTest extends OpenSurvey {
     ship.meet();
     browser.driver.navigate().refresh();
     browser.awaitText(".list", "No reports yet");
-    browser.find(".list .segments label:last-child").click();
+    browser.tap(".list .segments label:last-child");
     browser.press("Annual survey");
     browser.awaitText(".report-notes", "This report is deleted");
     browser.screenshot("deleted");
