@@ -333,9 +333,7 @@ public final class ClusterSync {
 
     @Override
     public void unfinished(Round round) {
-      troubles.clear();
-      troubles.addAll(round.troubles);
-      troubled();
+      troubledBy(round);
       findings.asksAll |= !round.troubles.isEmpty();
       if (round.troubles.isEmpty()
           && wasTextFirst
@@ -397,6 +395,7 @@ public final class ClusterSync {
     acks.forgetRejections();
     host.afterDownload();
     if (round.gatewayCutOff) {
+      troubledBy(round);
       connector.drop(CUT_OFF);
     } else {
       startPass();
@@ -450,6 +449,12 @@ public final class ClusterSync {
     return lasts && tally.progress == progressWhenTroubled
         ? SyncProblem.messages(troubles)
         : List.of();
+  }
+
+  private void troubledBy(Round round) {
+    troubles.clear();
+    troubles.addAll(round.troubles);
+    troubled();
   }
 
   private void troubled() {

@@ -84,6 +84,18 @@ class DiallingStoriesTest {
   }
 
   @Test
+  void aSyncWithWorkToSendNamesTheNodesThatItsGatewayCannotReach() {
+    setOut(3);
+    quay.edit(quay.anna, space, 1);
+    quay.world.servers.subList(0, 2).forEach(Server::die);
+
+    assertThat(quay.sync(quay.anna).problems())
+        .anyMatch(
+            each ->
+                each.contains("node 0 is unreachable") && each.contains("node 1 is unreachable"));
+  }
+
+  @Test
   void aDeviceThatEveryNodeSendsOnGoesBackToTheFirstAndInsists() {
     setOut(3);
     sendsOn = link -> !link.hello.getInsist();
