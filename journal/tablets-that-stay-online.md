@@ -62,6 +62,7 @@ We had blamed the redials. The record and the code show three things.
 
 In a story with 30 followers on four nodes, the half second after the kill had 34 dials and 25 whole syncs, 9 with leases. Now it has no dial and 6 syncs, with no lease.
 The price is that a follower whose standby and pushing replica were both on that node hears nothing for up to 2 s.
+The change also uncovered an older fault. A sync that was cut off while it uploaded never said which nodes were unreachable. In the app, the idle sync that used to run first had said it. It is fixed, with a story.
 
 The question for the third run was whether that meets the goal over the whole half hour. Its control now had the same 32 machines for devices. The first control had four, and we guessed that their warmer JVMs had flattered it. That was wrong: its p99 was the higher, at 279 ms.
 
