@@ -79,3 +79,8 @@ The servers' machines were the limit, from about 450 arrivals a second. [results
 | Mean KB sent; received | 391; 2,528 | 397; 2,507 |
 | The device machines' processes, CPU for each device in ms | 246 | 269 |
 | The busiest device machine's CPU | 39% | 46% |
+
+## The release's code
+
+Since the runs that met the goals, nodes encrypt frames while they encode them, gateways keep popular parts, a lagging gateway sends its syncs on, and the jars' lambdas are classes.
+One machine cannot fill twelve nodes of four cores with real clients. So we ask once more, on the same 69 machines: do `port-surge.json` and `port-busy.json` still meet their goals, with new seeds?
