@@ -46,7 +46,6 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [What a busy node's CPU still goes on](node-cpu.md)
 - [The rest of the flat data path gains too little](rest-of-the-flat-path.md)
 - [Live acks in a busy port, and rounds of 20 ms](live-acks.md)
-- [The rest of the flat data path gains nothing](rest-of-the-flat-path.md)
 - [Where the dense storm's CPU goes](dense-storm.md)
 - [The optimizing compiler for SHA-256 alone](optimizing-compiler.md)
 - [A heap that grows in a storm](heap-in-a-storm.md)
