@@ -163,6 +163,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 ## Testing
 
 - [Two tiers of tests](test-tiers.md)
+- [Races in the tests](races-in-tests.md)
 - [Trying the access fixes again](access-check.md)
 - [Android's own SQLite under the store](android-binding.md)
 - [Bugs found with real processes](bugs-from-chaos.md)

@@ -115,6 +115,21 @@ After the client's packages were reorganized, all 60 patches still applied. Thes
 The other 17 were not run to a verdict, for lack of time: `answer-nonce-unsigned`, `copy-from-replicas-that-do-not-vote`, `demotion-holds-at-once`, `finish-without-copying`, `leaver-ignored-when-a-stayer-is-lost`, `mark-believed-for-leases-alone`, `mark-count-ignored`, `mark-one-fsync-late`, `mark-run-ignored`, `new-quorum-suffices`, `old-epoch-accepted`, `old-leases-not-waited-out`, `proof-from-one-receipt`, `registrations-ignored`, `removal-needs-its-heads`, `resumed-leases-not-waited-out`, `two-empty-replicas-vote`.
 Of those, only the faults of demotion and removal are in `device/client`, and none is in `device/sync`.
 
+## At 4aef89d6
+
+Those 17 were all caught, each by a seed that passes without its patch.
+
+| Faults | First seeds, in the same order |
+| --- | --- |
+| `demotion-holds-at-once`, `removal-needs-its-heads`, `proof-from-one-receipt`, `two-empty-replicas-vote` | 158, 172, 163, 46 |
+| `mark-believed-for-leases-alone`, `mark-count-ignored`, `mark-one-fsync-late`, `mark-run-ignored` | 69, 66, 294, 67 |
+| `old-leases-not-waited-out`, `resumed-leases-not-waited-out`, `new-quorum-suffices` | 56, 1, 100000006 |
+| `copy-from-replicas-that-do-not-vote`, `finish-without-copying`, `leaver-ignored-when-a-stayer-is-lost`, `old-epoch-accepted` | 100000070, 100000070, 100000065, 100000081 |
+| `registrations-ignored`, `answer-nonce-unsigned` | 200000134, 670 |
+
+The six of the last two rows lie past the seeds that CI sweeps: 600 plain ones, 60 with moves and 40 with fences. Four of them fail `StaleAnswerStoriesTest`, `FenceStoriesTest` or `MoveStoriesTest`.
+**`finish-without-copying` and `old-epoch-accepted` pass `MoveStoriesTest` and the pinned seeds,** so it takes `plant` or a longer sweep to show them. No other test was tried.
+
 ## Which were run at which commit
 
 On the product of aedeb80d, with the checks of cf8d30df, `testing/simulation/plant` caught all 41 [planted faults](planted-faults.md): the 32 of the protocol by seed 562, and the
@@ -172,3 +187,6 @@ By then a new grant could have been pushed, and the space's headers had come bef
 With nothing planted, and a pause of up to 15 s before that question, one run gave the same report twice. Each grant had been made 8 to 11 s after the sync ended.
 The check now leaves out a space whose access records changed on the device after the sync's end. With the same pause it gave no report, though two grants fell in it.
 At 30b6f9be it still caught `attachments-left-out-in-silence`. A plain run with moves there (seed 935354534) has no verdict: my limit of 400 s ended it during its last move.
+
+That excuse was too wide, since another member's grant excused the space too. Since 496240af the check replays the access records that the device held at the sync's end, and asks whether those made it a member.
+At 204fb55d it caught `attachments-left-out-in-silence`, and `ChaosTest` passed while its processes were frozen at random.

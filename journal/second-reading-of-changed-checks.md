@@ -174,7 +174,7 @@ A dry run does not expand parameterized tests, but every class named `*Test` had
 | An undo over a held value is refused | As strict. The held value must still stay out. |
 | `Calm` and `Witness` match kinds, not words | As strict. `MISSING_KEY` has one source, whose message had the old words. |
 | Forced erasure needs the recovery key | The rule changed on purpose. Each story has both the refusal and the erasure, or a control. |
-| `QuotaStoriesTest` runs without the scrub | Looser, and it stays. The simulated grace is under 0.5 s, where a node's is set in days. Its limits are the same. An upload that is slower than the grace may never end. |
+| `QuotaStoriesTest` runs without the scrub | Looser, [and since undone](#after-4aef89d6). The simulated grace is under 0.5 s, where a node's is set in days. Its limits are the same. An upload that is slower than the grace may never end. |
 | `ColdStoriesTest` condemns packs itself in one story | That story no longer shows who condemns them. The stories of real erasures do. |
 | `RestoredClusterTest` is split | The same lines, in three files. |
 | `QueryBench` counts the files of bodies, and `AppStatusTest` wants "as of" | Stricter. |
@@ -192,3 +192,14 @@ A reader who had not written it judged it from the code alone. **It stays.** It 
 
 To escape a whole run, a fault would have to show only in such moments. One that might is a subscriber that has its own new grant in time, claims the space without its parts, and is then pushed a key's record.
 Recording the device's role at each access record would close the gap. That was not built, and `attachments-left-out-in-silence` was last planted before this commit.
+
+## After 4aef89d6
+
+Two looser checks are exact again:
+
+- **`chaos`** [replays the device's access records](planted-faults.md#before-040) up to the sync's end, which closes the gap above.
+- **`QuotaStoriesTest`** has all three nodes scrub without rest, with a node's default grace. Its 20 MB photo costs 25.6 MB, against the limit of 28, while the nodes scrub 105 MB.
+  With a grace of 0.5 s, as in the seeded runs, the upload still ends, but costs 68.7 MB. It takes 90 s, so no product could meet the limit with that grace.
+
+A reader who had not written it judged [the exact judge of Figures](figures-reports.md#an-exact-judge), b7def222, from the code, and did not rerun its planted faults. **It stays.** The stories are the same, and no pinned seed is gone.
+Beside the two narrow excuses for undos that its entry names, one is wider than it need be. Once a user has left a sentence run on, any later value of that sentence may be offered without its spaces. It must still be offered whole.
