@@ -23,7 +23,7 @@ Each seed was run with and without row ids, unless the table says otherwise. A s
 | **e17344aa**, which fixes both | **100,000 from 108,000,000** | **0** | 0 | 0 |
 
 On b400b7d7, 50,000 seeds of `AtSeaTest` from 206,000,000, run both ways, gave no report. Nor did 100,000 from 48,000,000 on 0f14d1a3,
-from 49,000,000 on 94323f47, or from 50,000,000 on e17344aa.
+from 49,000,000 on 94323f47, or from 50,000,000 on e17344aa. The last range of each fuzzer was run again on 9224cd52, after one more fix, and gave no report.
 One clean run does not show that nothing is left: note-18 was found after that on b400b7d7, and the three runs before it still found three faults of the product in 600,000 seeds.
 
 ## The product's faults

@@ -203,3 +203,28 @@ Two looser checks are exact again:
 
 A reader who had not written it judged [the exact judge of Figures](figures-reports.md#an-exact-judge), b7def222, from the code, and did not rerun its planted faults. **It stays.** The stories are the same, and no pinned seed is gone.
 Beside the two narrow excuses for undos that its entry names, one is wider than it need be. Once a user has left a sentence run on, any later value of that sentence may be offered without its spaces. It must still be offered whole.
+
+## From 4aef89d6 to efb8dacf
+
+A reader who had not written them went through the differences in existing tests, checkers and planted faults. No existing workload file or script in `known-bugs/` changed.
+The verdicts are from the code alone, unless a row says otherwise.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 7bd46785 | `AppStatusTest` accepts a second reason for a stuck sync. | **Looser by itself.** Both reasons are true, but the test had failed for a real fault, a lost message, which it would now pass. 2f3f9d42 fixes that, and its story demands both unreachable nodes by name. Together they are as strict. |
+| cc1f6868 | The simulation does not demand that a timed-out sync saved an attachment whose parts came after the round that the result names. | Looser by just that case, which the result never claimed. A result that is up to date, or names its last round, is judged as before. |
+| 829c147a | `SlowNodeStoriesTest`, which b0168765 had just added, lags by 35 ms instead of 60, and allows 600 ms instead of 450. | Looser, but it still tells. With lagging never detected, I ran it and it failed. |
+| 73308043 | An idle subscriber has 31 s, not 1 s, to reopen its standby link. | The rule changed on purpose. A device that has just been edited keeps the 1 s, and the assertion is the same. |
+| 0d67c71c | `ReactorTest` follows a longest round of 20 ms. | As strict: still 15 rounds, and still 7.5 ms on four cores. |
+| 5445e5dd | `JsonLinesTest` follows a batch of 1,024 documents. | As strict. The cut still falls in the second batch. |
+| e49997b5 | Four tests replay a history through `readVersions`. | As strict. That still merges the whole history, which `readAt` of the present no longer does. The other tests that call `readAt` compare with literal values. |
+| 405ad37f | Cluster tests judge the status that they waited for. | As strict about the status, with the same limits. They no longer show that it holds for a second survey. |
+| b36366e8 | A test of rotation calls the shared `rotate`. | The same steps. |
+| a66e7641 | `QuotaStoriesTest` runs with every node scrubbing. | Stricter. |
+| 496240af | `chaos` replays membership from the records held at a sync's end. | Stricter. It closes [the gap above](#the-checkers-race-in-7bce026b). |
+| 86059aaa, 8e7074bd | Two thirds of the simulation's seeds make every part popular, and one third pace their pushes. | The checks are the same. A third of the seeds keep the defaults. |
+| b343ce05 | Browser tests wait until an element takes a click. | No assertion changed. |
+| 5fcb9490 | Three planted faults follow moved lines. | The same faults. |
+| b0168765, 829c147a, 720040a9 | Set-up in three gateway tests, and two more bad maps. | As strict, and stricter. |
+| 90b66001 | `timing/` shares its helpers, and times more calls. | No size is smaller. `head-office erasure` no longer prints a node's longest rewrite, nor a member's second sync. |
+| b7def222 | [The Figures judge](figures-reports.md#an-exact-judge), which another reader judged. | Accepted. No story, seed or assertion went. Besides the two cases of undo, it is looser in one way: once a user leaves a sentence run on, it may be offered so for the rest of the story. |
