@@ -43,6 +43,21 @@ The second attempt would take any collection of 100 ms for a slow node. What was
 | A gateway whose own line has stood for 300 ms finds no lag | In an overload the third replica always trails, since no quorum waits for it. One replay with the second attempt finished 25 devices a second, beside 31 without. |
 | No sync moves while it holds a lease, or if its round trip is over 200 ms | Argued: the lease would hold up its shipmates, and a far device would lose more in the handshake. |
 
+### The kept rule with real devices
+
+These are single runs of 829c147a, which has the throttle below too. They ran in this order on a quiet 32-core VM, with seed 81427 and saved set-ups. None had a violation. Times are p99, in ms.
+
+| | All first syncs | Those caught | Second syncs | Live acks | Server CPU a device, ms | Moves a device |
+| --- | --: | --: | --: | --: | --: | --: |
+| `port-dense.json` | 406 | 519 | 223 | 125 | 32.1 | 0.08 |
+| `busy-small.json` | 2,061 | 2,385; 2,004 | 940 | 462 | 102 | 0.03 |
+| `slow-cpu.json` | 291 | **406** | 141 | 140 | 28.2 | 0.05 |
+| The same, with the gateway of c94e8b75 | 593 | 680 | 364 | 156 | 29.2 | 0.01 |
+
+There was no time for a storm without a fault, but 406 ms is within the goal whatever that takes. **The old gateway meets it too on a quiet machine,** and one pair does not prove the gain.
+The first two rows had no control. Their syncs and server CPU are no worse than [fbc95dbe's three runs](side-by-side-storms.md#fbc95dbe-against-a1e1cdab). Live acks in `port-dense.json` are above those runs' 78 to 116 ms.
+The devices cost 166 and 505 ms, which is also above them. I did not find out why.
+
 ## Where a live edit waits in an overload
 
 A live edit's put and leased read overtake the bulk at a shard. But the read often names an item that must then be fetched, and that fetch waited 0.3 to 1 s behind up to 8 MB of uploads.
@@ -69,7 +84,7 @@ The machine's speed moved by half between runs, and the replay's one thread was 
 | Narrowed only while a line stands, with those requests urgent | 1.5, 1.3, 3.0 | 19, 31, 36 |
 | **Narrowed only while a line stands** | 1.1, 1.1, 1.6 | 34, 37, 30 |
 
-**The second link was the wrong guess.** It leaves the leases of other devices, and the long rounds, as they are.
+**The second link gained little in these replays.** It leaves the leases of other devices, and the long rounds, as they are.
 The window and the places work only together. With a small window alone the replies are quick, so the gateway admits everybody, and throughput falls by a quarter.
 
 Fixed narrow limits are no good either. In a replay that the nodes could serve, they gave a p99 of 1,410 ms, against 404. So `Throttle` narrows both only in an overload.
@@ -88,3 +103,7 @@ Then the kept code ran beside the old gateway, each on a core of its own.
 
 On cold nodes, what is left is mostly in the first two seconds, before any line stands. The compilers of all three were then at work for four fifths of the time, on the one core.
 Warm nodes paid 10 to 14% of their throughput. I take that for smaller batches, but did not count them.
+
+**Real devices fared worse,** in the only four runs that I had. Those nodes finished 15 to 21 devices a second, so the overload was four- to sixfold. None had a violation.
+While the host disturbed them, live acks' p99 was 22.7 s unchanged, and 9.6 s with limits narrowed at any backlog. Afterwards it was 5.2 s with fixed narrow limits, and 4.4 s with the second link for live syncs.
+So that link is not ruled out. The kept code was not run that way, nor with `server-faults/overloaded.json` or a storm of photos.
