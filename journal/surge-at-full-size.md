@@ -84,3 +84,5 @@ The servers' machines were the limit, from about 450 arrivals a second. [results
 
 Since the runs that met the goals, nodes encrypt frames while they encode them, gateways keep popular parts, a lagging gateway sends its syncs on, and the jars' lambdas are classes.
 One machine cannot fill twelve nodes of four cores with real clients. So we ask once more, on the same 69 machines: do `port-surge.json` and `port-busy.json` still meet their goals, with new seeds?
+
+The surge did not, at 19 s. So the next question is what the same servers and seed give without the gateway's throttle.

@@ -44,7 +44,6 @@ final class Admission {
   private final Loop loop;
   private final int shards;
   private final BooleanSupplier keepsUp;
-  private final Throttle throttle;
   private final Map<Waiter, Ticket> tickets = new HashMap<>();
   private final NavigableSet<Ticket> line =
       new TreeSet<>(
@@ -54,11 +53,10 @@ final class Admission {
   private boolean admitting;
   private boolean lookDue;
 
-  Admission(Loop loop, int shards, BooleanSupplier keepsUp, Throttle throttle) {
+  Admission(Loop loop, int shards, BooleanSupplier keepsUp) {
     this.loop = loop;
     this.shards = shards;
     this.keepsUp = keepsUp;
-    this.throttle = throttle;
   }
 
   /** Returns false if the line is too long to join. A wait in another line counts in this one. */
@@ -106,9 +104,8 @@ final class Admission {
       return;
     }
     int places = MIN_PLACES_PER_SHARD * shards;
-    int most = throttle.narrow(MAX_PLACES);
-    if (morePlaces > 0 && busy >= places && busy < most && keepsUp.getAsBoolean()) {
-      places = Math.min(busy + morePlaces, most);
+    if (morePlaces > 0 && busy >= places && busy < MAX_PLACES && keepsUp.getAsBoolean()) {
+      places = Math.min(busy + morePlaces, MAX_PLACES);
     }
     admitting = true;
     while (!line.isEmpty() && busy < places) {

@@ -82,13 +82,7 @@ final class ByteBudget {
   private final Supplier<ClusterMap> maps;
   private final IntPredicate suspect;
   private final IntPredicate spared;
-  private final int shards;
-  private final Throttle throttle;
   private final InFlight uploads;
-
-  /** Those of the uploads that are backlogs of attachments. */
-  private final InFlight backlogs;
-
   private final InFlight replies;
   private final Set<Tenant> active = new LinkedHashSet<>();
   private final Set<Tenant> waiting = new LinkedHashSet<>();
@@ -115,18 +109,15 @@ final class ByteBudget {
       long budget,
       Supplier<ClusterMap> maps,
       IntPredicate suspect,
-      IntPredicate spared,
-      Throttle throttle) {
+      IntPredicate spared) {
     this.loop = loop;
     this.self = self;
     this.budget = budget;
-    this.backlogWindowBytes = (shards + 1) * BACKLOG_BYTES_PER_SHARD;
+    this.backlogWindowBytes =
+        Math.min((shards + 1) * BACKLOG_BYTES_PER_SHARD, UPLOAD_WINDOW_BYTES * 3 / 4);
     this.maps = maps;
     this.suspect = suspect;
     this.spared = spared;
-    this.shards = shards;
-    this.throttle = throttle;
-    this.backlogs = new InFlight(loop);
     this.uploads = new InFlight(loop);
     this.replies = new InFlight(loop);
   }
@@ -160,14 +151,8 @@ final class ByteBudget {
   }
 
   private boolean awaitsNodes(Frame request) {
-    boolean isBacklog = request.getPut().getBacklog();
-    int narrowed = Math.min(shards * throttle.narrow(UPLOAD_WINDOW_BYTES), UPLOAD_WINDOW_BYTES);
-    int window = isBacklog ? Math.min(backlogWindowBytes, narrowed / 4 * 3) : narrowed;
-    // One frame of a backlog can fill a narrow window, and must not hold up text.
-    IntPredicate uploadsWait =
-        node ->
-            uploads.at(node)
-                >= Math.min(window + (isBacklog ? 0 : backlogs.at(node)), UPLOAD_WINDOW_BYTES);
+    int window = request.getPut().getBacklog() ? backlogWindowBytes : UPLOAD_WINDOW_BYTES;
+    IntPredicate uploadsWait = node -> uploads.at(node) >= window;
     IntPredicate repliesWait = node -> node != self && replies.at(node) >= REPLY_WINDOW_BYTES;
     try {
       if (request.hasPut()) {
@@ -224,21 +209,17 @@ final class ByteBudget {
 
   void sent(int node, Frame request) {
     int bytes = request.getSerializedSize();
-    int counted = bytes > Wire.MAX_LIGHT_BYTES ? bytes : 0;
-    uploads.sent(node, request, counted);
-    backlogs.sent(node, request, request.getPut().getBacklog() ? counted : 0);
+    uploads.sent(node, request, bytes > Wire.MAX_LIGHT_BYTES ? bytes : 0);
     replies.sent(node, request, ReplySize.of(request));
   }
 
   void replied(int node, Reply reply) {
     uploads.replied(node, reply);
-    backlogs.replied(node, reply);
     replies.replied(node, reply);
   }
 
   void lost(int node) {
     uploads.lost(node);
-    backlogs.lost(node);
     replies.lost(node);
   }
 
@@ -320,7 +301,6 @@ final class ByteBudget {
         }
       }
       uploads.forgetSilent();
-      backlogs.forgetSilent();
       replies.forgetSilent();
     }
   }

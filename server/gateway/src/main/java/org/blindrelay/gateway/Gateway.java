@@ -58,7 +58,6 @@ public final class Gateway {
   final OtherLines otherLines = new OtherLines();
   final Reception reception;
   final NodeEvents events;
-  private final Throttle throttle;
   private final Organization organization;
   private final Verifier verifier;
   private final Map<Long, DeviceSession> sessions = new LinkedHashMap<>();
@@ -81,8 +80,7 @@ public final class Gateway {
     this.verifier = verifier;
     this.loop = environment.gateway();
     this.events = environment.events();
-    this.throttle = new Throttle(this::isCongested, loop.nowMillis());
-    this.admission = new Admission(loop, environment.shards().size(), this::keepsUp, throttle);
+    this.admission = new Admission(loop, environment.shards().size(), this::keepsUp);
     this.room =
         new ByteBudget(
             loop,
@@ -91,8 +89,7 @@ public final class Gateway {
             config.bufferBytes(),
             maps::current,
             nodes::isSuspect,
-            this::spares,
-            throttle);
+            this::spares);
     this.parts = new PartCache(loop, events, config.bufferBytes() / PART_CACHE_FRACTION);
     this.replyTimes = new ReplyTimes(this::diskMillis);
     this.reception = new Reception(loop, nodes::isCaughtUp);
@@ -212,18 +209,10 @@ public final class Gateway {
   }
 
   /** A backlog may also wait in sockets, or at other nodes. Then only the replies show it. */
-  private boolean hasBacklog(double replyMillis) {
-    return nodes.backlogMillis() >= MAX_BACKLOG_MILLIS
-        || replyMillis >= MAX_REPLY_MILLIS + diskMillis();
-  }
-
   private boolean keepsUp() {
-    return !hasBacklog(replyTimes.medianMillis(loop.nowMillis())) && !room.isFull();
-  }
-
-  /** Distance does not count, since far nodes need wide limits. */
-  private boolean isCongested() {
-    return admission.isOverloaded() && hasBacklog(replyTimes.medianQueuedMillis(loop.nowMillis()));
+    return nodes.backlogMillis() < MAX_BACKLOG_MILLIS
+        && replyTimes.medianMillis(loop.nowMillis()) < MAX_REPLY_MILLIS + diskMillis()
+        && !room.isFull();
   }
 
   private long diskMillis() {
@@ -266,7 +255,6 @@ public final class Gateway {
       room.replied(node, reply);
     }
     replyTimes.replied(node, reply, loop.nowMillis());
-    throttle.update(loop.nowMillis());
     DeviceSession session = sessions.get(reply.session());
     if (session != null) {
       session.replied(node, reply);

@@ -167,13 +167,6 @@ final class ReplyTimes {
     return medianMillis;
   }
 
-  /** How much longer a reply takes than the quickest did, at the median node. */
-  double medianQueuedMillis(long now) {
-    return median(
-        node ->
-            node.replyMillis(now) < 0 ? -1 : Math.max(0, node.replyMillis(now) - node.leastMillis));
-  }
-
   /** Leaves out what is negative, as unknown. */
   private double median(ToDoubleFunction<Node> millis) {
     double[] known = new double[nodes.size()];

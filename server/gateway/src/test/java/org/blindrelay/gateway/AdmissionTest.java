@@ -12,8 +12,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionTest {
   private final ManualLoop loop = new ManualLoop();
   private boolean keepsUp = true;
-  private final Throttle throttle = new Throttle(() -> !keepsUp, 0);
-  private final Admission admission = new Admission(loop, 1, () -> keepsUp, throttle);
+  private final Admission admission = new Admission(loop, 1, () -> keepsUp);
   private final List<Integer> admitted = new ArrayList<>();
 
   private Admission.Waiter waiter(int number) {
@@ -72,22 +71,6 @@ class AdmissionTest {
   }
 
   @Test
-  void afterAnOverloadThePlacesDoubleEachSecond() {
-    keepsUp = false;
-    throttle.update(200);
-    throttle.update(400);
-    keepsUp = true;
-    IntStream.range(0, 100).forEach(number -> admission.join(waiter(number), 0));
-    List<Integer> places = new ArrayList<>();
-    for (int second = 0; second <= 6; second++) {
-      throttle.update(400 + second * 1000L);
-      loop.advance(1000);
-      places.add(admitted.size());
-    }
-    assertThat(places).containsExactly(2, 4, 8, 16, 32, 64, 64);
-  }
-
-  @Test
   void onceTheBacklogHasGoneTheOtherPlacesAreFilledOneAtATime() {
     keepsUp = false;
     IntStream.range(0, 100).forEach(number -> admission.join(waiter(number), 0));
@@ -118,7 +101,7 @@ class AdmissionTest {
             return loop.nowMillis();
           }
         };
-    Admission late = new Admission(inRounds, 4, () -> keepsUp, throttle);
+    Admission late = new Admission(inRounds, 4, () -> keepsUp);
     keepsUp = false;
     for (int number = 0; number < 100; number++) {
       int mine = number;
