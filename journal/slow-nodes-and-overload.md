@@ -90,7 +90,7 @@ The window and the places work only together. With a small window alone the repl
 Fixed narrow limits are no good either. In a replay that the nodes could serve, they gave a p99 of 1,410 ms, against 404. So `Throttle` narrows both only in an overload.
 Photos' bytes are counted apart, so that they cannot starve text in a narrow window, and their own share narrows with it.
 
-Then the kept code ran beside the old gateway, each on a core of its own.
+Then that code (829c147a) ran beside the old gateway, each on a core of its own.
 
 | | Before | With `Throttle` |
 | --- | --- | --- |
@@ -106,4 +106,6 @@ Warm nodes paid 10 to 14% of their throughput. I take that for smaller batches, 
 
 **Real devices fared worse,** in the only four runs that I had. Those nodes finished 15 to 21 devices a second, so the overload was four- to sixfold. None had a violation.
 While the host disturbed them, live acks' p99 was 22.7 s unchanged, and 9.6 s with limits narrowed at any backlog. Afterwards it was 5.2 s with fixed narrow limits, and 4.4 s with the second link for live syncs.
-So that link is not ruled out. The kept code was not run that way, nor with `server-faults/overloaded.json` or a storm of photos.
+So that link is not ruled out. `Throttle` was not run that way, nor with `server-faults/overloaded.json` or a storm of photos.
+
+**`Throttle` is reverted** (053dc45a). It missed its own goal, and took throughput from the port sync, which is the main job. The one [surge at full size](surge-at-full-size.md#the-releases-code) that had it took 19 s at p99.

@@ -18,17 +18,14 @@ import org.junit.jupiter.api.Test;
 
 class ReadFanOutTest {
   private final Random random = new Random(1);
-  private final ClusterMap map = threeNodes(random);
-
-  static ClusterMap threeNodes(Random random) {
-    return new ClusterMap(
-        Signer.generate(random).publicKey(),
-        Stream.generate(() -> Signer.generate(random).publicKey())
-            .limit(3)
-            .map(key -> new ClusterMap.Node("a:1", "", key, Hash.ZERO))
-            .toList(),
-        List.of(new ClusterMap.Partition(1, List.of(0, 1, 2))));
-  }
+  private final ClusterMap map =
+      new ClusterMap(
+          Signer.generate(random).publicKey(),
+          Stream.generate(() -> Signer.generate(random).publicKey())
+              .limit(3)
+              .map(key -> new ClusterMap.Node("a:1", "", key, Hash.ZERO))
+              .toList(),
+          List.of(new ClusterMap.Partition(1, List.of(0, 1, 2))));
 
   @Test
   void theReplicaThatIsToStreamIsOneOfTheTwo() {
