@@ -127,6 +127,17 @@ public final class Eraser {
     }
   }
 
+  /**
+   * A part is about to be stored, and its item may never follow. If an erasure lists it, the next
+   * sweep takes it. This starts none, which would cut off the upload of another item that needs it.
+   */
+  public void partArriving(Hash space, Hash part) {
+    if (verifiedStore.access(space).erasures().isLost(part)) {
+      sweep = null; // It has not seen all that is here now.
+      store.engine().write(queue.addRoots(new Batch(), space, part, List.of(part)));
+    }
+  }
+
   /** Has the parts under these roots deleted, as far as no item needs them. */
   public void discard(Hash space, List<Hash> roots) {
     sweep = null;

@@ -303,6 +303,7 @@ final class Writes {
     if (!space.holdsPart(part.id())) {
       require(isOrWasMember());
       requireRoom();
+      verifiedStore.eraser().partArriving(space.id(), part.id());
       quota.chargePart(
           part.encoded().length, () -> authors.of(part.id()), payer -> space.addPart(part, payer));
     }

@@ -341,6 +341,27 @@ class ErasureStoriesTest {
   }
 
   @Test
+  void chunksThatComeAfterTheErasureWithoutTheirHeaderGoWithTheNextOne() {
+    document(anna, "draft").put("{}");
+    List.of(anna, admin, ben).forEach(quay::upToDate);
+    document(anna, MEMO).attach("another", quay.scheduler.bytes(900_000));
+    Item erasure = eraseUnsentMemo();
+    core(ben).run(() -> core(ben).outbox().publish(erasure, new Batch()));
+    quay.upToDate(ben);
+    assertGoneFromServers();
+    quay.loses = (from, frame) -> Quay.sends(anna, from) && frame.getPut().getItemsCount() > 0;
+    quay.sync(anna);
+    assertThat(quay.world.servers).anyMatch(server -> !tracesOn(server.disk()).isEmpty());
+
+    erase("draft");
+    List<Item> items = Quay.inOrder(admin, space);
+    core(ben).run(() -> core(ben).outbox().publish(items.get(items.size() - 1), new Batch()));
+    quay.upToDate(ben);
+
+    assertGoneFromServers();
+  }
+
+  @Test
   void itDoesNotReturnWithTheChunksThatFollowAListing() {
     quay.upToDate(anna);
     quay.upToDate(admin);
