@@ -86,3 +86,22 @@ Since the runs that met the goals, nodes encrypt frames while they encode them, 
 One machine cannot fill twelve nodes of four cores with real clients. So we ask once more, on the same 69 machines: do `port-surge.json` and `port-busy.json` still meet their goals, with new seeds?
 
 The surge did not, at 19 s. So the next question is what the same servers and seed give without the gateway's throttle.
+
+| One run each, seed 91827, on the same servers | With [the throttle](slow-nodes-and-overload.md#where-a-live-edit-waits-in-an-overload), efb8dacf | Without, 053dc45a |
+| --- | --: | --: |
+| Machines with devices | 56 | 44 |
+| Violations | 0 | 0 |
+| Up to date: p50 / p99 / maximum, ms | 560 / 19,280 / 20,262 | 509 / 5,648 / 13,475 |
+| The worst second's median, s | 17.5 | About 1.5 |
+| Second sync, p99 | 21,407 | 3,488 |
+| Live acks, p99 | 427 | 1,124 |
+| A device's wait for a core, p99 | 291 | 1,173 |
+| Times that a device was sent on | 0.37 | 0.38 |
+| Server CPU a device, ms | 49 | 46 |
+| What the hypervisor took of the three worst servers, over 8 s | Up to 56, 37 and 38% | Up to 36, 54 and 52% |
+
+**The throttle turned slow servers into a line of 15 s.** It did what it was built for, since live acks stayed quick. But the line grew while several servers were half idle. The storms on one machine had not shown that, so it is reverted.
+
+**The second run misses the goal too, and we cannot say how much of that is ours.** Three servers lost a third to a half of their time. One of the four device machines that we sampled lost 60%, and it alone had 2% of the devices, which is enough to set the p99.
+Devices were also sent on twelve times as often as at 029859f4. The rule for lagging gateways is meant to do that beside slow servers, but no run without it shows whether it helped.
+The next run should be that control, on machines whose stolen time has been checked first. We stopped `port-busy.json` in its set-up, to leave the machines' time for the second surge.
