@@ -91,3 +91,8 @@ The change for thawed nodes was suspected, and [later runs cleared it](live-acks
 The set took 28 minutes, about 265 s for each run of both workloads, where 15 had been planned. So fbc95dbe was not run beside a32073fe or [the baseline](baseline.md).
 Multiplying by the earlier sets' ratios gives 0.85 of a32073fe's server CPU in `port-dense.json` by way of 479b241e, and 0.90 by way of 7ad6ba7d. In `busy-small.json` it gives 0.60 for the servers and 0.74 for the devices.
 These products assume that the commits between the sets changed nothing.
+
+## 25196ad2 against a32073fe
+
+[The manual](../docs/benchmarks/port-sync.md#figures) has this set. Its 0.49 for the servers' CPU in `busy-small.json` shows that the product above, 0.60, was too high. So the devices' 0.74 may be too: runs on two different VMs gave 0.58.
+My summary script cut its lines short, which lost this set's live acks and devices' CPU. 25196ad2 still had [the throttle](slow-nodes-and-overload.md#where-a-live-edit-waits-in-an-overload), which acts only while a line stands.
