@@ -68,7 +68,10 @@ The fencing stories try to make a quorum of a node that missed an ack and one th
 | ac3fdd46 | All | 49 | 33,524 | 17,096 (16,044) | 86,100 | 1 failed fetch |
 | d663d31e | Faults, again after the fetch was mended | 16 | 8,159 | 4,218 (4,049) | 20,884 | Nothing. All 114 fetches worked. |
 | 0f14d1a3 | All | 49 | 35,145 | 17,964 (16,943) | 88,781 | [Two reports that we take for the checker's](#an-ack-that-came-after-an-erasure) |
-| **be112e76**, the release's code | All | 49 | 35,551 | 18,294 (17,311) | 88,635 | Nothing |
+| be112e76 | All | 49 | 35,551 | 18,294 (17,311) | 88,635 | Nothing |
+| 25196ad2 | All | 49 | 33,356 | 17,122 (16,067) | 86,590 | Nothing |
+| 31cecfc1 | All | 49 | 33,044 | 17,193 (16,311) | 83,036 | No breach, but no verdict: it missed a fault planted in a thinned copy of one record. With all final readings in that copy, it caught the one planted. |
+| **9b8528bd**, the release's code | All | 49 | 34,051 | 17,375 (16,349) | 86,259 | Nothing |
 
 A run of all scenarios takes ten minutes. Three clusters at a time shared four saturated cores, so no time here is a measurement. About one sync in ten is given under half a second, so that many break off.
 
@@ -77,7 +80,7 @@ and 516 complete syncs of 64 spaces or more. Of its readings, 2,034 were `text_s
 
 ## The checker can fail
 
-After each scenario it plants 23 to 26 faults in copies of the record, one at a time, and gives no verdict unless it catches each. It also gives none if a feature was never used. It caught all of them in each finished scenario above.
+After each scenario it plants 23 to 26 faults in copies of the record, one at a time, and gives no verdict unless it catches each. It also gives none if a feature was never used. It caught all of them in each finished scenario above, but for that one at 31cecfc1.
 In two records at ac3fdd46, one plant first found no reading to alter. It now takes any reading with an unsaved photo, and those records were judged again.
 
 Two real faults outside the assumptions were caught too, at e39c99f0. With an fsync that lies, a power cut left acked changes on one disk. With a vouch for an old disk, which the manual forbids, the checker reported 54 breaches of P4, and devices gave proof of the loss.
