@@ -195,18 +195,21 @@ final class StoredSignOffs implements SignOffs {
   }
 
   private Hash commit(Hash version, Hash content, String reason) {
-    List<Seals.Entry> standing = seals().standing();
+    Seals known = seals();
+    List<Seals.Entry> standing = known.standing();
+    boolean amends = standing.stream().anyMatch(each -> !each.seal().version().equals(version));
+    // Those that are replaced already too, since what replaced them may yet be withdrawn or held.
     List<Hash> replaces =
-        standing.stream()
+        known.all().stream()
             .filter(each -> !each.seal().version().equals(version))
             .map(Seals.Entry::change)
             .collect(toList());
     for (Seals.Entry each : standing) {
-      if (replaces.isEmpty() && isOwn(each, version)) {
+      if (!amends && isOwn(each, version)) {
         return each.change();
       }
     }
-    if (!replaces.isEmpty() && reason.isEmpty()) {
+    if (amends && reason.isEmpty()) {
       throw refusal("was signed before in another version; give a reason for the amendments");
     }
     Address address = document.withHistory().address;

@@ -21,7 +21,7 @@ import org.blindrelay.merge.crdt.Timestamp;
  * @param held the first eight bytes of the id of each change that had no effect in that version
  * @param version a digest of the value and the attachments' references, which members can compare
  * @param content the {@link Content#digest}, which anyone can check
- * @param replaces the sign-offs of other versions that stood until this one
+ * @param replaces the sign-offs of other versions that the signer knew of
  */
 public record Seal(
     Hash space,

@@ -148,6 +148,38 @@ class SignOffTest {
   }
 
   @Test
+  void aKeptSignOffCountsThoughARestoredTabletBundlesItAgain() {
+    sign(rita, "");
+    Core restored = tablet.backup().core;
+    settle();
+    appoint(office.admin, "rita", false);
+    restored.documents().document(restored, office.space, "other").put("{\"n\":1}");
+    office.settle(restored, ben, office.admin);
+
+    for (Core device : List.of(restored, ben, office.admin)) {
+      assertThat(of(device).state()).isEqualTo(SIGNED);
+    }
+  }
+
+  @Test
+  void aReplacedSignOffStaysReplacedWhenTheOneAfterItIsWithdrawn() {
+    sign(office.admin, "");
+    appoint(office.admin, "ben", true);
+    settle();
+    appoint(office.admin, "rita", false);
+    office.report(rita).put("{\"mm\":9}");
+    sign(rita, "At sea");
+    office.carry(rita, ben);
+    office.report(ben).put("{\"mm\":7.9}");
+    SignOff last = sign(ben, "The gauge was wrong");
+    office.report(ben).put(APPROVED);
+    settle();
+
+    assertThat(of(office.admin).state()).isEqualTo(AMENDED);
+    assertThat(of(office.admin).current().id()).isEqualTo(last.id());
+  }
+
+  @Test
   void theHostCannotTellWhomANoteAppointsOrWhetherItWithdraws() {
     appoint(office.admin, "ben", true);
     appoint(office.admin, "ben", false);

@@ -61,7 +61,9 @@ public final class Seals {
         Entry known = entries.get(earlier);
         depth = Math.max(depth, known == null ? 0 : known.depth + 1);
       }
-      boolean counts = rights.contains(seal.authority());
+      // A restored device can bundle a change again. It counts if any copy does.
+      Entry copy = entries.get(change.id());
+      boolean counts = rights.contains(seal.authority()) || (copy != null && copy.counts);
       entries.put(change.id(), new Entry(change.id(), seal, signed, depth, counts));
       if (counts) {
         replaced.addAll(seal.replaces());
