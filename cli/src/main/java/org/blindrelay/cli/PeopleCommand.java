@@ -95,7 +95,7 @@ final class PeopleCommand {
       People.Applied applied = device.organization().people().apply(roster, code);
       requests.write(applied.invites(), folder);
       applied.plan().warnings().forEach(Output::warn);
-      Output.note("Made " + summary(applied.plan()) + "." + SpaceCommand.SYNC_NEXT);
+      Output.note("Made " + summary(applied.plan()) + "." + sync.syncAgain(device));
     }
   }
 
@@ -146,9 +146,15 @@ final class PeopleCommand {
   @Command(description = "Change a person's name, in the history of their edits too.")
   void rename(
       @Parameters(index = "0", paramLabel = "PERSON", description = NAME_HELP) String name,
-      @Parameters(index = "1", paramLabel = "NAME", description = "The new one.") String newName) {
-    home.run(device -> device.organization().people().rename(name, newName));
-    Output.note("Renamed. Change the roster too." + SpaceCommand.SYNC_NEXT);
+      @Parameters(index = "1", paramLabel = "NAME", description = "The new one.") String newName,
+      @Mixin SyncFirst sync) {
+    try (Device device = home.open()) {
+      if (!sync.trySync(device)) {
+        Output.warn("this device has not just synced, and may not know who else has that name.");
+      }
+      device.organization().people().rename(name, newName);
+      Output.note("Renamed. Change the roster too." + sync.syncAgain(device));
+    }
   }
 
   private static Roster read(Path file, RosterRequests requests) throws IOException {

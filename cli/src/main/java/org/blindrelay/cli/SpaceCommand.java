@@ -41,9 +41,21 @@ final class SpaceCommand {
     this.home = home;
   }
 
-  @Command(description = "Make a space. Only the organization's administrators can.")
-  void create(@Mixin Name name) {
-    home.run(device -> device.createSpace(name.space));
+  @Command(
+      description = {
+        "Make a space. Only the organization's administrators can.",
+        "If the roster gives anyone every space, it syncs first."
+      })
+  void create(@Mixin Name name, @Mixin SyncFirst sync) {
+    home.run(
+        device -> {
+          if (Internals.core(device).with(parts -> parts.staffing().hasDefaultMembers())
+              && !sync.trySync(device)) {
+            Output.warn(
+                "this device has not just synced, and its roster may still give the space to someone who has left. Sync before you write there.");
+          }
+          device.createSpace(name.space);
+        });
     Output.note("Created " + name.space + ".");
   }
 

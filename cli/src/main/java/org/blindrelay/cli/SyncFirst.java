@@ -18,6 +18,8 @@ class SyncFirst {
       description = "How long to try to sync first. Default: 10, or 120 for a roster.")
   Duration timeout = Duration.ofSeconds(10);
 
+  private boolean synced;
+
   /** For work that concerns every space, and is not urgent. */
   static final class Patiently extends SyncFirst {
     Patiently() {
@@ -25,11 +27,18 @@ class SyncFirst {
     }
   }
 
+  /** Saves what was just done, unless the first sync failed. Returns what is left to tell. */
+  final String syncAgain(Device device) {
+    return synced && trySync(device) ? "" : SpaceCommand.SYNC_NEXT;
+  }
+
   /** Returns whether the device has now saved and downloaded everything. */
   final boolean trySync(Device device) {
     try {
-      return !offline
-          && device.sync(SyncOptions.defaults().withTimeout(timeout)).currentAsOf() != null;
+      synced =
+          !offline
+              && device.sync(SyncOptions.defaults().withTimeout(timeout)).currentAsOf() != null;
+      return synced;
     } catch (BlindrelayException e) {
       Output.warn(String.valueOf(e.getMessage()));
       return false;

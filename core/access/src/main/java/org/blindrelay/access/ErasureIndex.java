@@ -83,12 +83,12 @@ public final class ErasureIndex {
   }
 
   /** The documents that await the recovery key, each with the standing requests that name it. */
-  public SortedMap<Topic, SortedSet<Hash>> requested(Rights rights) {
+  public SortedMap<Topic, SortedSet<Hash>> requested(Predicate<Hash> stands) {
     SortedMap<Topic, SortedSet<Hash>> open = new TreeMap<>();
     requests.forEach(
         (id, documents) -> {
           Set<Topic> closed = answered.getOrDefault(id, Set.of());
-          for (Topic document : rights.stands(id) ? documents : Set.<Topic>of()) {
+          for (Topic document : stands.test(id) ? documents : Set.<Topic>of()) {
             if (!closed.contains(document)) {
               open.computeIfAbsent(document, unused -> new TreeSet<>()).add(id);
             }

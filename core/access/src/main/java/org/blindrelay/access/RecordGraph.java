@@ -32,6 +32,7 @@ final class RecordGraph {
   private final List<AccessRecord> arrivals = new ArrayList<>();
   private final List<Integer> chainLengths = new ArrayList<>();
   private final Set<Hash> heads = new TreeSet<>();
+  private final Set<Hash> headsButRequests = new TreeSet<>();
 
   /** Adds a record whose needs are here. */
   void add(AccessRecord record) {
@@ -49,6 +50,10 @@ final class RecordGraph {
       chainLengths.set(chain, ++clock[chain]);
       record.needs().forEach(heads::remove);
       heads.add(record.id());
+      if (!(record.action() instanceof Action.RequestErasure)) {
+        record.needs().forEach(headsButRequests::remove);
+        headsButRequests.add(record.id());
+      }
     }
     nodes.put(record.id(), new Node(record, chain, clock));
     arrivals.add(record);
@@ -104,6 +109,11 @@ final class RecordGraph {
   /** The administrators' records that no other administrator's record names. */
   List<Hash> heads() {
     return new ArrayList<>(heads);
+  }
+
+  /** What the heads would be without the requests for erasure. */
+  List<Hash> headsButRequests() {
+    return new ArrayList<>(headsButRequests);
   }
 
   /** These records and their past, each after its needs. */

@@ -266,6 +266,14 @@ public final class SpaceAccess {
     return graph.heads();
   }
 
+  /**
+   * What a new record of this kind names. Only a request for erasure follows another, since
+   * releases before 0.4.0 cannot store one, and must still hear of removals.
+   */
+  public List<Hash> parentsFor(Action action) {
+    return action instanceof Action.RequestErasure ? graph.heads() : graph.headsButRequests();
+  }
+
   /** Whether {@code earlier}, an administrator's record, is {@code later} or in its past. */
   public boolean follows(Hash later, Hash earlier) {
     return graph.follows(later, earlier);

@@ -100,14 +100,14 @@ public final class Administration {
   public int promote(String name) {
     Credential own = directory.requireAdministrator();
     DirectoryEntry entry = active(name);
-    if (entry.appointment() == null) {
+    if (!directory.isAppointed(entry.keys().id())) {
       Credential appointment = issue(own, entry.keys().id(), true);
       DirectoryEntry appointed = new DirectoryEntry(entry.name(), entry.keys(), appointment, false);
       auth.engine.write(directory.put(appointed, new Batch()));
     }
     List<Hash> spaces = administeredSpaces();
-    spaces.forEach(space -> auth.membership(space).grant(List.of(entry.as(Role.ADMIN))));
     auth.membership(auth.organization.directory()).grant(List.of(entry.as(Role.ADMIN)));
+    spaces.forEach(space -> auth.membership(space).grant(List.of(entry.as(Role.ADMIN))));
     return spaces.size();
   }
 
@@ -121,9 +121,7 @@ public final class Administration {
     List<Grantee> out = directory.administrators();
     out.removeIf(
         each ->
-            access.isMember(each.keys().id())
-                || auth.trust.withholdsKeysFrom(each.keys().id())
-                || auth.trust.list().wasReinstated(each.keys().id()));
+            access.isMember(each.keys().id()) || auth.trust.withholdsKeysFrom(each.keys().id()));
     auth.membership(space).grant(out);
   }
 

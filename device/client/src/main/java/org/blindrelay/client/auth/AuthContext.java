@@ -66,7 +66,15 @@ public class AuthContext {
     holds = new Quarantine(verifiedStore, outbox, trust, cluster);
     revokedMembers = new RevokedMembers(this);
     keys = new EpochKeys(verifiedStore, identity.secrets());
-    recorder = new Recorder(verifiedStore, outbox, keys, trust, identity.signer(), random);
+    recorder =
+        new Recorder(
+            verifiedStore,
+            outbox,
+            keys,
+            trust,
+            space -> staffing().leavers(space),
+            identity.signer(),
+            random);
     spaces = new Spaces(this);
     following = new Following(verifiedStore, identity.id(), spaces::isKnownMember);
     coverage = following.coverage();

@@ -81,7 +81,18 @@ public final class Directory {
 
   @Nullable DirectoryEntry get(PublicKey device) {
     DirectoryEntry entry = stored(device);
-    return entry == null ? null : entry.under(auth.revocations.list());
+    return entry == null ? null : present(entry);
+  }
+
+  /** A reinstated device's appointment counts only once it has been promoted again. */
+  private DirectoryEntry present(DirectoryEntry stored) {
+    PublicKey device = stored.keys().id();
+    DirectoryEntry entry = stored.under(auth.revocations.list());
+    return entry.administers()
+            && auth.revocations.list().wasReinstated(device)
+            && !auth.verifiedStore.access(space).isMember(device)
+        ? new DirectoryEntry(entry.name(), entry.keys(), null, false)
+        : entry;
   }
 
   private @Nullable DirectoryEntry stored(PublicKey device) {
@@ -109,7 +120,7 @@ public final class Directory {
 
   List<DirectoryEntry> all() {
     List<DirectoryEntry> all = new ArrayList<>(decode(PrivateRow.DIRECTORY_ENTRY.values(engine)));
-    all.replaceAll(entry -> entry.under(auth.revocations.list()));
+    all.replaceAll(this::present);
     return all;
   }
 
@@ -147,7 +158,7 @@ public final class Directory {
     return cut;
   }
 
-  private boolean isAppointed(PublicKey device) {
+  boolean isAppointed(PublicKey device) {
     DirectoryEntry entry = stored(device);
     return entry != null && entry.appointment() != null;
   }

@@ -4,15 +4,29 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.Roster;
 import org.blindrelay.format.PublicKey;
+import org.jspecify.annotations.Nullable;
 
 /** Expands the roles of people and teams into those of devices. The highest one counts. */
 final class Entitlements {
+  /** That a device's role in a space is not the one that is due. Null is no role. */
+  record Gap(PublicKey device, @Nullable Role has, @Nullable Role due, boolean suspended) {
+    boolean isExcess() {
+      return due == null || (has != null && has.includes(due));
+    }
+  }
+
+  private final Set<PublicKey> owned = new HashSet<>();
   private final Map<String, List<PublicKey>> devicesByPerson = new HashMap<>();
   private final Map<String, List<String>> peopleByTeam = new HashMap<>();
   private final Map<String, Map<Fact, Role>> rolesBySpace = new HashMap<>();
@@ -22,6 +36,7 @@ final class Entitlements {
         (fact, value) -> {
           switch (fact.kind()) {
             case OWNER -> {
+              owned.add(fact.device());
               if (!facts.containsKey(fact.unlisted())) {
                 devicesByPerson
                     .computeIfAbsent(value, person -> new ArrayList<>(2))
@@ -36,7 +51,7 @@ final class Entitlements {
                 rolesBySpace
                     .computeIfAbsent(fact.object(), space -> new HashMap<>())
                     .put(fact, requireNonNull(Fact.role(value)));
-            case UNLISTED -> {}
+            case UNLISTED, NAME, DISMISSED -> {}
           }
         });
   }
@@ -48,6 +63,23 @@ final class Entitlements {
       rolesBySpace.getOrDefault(named, Map.of()).forEach((fact, role) -> give(fact, role, roles));
     }
     return roles;
+  }
+
+  /** Compares a space's members with what is due, for the devices that are somebody's. */
+  List<Gap> gaps(SpaceAccess space) {
+    Rights rights = space.rights();
+    Map<PublicKey, Role> roles = in(space.space().toString());
+    Set<PublicKey> concerned = new TreeSet<>(roles.keySet());
+    rights.everGranted().stream().filter(owned::contains).forEach(concerned::add);
+    List<Gap> gaps = new ArrayList<>();
+    for (PublicKey device : concerned) {
+      Role has = rights.role(device);
+      boolean suspended = rights.suspension(device) != null;
+      if (suspended || has != roles.get(device)) {
+        gaps.add(new Gap(device, has, roles.get(device), suspended));
+      }
+    }
+    return gaps;
   }
 
   private void give(Fact fact, Role role, Map<PublicKey, Role> roles) {

@@ -40,7 +40,11 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
     /** A person and a space, or every space, to a role. */
     PERSON_ROLE('p'),
     /** The same for a team. */
-    TEAM_ROLE('t');
+    TEAM_ROLE('t'),
+    /** A person, to their name if that is not the one by which facts know them. */
+    NAME('n'),
+    /** A person whose devices were all to be revoked. */
+    DISMISSED('d');
 
     private final char tag;
 
@@ -51,6 +55,14 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
 
   static Fact owner(PublicKey device) {
     return new Fact(Kind.OWNER, device.toString(), "");
+  }
+
+  static Fact name(String person) {
+    return new Fact(Kind.NAME, person, "");
+  }
+
+  static Fact dismissed(String person) {
+    return new Fact(Kind.DISMISSED, person, "");
   }
 
   static String valueOf(Role role) {
@@ -73,8 +85,19 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
     return PublicKey.fromHex(subject);
   }
 
-  boolean isAbout(String person) {
-    return (kind == Kind.MEMBER || kind == Kind.PERSON_ROLE) && subject.equals(person);
+  /** Whether it is one of a person's teams or roles. */
+  boolean isPersonal() {
+    return kind == Kind.MEMBER || kind == Kind.PERSON_ROLE;
+  }
+
+  /** The same of another person. */
+  Fact about(String person) {
+    return new Fact(kind, person, object);
+  }
+
+  /** Of two values, the one that gives the lesser right. */
+  String lesser(String one, String other) {
+    return (one.compareTo(other) < 0) == (kind == Kind.UNLISTED) ? other : one;
   }
 
   /** Whether an honest device could have stated it with this value. */
@@ -83,6 +106,8 @@ record Fact(Kind kind, String subject, String object) implements Comparable<Fact
     return switch (kind) {
       case OWNER -> isOfDevice() && (value.isEmpty() || Names.isFit(value));
       case UNLISTED -> isOfDevice() && isFlag;
+      case NAME -> Names.isFit(subject) && Names.isFit(value);
+      case DISMISSED -> Names.isFit(subject) && isFlag;
       case MEMBER -> Names.isFit(subject) && Names.isFit(object) && isFlag;
       case PERSON_ROLE, TEAM_ROLE ->
           Names.isFit(subject)

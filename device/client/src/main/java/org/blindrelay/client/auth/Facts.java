@@ -1,6 +1,7 @@
 package org.blindrelay.client.auth;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,32 +22,27 @@ import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one space's admins have stated in its encrypted notes.
  *
  * <p>Each fact is a multi-value register. A note replaces the values of the notes that it follows,
- * and of concurrent values the least holds. So the result is a function of the set of records, and
- * two admins who disagree leave the lesser right.
+ * and of concurrent values the lesser right holds. So the result is a function of the set of
+ * records.
  */
 final class Facts {
   /** With the longest names, a note stays under the size limit of an item. */
   private static final int MAX_PER_NOTE = 1000;
 
-  /** A value, and those that are concurrent with it. */
-  private record Stated(Hash note, String value, @Nullable Stated rival) {
-    String least() {
-      String least = value;
-      for (Stated each = rival; each != null; each = each.rival) {
-        least = each.value.compareTo(least) < 0 ? each.value : least;
-      }
-      return least;
-    }
-  }
+  /** A value, and the note that has it. */
+  record Stated(Hash note, String value) {}
+
+  /** That a note called a device's owner by another name. */
+  record Restated(Hash note, String before, String after) {}
 
   private final EpochKeys keys;
-  private final Map<Fact, Stated> stated = new HashMap<>();
+  private final Map<Fact, List<Stated>> stated = new HashMap<>();
+  private final Set<Restated> restated = new HashSet<>();
   private final Set<Hash> lackedKeys = new HashSet<>();
   private byte[] grounds = {};
   private int recordsRead;
@@ -59,8 +55,14 @@ final class Facts {
 
   static void record(AuthContext auth, Hash space, Hash epoch, Map<Fact, String> values) {
     ContentKey key = requireNonNull(auth.keys.key(space, epoch));
-    for (List<Map.Entry<Fact, String>> some :
-        Chunks.of(new ArrayList<>(new TreeMap<>(values).entrySet()), MAX_PER_NOTE)) {
+    List<List<Map.Entry<Fact, String>>> notes = new ArrayList<>();
+    // 0.4.0 passes over all of a note that has a kind which it does not know.
+    new TreeMap<>(values)
+        .entrySet().stream()
+            .collect(partitioningBy(each -> each.getKey().kind().compareTo(Fact.Kind.NAME) < 0))
+            .values()
+            .forEach(part -> notes.addAll(Chunks.of(part, MAX_PER_NOTE)));
+    for (List<Map.Entry<Fact, String>> some : notes) {
       byte[] sealed =
           Sealed.FACTS.sealList(
               key,
@@ -84,6 +86,7 @@ final class Facts {
         || (recordsRead > 0 && !records.get(recordsRead - 1).id().equals(lastRead))
         || lackedKeys.stream().anyMatch(epoch -> keys.key(access.space(), epoch) != null)) {
       stated.clear();
+      restated.clear();
       lackedKeys.clear();
       recordsRead = 0;
       grounds = newGrounds;
@@ -109,16 +112,26 @@ final class Facts {
         Sealed.FACTS.openList(
             key, note.sealedEntries(), in -> Map.entry(Fact.decode(in), in.string()))) {
       if (each.getKey().allows(each.getValue())) {
-        Stated all = new Stated(id, each.getValue(), null);
-        for (Stated old = stated.get(each.getKey()); old != null; old = old.rival) {
-          if (!old.note.equals(id) && !access.follows(id, old.note)) {
-            all = new Stated(old.note, old.value, all);
-          }
-        }
-        stated.put(each.getKey(), all);
+        take(access, each.getKey(), new Stated(id, each.getValue()));
       }
     }
     version = new Object();
+  }
+
+  private void take(SpaceAccess access, Fact fact, Stated news) {
+    List<Stated> values = stated.computeIfAbsent(fact, unused -> new ArrayList<>(1));
+    List<Stated> replaced = new ArrayList<>(values);
+    replaced.removeIf(old -> !access.follows(news.note, old.note));
+    values.removeAll(replaced);
+    values.add(news);
+    String before = lesser(fact, replaced);
+    if (fact.kind() == Fact.Kind.OWNER && !before.isEmpty() && !before.equals(news.value)) {
+      restated.add(new Restated(news.note, before, news.value));
+    }
+  }
+
+  private static String lesser(Fact fact, List<Stated> values) {
+    return values.stream().map(Stated::value).reduce(fact::lesser).orElse("");
   }
 
   /** Equal to an earlier one only if no fact has changed since. */
@@ -132,14 +145,22 @@ final class Facts {
   }
 
   String get(Fact fact) {
-    Stated values = stated.get(fact);
-    return values == null ? "" : values.least();
+    return lesser(fact, rivals(fact));
+  }
+
+  /** The values that no note has replaced. */
+  List<Stated> rivals(Fact fact) {
+    return stated.getOrDefault(fact, List.of());
+  }
+
+  Set<Restated> restated() {
+    return restated;
   }
 
   /** A copy of all that holds. */
   Map<Fact, String> all() {
     Map<Fact, String> all = new HashMap<>();
-    stated.forEach((fact, values) -> all.put(fact, values.least()));
+    stated.forEach((fact, values) -> all.put(fact, lesser(fact, values)));
     all.values().removeIf(String::isEmpty);
     return all;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
@@ -118,7 +119,8 @@ public final class KeyRepairs {
 
   private boolean send(AccessRecord repaired, List<Hash> epochs, List<DeviceKeys> lacking) {
     List<DeviceKeys> to = new ArrayList<>(lacking);
-    to.removeIf(each -> auth.trust.bars(access, each.id()));
+    Predicate<PublicKey> hasLeft = auth.staffing.leavers(space);
+    to.removeIf(each -> auth.trust.bars(access, each.id()) || hasLeft.test(each.id()));
     if (epochs.isEmpty() || to.isEmpty()) {
       return false;
     }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Chunks;
@@ -84,6 +85,13 @@ public final class Membership {
     auth.recorder.authority(access(), Role.ADMIN);
     List<Grantee> grantees = new ArrayList<>();
     new TreeMap<>(roles).forEach((name, role) -> grantees.add(resolve(name, role)));
+    Predicate<PublicKey> hasLeft = auth.staffing.leavers(space);
+    for (Grantee each : grantees) {
+      if (hasLeft.test(each.keys().id())) {
+        throw new BlindrelayException(
+            "The roster has dropped " + each.name() + ". List it there again; see 'people plan'.");
+      }
+    }
     grant(grantees);
   }
 

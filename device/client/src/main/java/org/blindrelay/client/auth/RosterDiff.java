@@ -6,11 +6,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.RosterPlan;
 import org.blindrelay.client.RosterPlan.Kind;
@@ -86,6 +84,7 @@ final class RosterDiff {
       case OWNER -> add(Kind.ASSIGN, fact.device(), "", null, null);
       case UNLISTED ->
           add(after.isEmpty() ? Kind.ASSIGN : Kind.UNLIST, fact.device(), "", null, null);
+      case NAME, DISMISSED -> throw new IllegalArgumentException("no roster states " + fact.kind());
       case MEMBER ->
           add(
               new Step(
@@ -113,20 +112,14 @@ final class RosterDiff {
               + space.label()
               + " is damaged on this device. Sync to fetch it again.");
     }
-    Rights rights = auth.verifiedStore.access(space.id()).rights();
+    SpaceAccess access = auth.verifiedStore.access(space.id());
     Facts named = auth.keyring.people(space.id());
-    Map<PublicKey, Role> roles = entitlements.in(space.id().toString());
-    Set<PublicKey> concerned = new TreeSet<>(roles.keySet());
-    concerned.addAll(rights.everGranted());
     SpaceWork due = new SpaceWork(space, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    for (PublicKey device : concerned) {
-      Fact owner = Fact.owner(device);
-      String person = wanted.facts.get(owner);
-      if (person != null) {
-        compareRole(device, roles.get(device), rights, due);
-        if (!person.equals(named.get(owner)) && !rights.allGrants(device).isEmpty()) {
-          due.unnamed.add(device);
-        }
+    entitlements.gaps(access).forEach(gap -> close(gap, due));
+    for (PublicKey device : access.rights().everGranted()) {
+      String person = wanted.facts.get(Fact.owner(device));
+      if (person != null && !person.equals(named.get(Fact.owner(device)))) {
+        due.unnamed.add(device);
       }
     }
     if (!due.removals.isEmpty() || !due.grants.isEmpty() || !due.unnamed.isEmpty()) {
@@ -134,21 +127,22 @@ final class RosterDiff {
     }
   }
 
-  private void compareRole(PublicKey device, @Nullable Role after, Rights rights, SpaceWork due) {
+  private void close(Entitlements.Gap gap, SpaceWork due) {
+    PublicKey device = gap.device();
     DirectoryEntry entry = wanted.devices.get(device);
     if (entry == null || !entry.followsRoster()) {
       return;
     }
-    Role before = rights.role(device);
-    boolean suspended = before == null && rights.suspension(device) != null;
+    Role before = gap.has();
+    Role after = gap.due();
     String space = due.space.label();
-    if (after == null && (before != null || suspended)) {
+    if (after == null) {
       due.removals.add(device);
       add(Kind.REMOVE, device, space, before, null);
-    } else if (suspended) {
+    } else if (gap.suspended()) {
       wanted.warnings.add(
           entry.name() + " is suspended in " + space + ", and stays so. See 'status'.");
-    } else if (after != null && after != before) {
+    } else {
       due.grants.add(entry.as(after));
       add(Kind.GRANT, device, space, before, after);
     }

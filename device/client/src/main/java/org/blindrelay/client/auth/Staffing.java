@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
@@ -35,16 +36,17 @@ import org.jspecify.annotations.Nullable;
  * administrator expands them into ordinary grants and removals.
  */
 public final class Staffing {
-  private record Expanded(Object version, Entitlements entitlements) {}
 
   private final AuthContext auth;
   private final Hash directory;
+  private final RosterNotices notices;
   private Facts facts;
-  private @Nullable Expanded expanded;
+  private @Nullable Personnel personnel;
 
   public Staffing(AuthContext auth) {
     this.auth = auth;
     this.directory = auth.organization.directory();
+    this.notices = new RosterNotices(auth);
     this.facts = new Facts(auth.keys);
   }
 
@@ -52,20 +54,25 @@ public final class Staffing {
     facts = new Facts(auth.keys);
   }
 
-  private Facts known() {
+  private Personnel known() {
     auth.spaces.current(directory);
     SpaceAccess access = auth.verifiedStore.access(directory);
     NoteJudge judge = auth.directory.judge(access);
-    return facts.catchUp(access, judge.grounds(), judge::isTrusted);
+    facts.catchUp(access, judge.grounds(), judge::isTrusted);
+    if (personnel == null || !personnel.isOf(facts)) {
+      personnel = new Personnel(facts, access);
+    }
+    return personnel;
   }
 
-  private Map<Fact, String> whole() {
+  private Personnel whole() {
     auth.directory.requireAdministrator();
-    if (auth.verifiedStore.isAccessDamaged(directory) || !known().isWhole()) {
+    Personnel now = known();
+    if (auth.verifiedStore.isAccessDamaged(directory) || !facts.isWhole()) {
       throw new BlindrelayException(
           "This device cannot read all of the directory. Sync, let another administrator sync, and sync again.");
     }
-    return facts.all();
+    return now;
   }
 
   public List<Person> people() {
@@ -76,6 +83,7 @@ public final class Staffing {
                 name,
                 unused -> new Person(name, new TreeSet<>(), new TreeSet<>(), new TreeMap<>()));
     whole()
+        .facts
         .forEach(
             (fact, value) -> {
               if (fact.kind() == Fact.Kind.OWNER) {
@@ -98,6 +106,7 @@ public final class Staffing {
         name ->
             teams.computeIfAbsent(name, unused -> new Team(name, new TreeSet<>(), new TreeMap<>()));
     whole()
+        .facts
         .forEach(
             (fact, value) -> {
               if (fact.kind() == Fact.Kind.MEMBER) {
@@ -118,16 +127,67 @@ public final class Staffing {
 
   /** Tells whose each device is. */
   Function<PublicKey, String> owners() {
-    Facts now = known();
-    return device -> now.get(Fact.owner(device));
+    return known()::ownerOf;
+  }
+
+  /** Tells which devices the roster has dropped, and so are to get no key of a space from here. */
+  Predicate<PublicKey> leavers(Hash space) {
+    if (space.equals(directory) || !auth.directory.isAdministrator()) {
+      return device -> false;
+    }
+    Personnel now = known();
+    return device -> {
+      boolean isUnlisted = now.facts.containsKey(Fact.owner(device).unlisted());
+      DirectoryEntry entry = isUnlisted ? auth.directory.get(device) : null;
+      return entry != null && entry.followsRoster() && !device.equals(auth.identity.id());
+    };
+  }
+
+  /** What an administrator is to be told until rights and roster agree. */
+  public List<String> notices() {
+    if (!auth.directory.isAdministrator()
+        || auth.verifiedStore.isAccessDamaged(directory)
+        || known().facts.isEmpty()) {
+      return List.of();
+    }
+    List<String> all = unfinishedRevocations();
+    all.addAll(notices.of(known()));
+    return all;
+  }
+
+  private List<String> unfinishedRevocations() {
+    List<String> all = new ArrayList<>();
+    known()
+        .missed
+        .forEach(
+            (device, person) -> {
+              DirectoryEntry entry = auth.directory.get(device);
+              if (entry != null && !entry.revoked()) {
+                all.add(
+                    person
+                        + " was revoked by an administrator who did not know of their device "
+                        + entry.name()
+                        + ". Run 'people revoke' again.");
+              }
+            });
+    return all;
+  }
+
+  private RosterDiff diff(Roster roster) {
+    Map<Fact, String> present = whole().facts;
+    List<String> unfinished = unfinishedRevocations();
+    if (!unfinished.isEmpty()) {
+      throw new BlindrelayException(unfinished.get(0));
+    }
+    return new RosterDiff(auth, roster, present);
   }
 
   public RosterPlan plan(Roster roster) {
-    return new RosterDiff(auth, roster, whole()).plan();
+    return diff(roster).plan();
   }
 
   public Applied apply(Roster roster, String code) {
-    RosterDiff diff = new RosterDiff(auth, roster, whole());
+    RosterDiff diff = diff(roster);
     RosterPlan plan = diff.plan();
     if (!plan.code().equals(code) && !plan.steps().isEmpty()) {
       throw new BlindrelayException(
@@ -139,10 +199,18 @@ public final class Staffing {
     requests.forEach(request -> invites.put(request.name(), made.next()));
     if (!diff.wanted.newSpaces.isEmpty()) {
       diff.wanted.newSpaces.forEach(auth.spaces::found);
-      diff = new RosterDiff(auth, roster, whole()); // They have ids now.
+      diff = diff(roster); // They have ids now.
     }
     state(diff.changedFacts);
     diff.work.forEach(this::carryOut);
+    if (diff.changedFacts.entrySet().stream()
+        .anyMatch(
+            each -> each.getKey().kind() == Fact.Kind.UNLISTED && each.getValue().isEmpty())) {
+      // A device that is listed again may have asked for keys that were withheld.
+      auth.administration
+          .administeredSpaces()
+          .forEach(space -> new KeyRepairs(auth, auth.verifiedStore.access(space)).run());
+    }
     return new Applied(plan, invites);
   }
 
@@ -160,19 +228,19 @@ public final class Staffing {
     }
   }
 
-  public List<EnrolledDevice> revoke(String name, Erase erase) {
+  public List<EnrolledDevice> revoke(String given, Erase erase) {
+    String name = existing(given);
+    Personnel now = whole();
     Map<Fact, String> changes = new HashMap<>();
+    now.teamsAndRolesOf(name).forEach(fact -> changes.put(fact, ""));
+    now.keysOf(name).forEach(key -> changes.put(Fact.dismissed(key), Fact.YES));
     List<EnrolledDevice> revoked = new ArrayList<>();
-    for (Fact fact : requireFactsOf(name).keySet()) {
-      if (fact.kind() != Fact.Kind.OWNER) {
-        changes.put(fact, "");
-        continue;
-      }
-      changes.put(fact.unlisted(), Fact.YES);
-      DirectoryEntry entry = auth.directory.get(fact.device());
+    for (PublicKey device : now.devicesOf(name)) {
+      changes.put(Fact.owner(device).unlisted(), Fact.YES);
+      DirectoryEntry entry = auth.directory.get(device);
       if (entry != null) {
-        auth.revoker().revoke(entry.name() + "~" + fact.subject(), erase);
-        revoked.add(entry.under(auth.revocations.list()).view(Names.normalized(name)));
+        auth.revoker().revoke(entry.name() + "~" + device, erase);
+        revoked.add(entry.under(auth.revocations.list()).view(name));
       }
     }
     state(changes);
@@ -180,68 +248,50 @@ public final class Staffing {
     return revoked;
   }
 
-  public void rename(String name, String proposed) {
+  public void rename(String given, String proposed) {
     String newName = Names.checked("person", proposed);
-    if (!factsOf(newName).isEmpty()) {
+    Personnel now = whole();
+    if (now.has(newName)) {
       throw new BlindrelayException(
           "Another person is or was called " + newName + ". Choose another name.");
     }
+    String name = existing(given);
     Map<Fact, String> changes = new HashMap<>();
-    List<PublicKey> devices = new ArrayList<>();
-    requireFactsOf(name)
-        .forEach(
-            (fact, value) -> {
-              if (fact.kind() == Fact.Kind.OWNER) {
-                changes.put(fact, newName);
-                devices.add(fact.device());
-              } else {
-                changes.put(fact, "");
-                changes.put(new Fact(fact.kind(), newName, fact.object()), value);
-              }
-            });
+    now.keysOf(name).forEach(key -> changes.put(Fact.name(key), newName));
     state(changes);
     for (Hash space : auth.administration.administeredSpaces()) {
-      List<PublicKey> granted = new ArrayList<>(devices);
+      List<PublicKey> granted = new ArrayList<>(now.devicesOf(name));
       granted.removeIf(
           device -> auth.verifiedStore.access(space).rights().allGrants(device).isEmpty());
       name(space, granted);
     }
   }
 
-  private Map<Fact, String> factsOf(String person) {
-    Map<Fact, String> all = whole();
-    all.entrySet()
-        .removeIf(
-            each ->
-                each.getKey().kind() == Fact.Kind.OWNER
-                    ? !each.getValue().equals(person)
-                    : !each.getKey().isAbout(person));
-    return new TreeMap<>(all);
-  }
-
-  private Map<Fact, String> requireFactsOf(String name) {
-    Map<Fact, String> theirs = factsOf(Names.normalized(name));
-    if (theirs.isEmpty()) {
+  private String existing(String name) {
+    if (!whole().has(Names.normalized(name))) {
       throw new BlindrelayException(
           "Nobody is called " + Names.shown(name) + ". 'people list' shows who is.");
     }
-    return theirs;
+    return Names.normalized(name);
   }
 
   private void state(Map<Fact, String> changes) {
     if (!changes.isEmpty()) {
-      Facts.record(auth, directory, auth.keyring.writeContext(directory).epoch(), changes);
+      Hash epoch = auth.keyring.writeContext(directory).epoch();
+      Facts.record(auth, directory, epoch, known().toStore(changes));
     }
+  }
+
+  /** Whether a new space would be granted to anyone by the roster. */
+  public boolean hasDefaultMembers() {
+    return auth.directory.isAdministrator()
+        && !known().entitlements.in(Roster.EVERY_SPACE).isEmpty();
   }
 
   /** Grants a new space to those who have a role in every space. */
   void addDefaultMembers(Hash space) {
-    Facts now = known();
-    if (expanded == null || !expanded.version.equals(now.version())) {
-      expanded = new Expanded(now.version(), new Entitlements(now.all()));
-    }
     List<Grantee> grantees = new ArrayList<>();
-    expanded
+    known()
         .entitlements
         .in(Roster.EVERY_SPACE)
         .forEach(
@@ -260,12 +310,12 @@ public final class Staffing {
     if (devices.isEmpty() || space.equals(directory) || !auth.directory.isAdministrator()) {
       return;
     }
-    Facts now = known();
+    Personnel now = known();
     Facts there = auth.keyring.people(space);
     Map<Fact, String> news = new HashMap<>();
     for (PublicKey device : devices) {
       Fact owner = Fact.owner(device);
-      String person = now.get(owner);
+      String person = now.ownerOf(device);
       if (!person.isEmpty() && !person.equals(there.get(owner))) {
         news.put(owner, person);
       }

@@ -207,7 +207,7 @@ public final class ErasureOrders {
   }
 
   private SortedMap<Topic, SortedSet<Hash>> requested() {
-    return access().erasures().requested(access().rights());
+    return auth.holds.requestedErasures(access());
   }
 
   private SpaceAccess access() {

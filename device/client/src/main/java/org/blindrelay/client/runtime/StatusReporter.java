@@ -65,6 +65,7 @@ public final class StatusReporter {
         held += reportRemovals(space, notices);
       }
     }
+    notices.addAll(workspace.staffing.notices());
     int spaces = workspace.spaces.list().size();
     if (workspace.directory.unsharedCount() > 0 && !workspace.directory.canShare()) {
       notices.add(

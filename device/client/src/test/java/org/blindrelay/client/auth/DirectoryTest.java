@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.Roster;
 import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.Workspace;
@@ -201,5 +203,28 @@ class DirectoryTest {
 
   private static RevocationList list(Core device) {
     return device.with(parts -> parts.revocations.list());
+  }
+
+  @Test
+  void aReinstatedAdministratorFollowsTheRosterUntilItIsPromoted() {
+    office.administrator("found");
+    String kit = admin.with(parts -> parts.administration.exportRecoveryKey());
+    Core root = Core.recover(new MemoryEngine(), office.fork(), Office.BUNDLE_LIMIT, kit);
+    office.carryDirectory(admin, root);
+    Office.revoke(root, "found");
+    Office.finishSync(root);
+    root.run(() -> root.workspace().revoker().reinstate("found"));
+
+    StaffingTest.apply(
+        root,
+        Roster.device("trainee", "found"),
+        Roster.personRole("trainee", "borealis", Role.READER));
+    root.createSpace("cygnus");
+    assertThat(StaffingTest.members(root, "borealis")).containsEntry("found", Role.READER);
+    assertThat(StaffingTest.members(root, "cygnus")).isEmpty();
+
+    root.with(parts -> parts.administration.promote("found"));
+    root.createSpace("dorado");
+    assertThat(StaffingTest.members(root, "dorado")).containsEntry("found", Role.ADMIN);
   }
 }

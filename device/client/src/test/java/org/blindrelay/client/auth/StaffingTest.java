@@ -33,12 +33,12 @@ class StaffingTest {
     return by.with(parts -> parts.staffing.plan(new Roster(List.of(rows))));
   }
 
-  private static RosterPlan apply(Core by, Roster.Row... rows) {
+  static RosterPlan apply(Core by, Roster.Row... rows) {
     String code = plan(by, rows).code();
     return by.with(parts -> parts.staffing.apply(new Roster(List.of(rows)), code)).plan();
   }
 
-  private static Map<String, Role> members(Core device, String space) {
+  static Map<String, Role> members(Core device, String space) {
     Map<String, Role> roles = new TreeMap<>();
     device
         .with(parts -> parts.membership(device.spaceId(space)).members())
@@ -47,7 +47,7 @@ class StaffingTest {
     return roles;
   }
 
-  private static List<People.Person> people(Core device) {
+  static List<People.Person> people(Core device) {
     return device.with(parts -> parts.staffing.people());
   }
 

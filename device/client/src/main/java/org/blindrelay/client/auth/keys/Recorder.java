@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.DeviceKeys;
@@ -32,6 +34,7 @@ public final class Recorder {
   private final Outbox outbox;
   private final EpochKeys keys;
   private final Trust trust;
+  private final Function<Hash, Predicate<PublicKey>> leavers;
   public final SafeEpochs safeEpochs;
   private final Signer signer;
   private final Random random;
@@ -41,9 +44,11 @@ public final class Recorder {
       Outbox outbox,
       EpochKeys keys,
       Trust trust,
+      Function<Hash, Predicate<PublicKey>> leavers,
       Signer signer,
       Random random) {
     this.trust = trust;
+    this.leavers = leavers;
     this.verifiedStore = verifiedStore;
     this.outbox = outbox;
     this.keys = keys;
@@ -100,10 +105,11 @@ public final class Recorder {
         "This device lacks the key of that space. Sync, let another member sync, and sync again.");
   }
 
-  /** Leaves out any device that the revocation list withholds keys from. */
+  /** Leaves out any device that the revocation list withholds keys from, or that has left. */
   public Wraps wrap(Hash space, List<ContentKey> wrapped, List<DeviceKeys> to) {
     List<DeviceKeys> trusted = new ArrayList<>(to);
-    trusted.removeIf(device -> trust.withholdsKeysFrom(device.id()));
+    Predicate<PublicKey> hasLeft = leavers.apply(space);
+    trusted.removeIf(device -> trust.withholdsKeysFrom(device.id()) || hasLeft.test(device.id()));
     return Wrapping.wrap(space, signer.publicKey(), wrapped, trusted, random);
   }
 
@@ -147,15 +153,21 @@ public final class Recorder {
 
   /** The same under a given grant, which need not be in effect. */
   public Hash record(Hash space, Hash authority, Action action, Wraps wraps, Batch alsoWrite) {
+    if (action instanceof Action.Remove removal) {
+      for (Action note : KeptRequests.notesFor(verifiedStore.access(space), removal)) {
+        record(space, authority, note, Wrapping.NONE, new Batch());
+      }
+    }
     List<Hash> parents = List.of();
     if (action.requires() != Role.READER) {
-      parents = verifiedStore.access(space).heads();
+      parents = verifiedStore.access(space).parentsFor(action);
       while (parents.size() > MAX_PARENTS && action.requires() == Role.ADMIN) {
-        Action join = new Action.Admit(List.of());
+        Action join =
+            action instanceof Action.RequestErasure ? action : new Action.Admit(List.of());
         List<Hash> some = parents.subList(0, MAX_PARENTS);
         Wraps none = Wrapping.NONE;
         publish(AccessRecord.sign(space, signer, authority, some, join, none), none, new Batch());
-        parents = verifiedStore.access(space).heads();
+        parents = verifiedStore.access(space).parentsFor(action);
       }
     }
     return publish(

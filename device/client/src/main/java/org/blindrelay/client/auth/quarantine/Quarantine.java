@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -20,6 +22,7 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Suspension;
+import org.blindrelay.client.auth.keys.KeptRequests;
 import org.blindrelay.client.auth.keys.Trust;
 import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
@@ -31,6 +34,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -121,6 +125,13 @@ public final class Quarantine {
 
   public OpenCases<Attestation> cases(SpaceAccess access) {
     return view(access).cases;
+  }
+
+  /** The documents that await the recovery key, each with the requests for it that count. */
+  public SortedMap<Topic, SortedSet<Hash>> requestedErasures(SpaceAccess access) {
+    return access
+        .erasures()
+        .requested(id -> KeptRequests.stands(access, cases(access).rights(), id));
   }
 
   public boolean isHeld(Hash bundle, BundleHeader header) {
