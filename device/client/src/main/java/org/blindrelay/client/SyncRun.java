@@ -33,12 +33,17 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
     // A later sync may have begun to fetch another. That was not left out, if the link was free.
     Predicate<Hash> wasLeft =
         id -> wantedBefore.contains(id) || coverage.wasMeteredSince(meterings);
-    List<String> warnings = core.with(parts -> parts.erasure().obeyRemovals());
+    // Only a complete sync shows that the cluster still has what was saved before it.
+    boolean isComplete = result.currentAsOf() != null;
+    List<String> warnings =
+        core.with(
+            parts ->
+                isComplete ? parts.erasure().obeyRemovals() : parts.erasure().obeyRevocation());
     Attachments attachments = new Attachments(core, syncers, limit);
-    if (result.currentAsOf() != null && !options.accessOnly()) {
+    if (isComplete && !options.accessOnly()) {
       warnings.addAll(attachments.fetchAll(hasTime));
+      core.run(() -> core.outbox().cache().trim());
     }
-    core.run(() -> core.outbox().cache().trim());
     warnings.forEach(options.listener()::warning);
     return result.with(
         warnings,

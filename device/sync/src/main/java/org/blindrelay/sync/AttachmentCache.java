@@ -184,6 +184,12 @@ public final class AttachmentCache {
     return true;
   }
 
+  /** Whether all its parts are here, whatever its row said. The row is put right. */
+  boolean holds(AttachmentHeader header) {
+    Row row = index.find(header);
+    return !index.lacksParts(header) || (row != null && settle(row, false, unused -> {}));
+  }
+
   /** The parts under these roots were fetched on demand. */
   public void fetched(Hash space, Topic document, List<Hash> roots) {
     for (Row row : index.rows(space, document)) {
@@ -201,7 +207,8 @@ public final class AttachmentCache {
    * @param chosenBefore the ids for which this sync need not read the documents again; it is added
    *     to
    */
-  List<Row> choose(List<Row> wanted, SyncHost host, Set<Hash> chosenBefore) {
+  List<Row> choose(
+      List<Row> wanted, SyncHost host, Set<Hash> chosenBefore, Consumer<AttachmentHeader> arrived) {
     long budget = budget();
     Map<Place, Predicate<Hash>> shown = new HashMap<>();
     withLittleWanted(wanted, budget).forEach(place -> shown.put(place, content -> true));
@@ -217,7 +224,7 @@ public final class AttachmentCache {
           && !shown
               .computeIfAbsent(place, at -> host.shownAttachments(at.space, at.document))
               .test(row.content())) {
-        index.move(row, State.UNUSED, false);
+        passOver(row, State.UNUSED, arrived);
       } else {
         chosen.add(row);
         chosenBefore.add(row.id());
@@ -228,11 +235,18 @@ public final class AttachmentCache {
     }
     if (!left.isEmpty()) {
       put(TIGHT_BUDGET, budget);
-      left.forEach(row -> index.move(row, State.LEFT, false));
+      left.forEach(row -> passOver(row, State.LEFT, arrived));
       chosen.removeAll(left);
     }
     chosen.sort(DEAREST_FIRST);
     return chosen;
+  }
+
+  /** Its parts may have come before its header, and then it is held. */
+  private void passOver(Row row, State state, Consumer<AttachmentHeader> arrived) {
+    if (!settle(row, false, arrived)) {
+      index.move(row, state, false);
+    }
   }
 
   /**
@@ -251,11 +265,17 @@ public final class AttachmentCache {
     return bytes.keySet();
   }
 
-  /** Evicts saved attachments, if those held exceed the budget. */
+  /** Evicts saved attachments, if those held exceed the budget. Not for a sync that fell short. */
   public void trim() {
+    trim(Covered.AS_LAST_KNOWN);
+  }
+
+  /** One that is not covered stays for now, and no newer one goes in its place. */
+  void trim(Covered covered) {
     long budget = budget();
     if (index.heldBytes() > budget) {
       List<Row> surplus = beyond(budget - budget / SLACK_FRACTION, List.of());
+      surplus.removeIf(row -> !covered.includes(row.space(), index.position(row)));
       if (!surplus.isEmpty()) {
         put(TIGHT_BUDGET, budget);
         evict(surplus, State.LEFT);
@@ -278,6 +298,7 @@ public final class AttachmentCache {
   private void evict(List<Row> rows, State state) {
     long bytes = 0;
     for (Row row : rows) {
+      saved.stopOffering(row.space(), row.id());
       index.evict(row, state);
       if ((bytes += row.bytes()) >= EVICTED_BYTES_PER_STEP) {
         engine().sync();

@@ -97,6 +97,7 @@ final class AttachmentDownload {
   private final SyncHost host;
   private final AttachmentCache cache;
   private final DownloadRoom room;
+  private final Covered covered;
   private final Events events;
   private final Deque<Row> waiting = new ArrayDeque<>();
   private final Deque<Want> unasked = new ArrayDeque<>();
@@ -107,7 +108,8 @@ final class AttachmentDownload {
   private long bytesSinceTrim;
   private boolean finished;
 
-  AttachmentDownload(SyncHost host, Events events) {
+  AttachmentDownload(SyncHost host, Covered covered, Events events) {
+    this.covered = covered;
     this.host = host;
     this.cache = host.outbox().cache();
     this.room = new DownloadRoom(host);
@@ -173,7 +175,7 @@ final class AttachmentDownload {
     } else if (cache.settle(job.row, false, events::arrived)) {
       if ((bytesSinceTrim += job.row.bytes()) > cache.slackBytes()) {
         bytesSinceTrim = 0;
-        cache.trim();
+        cache.trim(covered);
       }
     } else if (job.sources.isEmpty() || !want(job, job.header.parts())) {
       events.failed(job);

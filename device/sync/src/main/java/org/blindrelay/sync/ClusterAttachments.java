@@ -65,7 +65,16 @@ final class ClusterAttachments implements AttachmentDownload.Events {
   }
 
   List<Row> choose(List<Row> wanted) {
-    return host.outbox().cache().choose(wanted, host, findings.chosenAttachments);
+    return host.outbox().cache().choose(wanted, host, findings.chosenAttachments, this::arrived);
+  }
+
+  /** What has been listed, but for spaces that no quorum gave in full and free of damage. */
+  Covered coveredBy(Download download) {
+    Map<Hash, PositionSet> sound = new HashMap<>(listed);
+    download.spaces().stream()
+        .filter(read -> !read.isReadInFull() || !read.copies().isEmpty())
+        .forEach(read -> sound.remove(read.space()));
+    return (space, position) -> sound.getOrDefault(space, new PositionSet()).contains(position);
   }
 
   private boolean isListed(Row row) {
@@ -76,7 +85,7 @@ final class ClusterAttachments implements AttachmentDownload.Events {
   /** {@code then} follows, perhaps at once. */
   void fetch(List<Row> chosen, Runnable then) {
     done = then;
-    running = new AttachmentDownload(host, this);
+    running = new AttachmentDownload(host, findings.covered, this);
     running.start(chosen, this::sourcesOf);
   }
 

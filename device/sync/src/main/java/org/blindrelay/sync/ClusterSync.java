@@ -223,6 +223,7 @@ public final class ClusterSync {
   private final class LinkEvents implements Rounds.Events {
     @Override
     public void connected() {
+      findings.covered = isPartial() ? Covered.AS_LAST_KNOWN : Covered.NOTHING;
       if (only != null) {
         startPartialPass(only);
         return;
@@ -404,7 +405,8 @@ public final class ClusterSync {
 
   private Upload send(Round round, List<Entry> entries, Runnable next) {
     Upload upload = new Upload(round, acks, entries, rounds.manner(round, !findings.asksAll), next);
-    if (findings.textFirst) {
+    // On a full disk the pass that ends "text first" may fail in its download.
+    if (findings.textFirst && hasRoom()) {
       upload.leaveBacklog();
     }
     upload.start();

@@ -179,6 +179,11 @@ public final class Coverage {
     return Arrays.equals(row, end.hash().toBytes());
   }
 
+  /** Whether offers, and no cursor, show that the host still has a space's items. */
+  static boolean offersHeads(Engine engine, Hash space) {
+    return engine.get(PRIVATE, PrivateRow.HEADS_OFFERED.key(space)) != null;
+  }
+
   void putHeadsOffered(Hash space, Cursor end) {
     engine.write(
         new Batch().put(PRIVATE, PrivateRow.HEADS_OFFERED.key(space), end.hash().toBytes()));

@@ -23,6 +23,9 @@ final class Findings {
   /** Until a pass has read every space's text, no round takes on a backlog of attachments. */
   boolean textFirst = true;
 
+  /** What a quorum has listed over the present connection. */
+  Covered covered = Covered.NOTHING;
+
   /** By space, the replicas whose unsigned listings have cost the sync a round for receipts. */
   final Map<Hash, Set<Integer>> wentBackForReceipts = new HashMap<>();
 

@@ -27,7 +27,8 @@ public final class Heads {
 
   /**
    * Has every sync offer those of a space whose documents it does not read, since no cursor would
-   * show that the host has lost any. It waits until all that is here has been confirmed.
+   * show that the host has lost any. It waits until all that is here has been confirmed. No bundle
+   * needs an attachment, so each one that is held is offered too.
    */
   static void keepOffering(SyncHost host, Hash space) {
     Coverage coverage = host.following().coverage();
@@ -38,5 +39,9 @@ public final class Heads {
           .forEach(id -> host.outbox().keepOffering(space, id));
       coverage.putHeadsOffered(space, end);
     }
+    host.outbox()
+        .attachments()
+        .rows(AttachmentIndex.State.HELD, space)
+        .forEach(row -> host.outbox().keepOffering(space, row.id()));
   }
 }

@@ -406,6 +406,13 @@ public final class Outbox {
     saved.recount(space);
   }
 
+  void remove(Hash space, Hash id) {
+    if (contains(space, id)) {
+      engine().write(new Batch().delete(PRIVATE, key(space, id)));
+      saved.recount(space);
+    }
+  }
+
   void remove(List<Entry> entries) {
     if (!entries.isEmpty()) {
       Batch batch = new Batch();

@@ -146,6 +146,7 @@ final class Pass implements Download.Events {
 
   private void fetchAttachments() {
     download.tellListed(attachments);
+    findings.covered = attachments.coveredBy(download);
     List<AttachmentIndex.Row> chosen =
         intake.isOutdated() ? List.of() : attachments.choose(attachments.wanted());
     long bytes = AttachmentIndex.bytesOf(chosen);

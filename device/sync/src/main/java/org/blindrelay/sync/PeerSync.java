@@ -338,8 +338,9 @@ public final class PeerSync implements Link.Listener {
             then.run();
           }
         };
-    new AttachmentDownload(host, outcome)
-        .start(cache.choose(wanted, host, new HashSet<>()), space -> List.of(requests));
+    new AttachmentDownload(host, Covered.AS_LAST_KNOWN, outcome)
+        .start(
+            cache.choose(wanted, host, new HashSet<>(), this::carry), space -> List.of(requests));
   }
 
   private void carry(AttachmentHeader header) {

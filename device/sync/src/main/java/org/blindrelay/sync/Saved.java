@@ -120,13 +120,24 @@ public final class Saved {
         || unconfirmed(space).findFirst().isPresent();
   }
 
-  /** The ids of that work, and of headers without their parts that no quorum has vouched for. */
+  /**
+   * The ids of that work, and of headers without their parts that no quorum has vouched for. It
+   * leaves out what is queued only by {@link Heads#keepOffering}.
+   */
   Set<Hash> awaitingCluster(Hash space) {
     Set<Hash> ids = new HashSet<>();
-    outbox.entries(space).forEach(entry -> ids.add(entry.id()));
+    boolean isUnread = Coverage.offersHeads(verifiedStore.store().engine(), space);
+    outbox.entries(space).stream()
+        .filter(entry -> !isUnread || entry.state() != State.ACKED)
+        .forEach(entry -> ids.add(entry.id()));
     unvouched(space, 0, stored(space).end().position()).stream()
         .forEach(position -> ids.add(stored(space).entry(position).id()));
     return ids;
+  }
+
+  /** For a saved attachment whose parts are about to go. */
+  void stopOffering(Hash space, Hash header) {
+    outbox.remove(space, header);
   }
 
   /** All that no complete sync has covered: the outbox, and what is unconfirmed. */

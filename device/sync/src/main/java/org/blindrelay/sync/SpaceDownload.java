@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
@@ -207,12 +208,13 @@ final class SpaceDownload implements SignedRead.Question {
   /** Returns their positions. */
   private PositionSet removeThoseWithoutParts(List<Hash> items) {
     SpaceStore stored = intake.verifiedStore().store().space(space);
-    AttachmentIndex attachments = round.host.outbox().attachments();
+    AttachmentCache cache = round.host.outbox().cache();
     PositionSet positions = new PositionSet();
     for (Hash id : items) {
       long position = stored.position(id);
       if (stored.entry(position).isAttachment()
-          && attachments.lacksParts(intake.verifiedStore().item(space, position))) {
+          && intake.verifiedStore().item(space, position) instanceof AttachmentHeader header
+          && !cache.holds(header)) {
         positions.add(position);
       }
     }

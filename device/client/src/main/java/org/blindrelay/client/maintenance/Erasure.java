@@ -73,7 +73,15 @@ public final class Erasure {
     engine.shrink(); // Until then the old pages lie in the file beside its log.
   }
 
-  /** Erases the spaces whose removals ask for it and that hold no unsaved work. Says so. */
+  /** For a sync that fell short, as all those of a revoked device do. Mere removals wait. */
+  public List<String> obeyRevocation() {
+    return auth.trust.list().isRevoked(auth.identity.id()) ? obeyRemovals() : new ArrayList<>();
+  }
+
+  /**
+   * Erases the spaces whose removals ask for it and that hold no unsaved work. Says so. Call it
+   * right after a complete sync.
+   */
   public List<String> obeyRemovals() {
     List<String> warnings = new ArrayList<>();
     Erase asked = askedByRevocation();

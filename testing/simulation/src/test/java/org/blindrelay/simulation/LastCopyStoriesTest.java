@@ -1,0 +1,126 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import java.io.ByteArrayInputStream;
+import java.util.List;
+import org.blindrelay.client.Document;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.sync.AttachmentCache.Policy;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster is restored to before Anna's photo, and one tablet has the last copy. */
+class LastCopyStoriesTest {
+  private static final int MEGABYTE = 1_000_000;
+
+  private final Quay quay = new Quay(Scenario.Host.FORGETFUL, 3, 60 * MILLI);
+  private final Hash space = quay.found(quay.anna, quay.ben);
+  private final Runnable backup;
+
+  LastCopyStoriesTest() {
+    quay.world.tablets.forEach(quay::upToDate);
+    quay.scheduler.sleep(4 * SECOND);
+    backup = quay.backUp();
+    photograph(quay.anna, "hull");
+    quay.upToDate(quay.anna);
+  }
+
+  @Test
+  void aDownloadEvictsNothingThatTheClusterHasLost() {
+    setBudget(quay.anna, 3 * MEGABYTE / 2);
+    restore();
+    photograph(quay.ben, "deck");
+
+    List.of(quay.ben, quay.anna, quay.ben).forEach(quay::upToDate);
+
+    assertThat(hasPhoto(quay.ben)).isTrue();
+  }
+
+  @Test
+  void aRemovedTabletPutsItBack() {
+    removeAnna();
+    restore();
+
+    List.of(quay.admin, quay.anna, quay.ben).forEach(quay::upToDate);
+
+    assertThat(hasPhoto(quay.ben)).isTrue();
+  }
+
+  @Test
+  void aRemovedTabletStillKeepsToItsBudget() {
+    removeAnna();
+
+    setBudget(quay.anna, 0);
+
+    assertThat(core(quay.anna).outbox().attachments().heldBytes()).isZero();
+    quay.upToDate(quay.anna);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void partsThatCameApartFromTheirHeaderArePutBack(boolean partsFirst) {
+    core(quay.ben)
+        .run(
+            () -> core(quay.ben).outbox().cache().setPolicy(space, Topic.ACCESS, Policy.ON_DEMAND));
+    if (!partsFirst) {
+      quay.upToDate(quay.ben);
+    }
+    core(quay.ben).run(this::giveBenTheParts);
+    quay.upToDate(quay.ben);
+    restore();
+
+    List.of(quay.ben, quay.admin).forEach(quay::upToDate);
+
+    assertThat(hasPhoto(quay.admin)).isTrue();
+  }
+
+  private void giveBenTheParts() {
+    VerifiedStore annas = core(quay.anna).verifiedStore();
+    for (Item item : Quay.inOrder(quay.anna, space)) {
+      if (item instanceof AttachmentHeader) {
+        annas.reachableParts(item).stream()
+            .map(id -> Part.decode(annas.store().space(space).part(id)))
+            .forEach(core(quay.ben).verifiedStore().store().space(space)::addPart);
+      }
+    }
+  }
+
+  private void removeAnna() {
+    setBudget(quay.admin, 0);
+    quay.upToDate(quay.admin);
+    core(quay.admin).remove(space, quay.anna.name);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+  }
+
+  private void restore() {
+    quay.world.rolledBackAt = quay.scheduler.now();
+    backup.run();
+  }
+
+  private void photograph(Tablet tablet, String name) {
+    report(tablet, name).attach("photo", new ByteArrayInputStream(new byte[MEGABYTE]));
+  }
+
+  private boolean hasPhoto(Tablet tablet) {
+    return report(tablet, "hull").attachmentInfo().get(0).downloaded();
+  }
+
+  private static void setBudget(Tablet tablet, long bytes) {
+    core(tablet).run(() -> core(tablet).outbox().cache().setBudget(bytes));
+  }
+
+  private Document report(Tablet tablet, String name) {
+    return Reader.open(tablet.run(), new Edits.Place(space, name));
+  }
+}
