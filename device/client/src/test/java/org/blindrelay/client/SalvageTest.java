@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,9 +15,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
@@ -225,6 +228,62 @@ class SalvageTest {
     assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
         .isNotEmpty()
         .isEqualTo(spelledOut);
+  }
+
+  @Test
+  void aWholePhotoWhoseHeaderIsRottenGetsANewOne() {
+    byte[] header;
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.space("aurora").document("hull").attach("crack", new byte[30_000]);
+      tablet.core().seal();
+      header =
+          Office.items(tablet.core(), space).stream()
+              .filter(AttachmentHeader.class::isInstance)
+              .findFirst()
+              .orElseThrow()
+              .encoded();
+    }
+    int nonceAndTagBytes = 28;
+    rotOneBody(row -> row.length == header.length + nonceAndTagBytes);
+
+    assertThat(Device.salvage(home, KEY, OPTIONS).notes())
+        .anyMatch(note -> note.contains("'crack' of hull is whole"));
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(tablet.attachmentProgress().toSend()).isOne();
+    }
+  }
+
+  @Test
+  void aRottenPreviewIsNamed() {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet
+          .space("aurora")
+          .document("hull")
+          .attach("crack", new ByteArrayInputStream(new byte[3000]), new byte[30_000]);
+    }
+    rotOneBody(row -> row.length > 30_000);
+
+    assertThat(Device.salvage(home, KEY, OPTIONS).notes())
+        .anyMatch(note -> note.contains("check attachment 'crack' of hull"));
+  }
+
+  private void rotOneBody(Predicate<byte[]> which) {
+    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
+      Batch batch = new Batch();
+      file.scan(
+          BODIES,
+          new byte[1],
+          new byte[] {-1},
+          (key, row) -> {
+            if (which.test(row)) {
+              row[100] ^= 1;
+              batch.put(BODIES, key, row);
+            }
+            return true;
+          });
+      assertThat(batch.writes()).hasSize(1);
+      file.write(batch);
+    }
   }
 
   @Test

@@ -198,6 +198,7 @@ final class Acks {
 
   /** A quorum lacks attachments of which this device has only the headers, at these positions. */
   void unlistedWithoutParts(Hash space, PositionSet positions) {
+    host.outbox().rememberLost(space, positions);
     if (positions.size() > 0 && host.outbox().saved().unvouch(space, positions)) {
       warn(
           ("the host has lost an attachment in space " + host.describe(space))
@@ -317,7 +318,7 @@ final class Acks {
    * A quorum has been read since these acks, so saved cursors now cover their items, but for
    * bundles if only access records were read. No cursor covers a notice, so those stay while a
    * grant may yet go up. Nor does any cover a space that the device has left, or the bundles of one
-   * that it does not follow.
+   * that it does not follow. For the latter, a whole sync's receipts are the quorum's word.
    */
   void retireConfirmed(boolean bundlesToo) {
     List<Entry> retired = confirmed.isEmpty() ? new ArrayList<>() : host.outbox().entries();
@@ -325,6 +326,11 @@ final class Acks {
         retired.stream().anyMatch(e -> e.kind() == Outbox.Kind.ACCESS && !isConfirmed(e));
     Coverage coverage = host.following().coverage();
     Set<Hash> left = retired.isEmpty() ? Set.of() : spacesLeft();
+    if (bundlesToo) {
+      List<Entry> unfollowed = new ArrayList<>(retired);
+      unfollowed.removeIf(entry -> !isConfirmed(entry) || coverage.isFollowed(entry.space()));
+      host.outbox().saved().vouch(unfollowed);
+    }
     retired.removeIf(
         entry ->
             !isConfirmed(entry)

@@ -395,6 +395,9 @@ public final class ClusterSync {
   private void bulkMoved(Round round) {
     acks.forgetRejections();
     host.afterDownload();
+    if (!hasRoom()) {
+      tally.makeDurable(); // The pass may fail, and must not take the acks with it.
+    }
     if (round.gatewayCutOff) {
       troubledBy(round);
       connector.drop(CUT_OFF);

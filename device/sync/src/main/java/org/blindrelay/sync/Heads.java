@@ -7,6 +7,9 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Cursor;
+import org.blindrelay.store.LogEntry;
+import org.blindrelay.store.PositionSet;
+import org.blindrelay.store.SpaceStore;
 
 /** A space's bundles that no other needs. A replica has those only with all the rest. */
 public final class Heads {
@@ -23,6 +26,20 @@ public final class Heads {
       }
     }
     return heads;
+  }
+
+  /** The saved attachments, oldest first. No bundle needs them, so none stands for them. */
+  public static Set<Hash> ofAttachments(VerifiedStore verifiedStore, Saved saved, Hash space) {
+    SpaceStore stored = verifiedStore.store().space(space);
+    PositionSet vouched = saved.vouched(space);
+    Set<Hash> headers = new LinkedHashSet<>();
+    for (long position = 1; position <= stored.end().position(); position++) {
+      LogEntry entry = stored.entry(position);
+      if (entry.isAttachment() && vouched.contains(position)) {
+        headers.add(entry.id());
+      }
+    }
+    return headers;
   }
 
   /**

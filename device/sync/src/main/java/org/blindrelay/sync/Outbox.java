@@ -28,6 +28,7 @@ import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
 
@@ -209,8 +210,28 @@ public final class Outbox {
   void carry(AttachmentHeader header) {
     if (!contains(header.space(), header.id())
         && !saved.wasVouchedFor(header.space(), header.id())) {
-      queueAgain(header.space(), header.id(), State.UNSENT);
+      boolean wasLost =
+          engine().get(PRIVATE, PrivateRow.LOST_ATTACHMENT.key(header.space(), header.id()))
+              != null;
+      queueAgain(header.space(), header.id(), wasLost ? State.LOST : State.UNSENT);
     }
+  }
+
+  /** Notes which of these headers were once saved, for when their parts come from a shipmate. */
+  void rememberLost(Hash space, PositionSet headers) {
+    SpaceStore stored = verifiedStore.store().space(space);
+    headers.forEachRun(
+        (first, count) -> {
+          for (long position = first; position < first + count; position++) {
+            Hash id = stored.entry(position).id();
+            if (saved.wasVouchedFor(space, id)) {
+              engine()
+                  .write(
+                      new Batch()
+                          .put(PRIVATE, PrivateRow.LOST_ATTACHMENT.key(space, id), new byte[0]));
+            }
+          }
+        });
   }
 
   /** Queues a stored item that the cluster had, but now may not, unless it is queued. */

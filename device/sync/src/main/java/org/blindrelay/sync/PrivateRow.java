@@ -231,6 +231,8 @@ public enum PrivateRow {
   ATTACHMENT_WANTED(tag("Pw"), SPACE, SPACE_FREED, DELETE),
   ATTACHMENT_LEFT(tag("Pl"), SPACE, SPACE_FREED, DELETE),
   ATTACHMENT_UNUSED(tag("Pu"), SPACE, SPACE_FREED, DELETE),
+  /** An attachment that a quorum had and then lacked, while only its header was here. */
+  LOST_ATTACHMENT(tag("Px"), SPACE, SPACE_ERASED, BLANK),
   /** A document or the whole space, to its policy. */
   ATTACHMENT_POLICY(tag("Pp"), SPACE, SPACE_ERASED, DELETE),
   /** The number of the attachment that came last. */

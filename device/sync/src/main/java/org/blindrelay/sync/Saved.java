@@ -120,6 +120,15 @@ public final class Saved {
         || unconfirmed(space).findFirst().isPresent();
   }
 
+  /** The same for a space that is not followed, whose saved work stays in the outbox. */
+  public boolean awaitsWholeSync(Hash space) {
+    PositionSet vouched = vouched(space);
+    return unsaved(space).items() > 0
+        || outbox.entries(space).stream()
+            .filter(entry -> entry.kind() != Outbox.Kind.CACHE)
+            .anyMatch(entry -> !vouched.contains(stored(space).position(entry.id())));
+  }
+
   /**
    * The ids of that work, and of headers without their parts that no quorum has vouched for. It
    * leaves out what is queued only by {@link Heads#keepOffering}.

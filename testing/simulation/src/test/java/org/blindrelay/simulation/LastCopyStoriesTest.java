@@ -1,13 +1,17 @@
 package org.blindrelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -16,6 +20,8 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.sync.AttachmentCache.Policy;
+import org.blindrelay.sync.FileReceipts;
+import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +89,77 @@ class LastCopyStoriesTest {
     List.of(quay.ben, quay.admin).forEach(quay::upToDate);
 
     assertThat(hasPhoto(quay.admin)).isTrue();
+  }
+
+  @Test
+  void aCouriersReceiptsFreeNoUnfollowedSpace() {
+    photograph(quay.anna, "deck");
+    quay.meet(quay.anna, quay.ben);
+    List<Frame> receipts = receiptsOfSync(quay.ben);
+    new FileReceipts(core(quay.anna)).read(() -> Quay.file(receipts));
+    assertThat(report(quay.anna, "deck").status()).isEqualTo(DocumentStatus.SAVED);
+    core(quay.anna).run(() -> core(quay.anna).following().coverage().setFollowed(space, false));
+
+    assertThatThrownBy(this::annaFrees).hasMessageContaining("nothing was deleted");
+
+    quay.upToDate(quay.anna);
+    annaFrees();
+  }
+
+  @Test
+  void oldReceiptsDoNotSaveAPhotoThatWasSeenToBeLost() {
+    photograph(quay.anna, "deck");
+    List<Frame> receipts = receiptsOfSync(quay.anna);
+    core(quay.ben).run(() -> core(quay.ben).following().coverage().setMetered(true));
+    quay.upToDate(quay.ben);
+    restore();
+    quay.upToDate(quay.ben);
+    quay.meet(quay.anna, quay.ben);
+
+    new FileReceipts(core(quay.ben)).read(() -> Quay.file(receipts));
+
+    assertThat(report(quay.ben, "deck").attachmentInfo().get(0).status())
+        .isEqualTo(AttachmentInfo.Status.ON_DEVICE);
+  }
+
+  @Test
+  void theLossOfAFreedPhotoIsReportedThoughItsTextIsBack() {
+    setBudget(quay.ben, 0);
+    quay.upToDate(quay.ben);
+    annaFrees();
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+    restore();
+    quay.upToDate(quay.ben);
+
+    assertThat(quay.upToDate(quay.anna).warnings()).anyMatch(one -> one.contains("freed here"));
+  }
+
+  @Test
+  void aForcedWipeCountsUnsavedPhotos() {
+    photograph(quay.ben, "deck");
+    quay.meet(quay.ben, quay.anna);
+    quay.forceToErase(quay.anna, quay.recoveryDevice());
+
+    assertThat(core(quay.anna).<List<String>>with(parts -> parts.erasure().obeyRemovals()))
+        .anyMatch(one -> one.contains("attachments that may be unsaved (1), by " + quay.ben.name));
+  }
+
+  private void annaFrees() {
+    core(quay.anna).run(() -> core(quay.anna).workspace().eviction(space).run());
+  }
+
+  private List<Frame> receiptsOfSync(Tablet tablet) {
+    List<Frame> receipts = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          if (frame.hasReceipt() && Quay.sends(tablet, from.other())) {
+            receipts.add(frame);
+          }
+          return false;
+        };
+    quay.upToDate(tablet);
+    quay.loses = (from, frame) -> false;
+    return receipts;
   }
 
   private void giveBenTheParts() {

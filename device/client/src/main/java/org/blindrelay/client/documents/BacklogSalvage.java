@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.SpaceAccess;
@@ -18,6 +19,7 @@ import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.OpenBundle;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
@@ -26,6 +28,7 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.edit.Leftover;
@@ -35,6 +38,8 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.Outbox;
 import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
@@ -261,22 +266,77 @@ public final class BacklogSalvage {
     return new ArrayList<>(sources);
   }
 
-  /** Names the attachments of these documents that lack chunks. */
+  /** Names the attachments of these documents that lack chunks, also of their previews. */
   public void reportLostAttachments(Set<Topic> topics) {
     for (Topic topic : topics) {
-      String name = nameOf(topic, new byte[0]);
-      documents
-          .cache
-          .with(new Address(space, topic), loaded -> loaded.merged().attachments())
-          .forEach(
-              (file, reference) -> {
-                List<Hash> roots = Attachment.decode(reference).content().roots();
-                if (!shared.verifiedStore().missingParts(space, roots).isEmpty()) {
-                  notes.accept(
-                      "check attachment '" + file + "' of " + name + ", and attach it again");
-                }
-              });
+      forEachFileAndPreview(
+          topic,
+          (name, file) -> {
+            if (!isWhole(file)) {
+              askToAttachAgain(topic, name);
+            }
+          });
     }
+  }
+
+  /** Signs a new header for one that was given up, since only a header gets a file uploaded. */
+  public void replaceHeader(AttachmentIndex.Row lost, Signer signer, Outbox outbox) {
+    forEachFileAndPreview(
+        lost.document(),
+        (name, file) -> {
+          if (!file.contentId().equals(lost.content())) {
+            return;
+          }
+          ChangeContext context = isWhole(file) ? writeContext() : null;
+          if (context != null) {
+            List<Hash> roots = file.content().roots();
+            outbox.publish(
+                AttachmentHeader.sign(
+                    context, signer, lost.document(), lost.isPreview(), lost.bytes(), roots),
+                new Batch());
+            notes.accept(
+                describe(lost.document(), name) + " is whole, and goes with the next sync");
+          } else {
+            askToAttachAgain(lost.document(), name);
+          }
+        });
+  }
+
+  /** Null if the device may not write just now. */
+  private @Nullable ChangeContext writeContext() {
+    try {
+      return shared.keyring().writeContext(space);
+    } catch (StoreException e) {
+      throw e;
+    } catch (BlindrelayException e) {
+      return null;
+    }
+  }
+
+  private void forEachFileAndPreview(Topic topic, BiConsumer<String, Attachment> visitor) {
+    documents
+        .cache
+        .with(new Address(space, topic), loaded -> loaded.merged().attachments())
+        .forEach(
+            (name, reference) -> {
+              for (Attachment file = Attachment.decodeOrNull(reference);
+                  file != null;
+                  file = file.preview()) {
+                visitor.accept(name, file);
+              }
+            });
+  }
+
+  private boolean isWhole(Attachment file) {
+    return shared.verifiedStore().missingParts(space, file.content().roots()).isEmpty();
+  }
+
+  private void askToAttachAgain(Topic topic, String name) {
+    notes.accept("check " + describe(topic, name) + ", and attach it again");
+  }
+
+  private String describe(Topic topic, String name) {
+    return "attachment '" + name + "' of " + nameOf(topic, new byte[0]);
   }
 
   /** They stay in the store, so that a report which nobody read loses nothing. */

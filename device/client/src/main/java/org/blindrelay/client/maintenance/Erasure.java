@@ -91,7 +91,7 @@ public final class Erasure {
               || (wasRemoved(state) && auth.trust.isAskedToErase(state.id(), auth.identity.id()));
       if (ordered && (asked == Erase.ALWAYS || isAllSent(state.id(), asked != Erase.NO))) {
         warnings.addAll(RevocationNotices.ofUnsavedRemovals(auth, state));
-        String unsaved = ofUnsavedChanges(state);
+        String unsaved = ofUnsavedChanges(state) + ofUnsavedAttachments(state.id());
         erase(state.id(), true);
         warnings.add(
             ("This device was removed from " + state.label() + ", and erased it as was asked.")
@@ -116,6 +116,21 @@ public final class Erasure {
     }
     return (" It held changes that may be unsaved (" + changes + "), by ")
         + (String.join(", ", authors) + ".");
+  }
+
+  private String ofUnsavedAttachments(Hash space) {
+    List<String> authors = new ArrayList<>();
+    for (int position : auth.outbox.saved().unsavedPositions(space).stream().toArray()) {
+      if (auth.verifiedStore.item(space, position) instanceof AttachmentHeader header
+          && !header.isPreview()
+          && !auth.outbox.attachments().lacksParts(header)) {
+        authors.add(auth.keyring.deviceName(space, header.author()));
+      }
+    }
+    return authors.isEmpty()
+        ? ""
+        : (" It held attachments that may be unsaved (" + authors.size() + "), by ")
+            + (String.join(", ", new TreeSet<>(authors)) + ".");
   }
 
   private boolean wasRemoved(SpaceState state) {

@@ -86,17 +86,16 @@ public final class SpaceEviction {
     engine.shrink();
   }
 
-  /** No sync covers the bundles of a space that is not followed, so there acks will do. */
+  /** No sync reads the bundles of a space that is not followed, so there a sync's acks will do. */
   private boolean awaitsCluster() {
     Saved saved = auth.outbox.saved();
-    return coverage.isFollowed(space)
-        ? saved.awaitsCluster(space)
-        : saved.unsaved(space).items() > 0;
+    return coverage.isFollowed(space) ? saved.awaitsCluster(space) : saved.awaitsWholeSync(space);
   }
 
   /** The device's own last bundle is always among them, since it has that one's receipts. */
   private void rememberHeads(@Nullable Hash own) {
-    Set<Hash> heads = Heads.of(auth.verifiedStore, space, coverage.freedHeads(space));
+    Set<Hash> heads = Heads.ofAttachments(auth.verifiedStore, auth.outbox.saved(), space);
+    heads.addAll(Heads.of(auth.verifiedStore, space, coverage.freedHeads(space)));
     if (own != null) {
       heads.remove(own);
       heads.add(own);

@@ -27,6 +27,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.AttachmentIndex;
 import org.blindrelay.sync.Coverage;
 import org.blindrelay.sync.PrivateRow;
 import org.blindrelay.sync.PrivateRow.Repair;
@@ -233,12 +234,16 @@ public final class Salvage {
     parts.spaces.startOver();
     logs.forEach(
         (space, log) -> {
+          List<AttachmentIndex.Row> headless =
+              parts.outbox.attachments().rows(AttachmentIndex.State.HELD, space);
+          headless.removeIf(row -> !log.givenUp().contains(row.id()));
           parts.outbox.attachments().rebuild(space);
           log.notes().forEach(notesOn(core, space));
           BacklogSalvage backlog = backlogOf(core, space);
           if (withBacklog.contains(space) || !log.givenUp().isEmpty()) {
             backlog.run(log.givenUp(), log.dropped());
           }
+          headless.forEach(row -> backlog.replaceHeader(row, core.signer(), parts.outbox));
           backlog.reportLostAttachments(log.withLostChunks());
           log.finish();
         });
