@@ -8,6 +8,8 @@ A pass fetches attachments before it accounts for what the device holds, and the
 
 A download now takes a `Covered`. Each connection begins with none. A pass makes one from what its quorum has listed, without the spaces in which a replica reports damage. Only a complete sync trims at its end.
 
+Eviction also spares a file that a second header still names, as after a salvage.
+
 Cost: a device can exceed its budget until a sync completes. Setting a budget, fetching on demand and a shipmate's sync still go by the last sync.
 
 Test: `LastCopyStoriesTest.aDownloadEvictsNothingThatTheClusterHasLost`.

@@ -6,8 +6,8 @@ Found by an outside tester of attachments. A restore kept a report's text and lo
 
 The cause is that of [album-2](album-2-a-removed-tablet-erased-a-lost-photo.md): freeing remembered only bundles. It now remembers the saved attachments too.
 
-The list still has at most 1,024 ids. Bundles are kept first, and then the newest attachments.
+It remembers every file that it deletes, and the latest 1,024 saved ones. A first version kept the old limit of 1,024 ids in all, and so missed the loss of an older file. The check now asks in pages.
 
-Cost: each sync asks about up to 32 KiB of ids for a freed space.
+Cost: each new connection sends 32 bytes for each of those files, until the space is followed again.
 
-Test: `LastCopyStoriesTest.theLossOfAFreedPhotoIsReportedThoughItsTextIsBack`.
+Test: `LastCopyStoriesTest.theLossOfAFreedPhotoIsReportedThoughItsTextIsBack` and `aLossIsReportedHoweverManyFilesWereFreedAfterIt`.

@@ -55,6 +55,12 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
     return core.outbox().attachments().rows(AttachmentIndex.State.WANTED).stream();
   }
 
+  /** Any other never arrived and was replaced since, like one that a salvage gave up. */
+  private boolean isSavedOrShown(AttachmentIndex.Row row) {
+    return core.outbox().saved().wasVouchedFor(row.space(), row.id())
+        || core.shownAttachments(row.space(), row.document()).test(row.content());
+  }
+
   private List<String> leftOut(Coverage coverage, SyncOptions options, Predicate<Hash> wasLeft) {
     if (options.accessOnly()) {
       return List.of("all documents");
@@ -68,7 +74,9 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
     }
     AttachmentIndex index = core.outbox().attachments();
     if (!coverage.bareAfter(null, 1).isEmpty()
-        || wanted().anyMatch(row -> coverage.isFollowed(row.space()) && wasLeft.test(row.id()))) {
+        || wanted()
+            .filter(row -> coverage.isFollowed(row.space()) && wasLeft.test(row.id()))
+            .anyMatch(this::isSavedOrShown)) {
       leftOut.add("some attachments");
     }
     if (index.hasAny(AttachmentIndex.State.LEFT)) {

@@ -25,6 +25,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.junit.jupiter.api.AfterEach;
@@ -265,6 +266,20 @@ class SalvageTest {
 
     assertThat(Device.salvage(home, KEY, OPTIONS).notes())
         .anyMatch(note -> note.contains("check attachment 'crack' of hull"));
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      Core core = tablet.core();
+      PositionSet allButThePreview = new PositionSet();
+      Office.items(core, space).stream()
+          .filter(item -> !(item instanceof AttachmentHeader header && header.isPreview()))
+          .forEach(
+              item ->
+                  allButThePreview.add(
+                      core.verifiedStore().store().space(space).position(item.id())));
+      core.run(() -> core.outbox().erase(space));
+      core.run(() -> core.outbox().saved().vouch(space, allButThePreview));
+      assertThat(tablet.space("aurora").document("hull").status())
+          .isEqualTo(DocumentStatus.TEXT_SAVED);
+    }
   }
 
   private void rotOneBody(Predicate<byte[]> which) {

@@ -291,7 +291,7 @@ final class Acks {
             space, item, receipts, NodeKeys.signers(host.verifiedStore(), host.map(), receipts)));
   }
 
-  /** A quorum lacks a bundle that this device saw saved, and has freed. */
+  /** A quorum lacks an item that this device saw saved, and has freed. */
   void lostAfterFreeing(Hash space, Hash bundle) {
     if (!reportedOfFreed.add(bundle)) {
       return;
@@ -318,7 +318,7 @@ final class Acks {
    * A quorum has been read since these acks, so saved cursors now cover their items, but for
    * bundles if only access records were read. No cursor covers a notice, so those stay while a
    * grant may yet go up. Nor does any cover a space that the device has left, or the bundles of one
-   * that it does not follow. For the latter, a whole sync's receipts are the quorum's word.
+   * that it does not follow. There a whole sync's receipts are the quorum's word.
    */
   void retireConfirmed(boolean bundlesToo) {
     List<Entry> retired = confirmed.isEmpty() ? new ArrayList<>() : host.outbox().entries();
@@ -327,9 +327,12 @@ final class Acks {
     Coverage coverage = host.following().coverage();
     Set<Hash> left = retired.isEmpty() ? Set.of() : spacesLeft();
     if (bundlesToo) {
-      List<Entry> unfollowed = new ArrayList<>(retired);
-      unfollowed.removeIf(entry -> !isConfirmed(entry) || coverage.isFollowed(entry.space()));
-      host.outbox().saved().vouch(unfollowed);
+      List<Entry> unread = new ArrayList<>(retired);
+      unread.removeIf(
+          entry ->
+              !isConfirmed(entry)
+                  || (coverage.isFollowed(entry.space()) && !left.contains(entry.space())));
+      host.outbox().saved().vouch(unread);
     }
     retired.removeIf(
         entry ->

@@ -5,6 +5,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -276,12 +277,22 @@ public final class AttachmentCache {
     if (index.heldBytes() > budget) {
       List<Row> surplus = beyond(budget - budget / SLACK_FRACTION, List.of());
       surplus.removeIf(row -> !covered.includes(row.space(), index.position(row)));
+      spareSharedParts(surplus);
       if (!surplus.isEmpty()) {
         put(TIGHT_BUDGET, budget);
         evict(surplus, State.LEFT);
         engine().shrink();
       }
     }
+  }
+
+  /** After a salvage two headers may name one file. It goes only with both. */
+  private void spareSharedParts(List<Row> surplus) {
+    Set<Row> staying = new HashSet<>(index.rows(State.HELD));
+    surplus.forEach(staying::remove);
+    Set<Hash> needed = new HashSet<>();
+    staying.forEach(row -> needed.add(row.content()));
+    surplus.removeIf(row -> needed.contains(row.content()));
   }
 
   /** How much may be fetched between two calls of {@link #trim}. */

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coverage {
 
-  /** As many as one request may ask about. */
-  private static final int MAX_FREED_HEADS = 1024;
-
   private static final byte UNFOLLOWED = 1;
   private static final byte FOLLOWED_AGAIN = 2;
   private static final byte UNREAD = 3;
@@ -161,10 +158,9 @@ public final class Coverage {
     return bundle == null || space.holds(bundle) ? null : bundle;
   }
 
-  /** Remembers, for as long as a freed space is behind, the newest bundles that needed the rest. */
+  /** Remembers, for as long as a freed space is behind, its {@link Heads}. */
   public void putFreedHeads(Hash space, List<Hash> oldestFirst) {
-    int from = Math.max(0, oldestFirst.size() - MAX_FREED_HEADS);
-    byte[] row = new Encoder().ids(oldestFirst.subList(from, oldestFirst.size())).toBytes();
+    byte[] row = new Encoder().ids(oldestFirst).toBytes();
     engine.write(new Batch().put(PRIVATE, PrivateRow.FREED_HEADS.key(space), row));
   }
 

@@ -55,6 +55,12 @@ final class Findings {
     this.acks = new Acks(host, tally, listener);
   }
 
+  /** For when a log may have been written anew, so that its items have other positions. */
+  void forgetPositions() {
+    firstLengths.clear();
+    covered = Covered.NOTHING;
+  }
+
   /** A removed device cannot fetch what is damaged, and is up to date without it. */
   List<Store.Damage> damageIn(Set<Hash> spaces) {
     Set<Hash> open = new LinkedHashSet<>(spaces);

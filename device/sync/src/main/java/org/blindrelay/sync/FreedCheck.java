@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.ReceiptDigests.Vote;
@@ -20,6 +21,7 @@ import org.blindrelay.wire.Put;
  */
 final class FreedCheck {
   private static final int PATIENCE_MILLIS = 2000;
+  private static final int MAX_IDS_PER_QUESTION = 1024;
 
   private final Round round;
   private final Acks acks;
@@ -38,7 +40,7 @@ final class FreedCheck {
     for (Hash space : spaces) {
       List<Hash> heads = round.host.following().coverage().freedHeads(space);
       if (!heads.isEmpty() && round.host.following().isMember(space)) {
-        open.add(new Question(space, heads));
+        Chunks.of(heads, MAX_IDS_PER_QUESTION).forEach(some -> open.add(new Question(space, some)));
       }
     }
     if (open.isEmpty()) {

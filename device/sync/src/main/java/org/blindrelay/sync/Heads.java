@@ -13,6 +13,8 @@ import org.blindrelay.store.SpaceStore;
 
 /** A space's bundles that no other needs. A replica has those only with all the rest. */
 public final class Heads {
+  private static final int LATEST_HEADERS = 1024;
+
   private Heads() {}
 
   /** Oldest first, from some earlier ones on. It reads every bundle. */
@@ -28,17 +30,24 @@ public final class Heads {
     return heads;
   }
 
-  /** The saved attachments, oldest first. No bundle needs them, so none stands for them. */
-  public static Set<Hash> ofAttachments(VerifiedStore verifiedStore, Saved saved, Hash space) {
+  /**
+   * The attachments that freeing a space would delete, and the latest other saved ones, which a
+   * restore would lose first. No bundle needs them, so none stands for them.
+   */
+  public static Set<Hash> ofAttachments(VerifiedStore verifiedStore, Outbox outbox, Hash space) {
     SpaceStore stored = verifiedStore.store().space(space);
-    PositionSet vouched = saved.vouched(space);
+    PositionSet vouched = outbox.saved().vouched(space);
     Set<Hash> headers = new LinkedHashSet<>();
-    for (long position = 1; position <= stored.end().position(); position++) {
-      LogEntry entry = stored.entry(position);
-      if (entry.isAttachment() && vouched.contains(position)) {
+    for (long at = stored.end().position(); at > 0 && headers.size() < LATEST_HEADERS; at--) {
+      LogEntry entry = stored.entry(at);
+      if (entry.isAttachment() && vouched.contains(at)) {
         headers.add(entry.id());
       }
     }
+    outbox
+        .attachments()
+        .rows(AttachmentIndex.State.HELD, space)
+        .forEach(row -> headers.add(row.id()));
     return headers;
   }
 

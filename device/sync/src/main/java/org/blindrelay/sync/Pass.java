@@ -112,6 +112,9 @@ final class Pass implements Download.Events {
 
   void start() {
     mayBeLast = onlyReads;
+    round.yieldsWhenFull =
+        pending.stream().anyMatch(Entry::isToBeSent)
+            && host.verifiedStore().store().engine().hasRoom();
     sinceSent = round.leaseTimer();
     round.onEnd(this::release);
     revocations.start();
@@ -146,7 +149,7 @@ final class Pass implements Download.Events {
 
   private void fetchAttachments() {
     download.tellListed(attachments);
-    findings.covered = attachments.coveredBy(download);
+    findings.covered = intake.isOutdated() ? Covered.NOTHING : attachments.coveredBy(download);
     List<AttachmentIndex.Row> chosen =
         intake.isOutdated() ? List.of() : attachments.choose(attachments.wanted());
     long bytes = AttachmentIndex.bytesOf(chosen);
@@ -168,7 +171,7 @@ final class Pass implements Download.Events {
     host.afterDownload();
     findings.textFirst &= !spaces.containsAll(followed());
     if (intake.isOutdated()) {
-      findings.firstLengths.clear();
+      findings.forgetPositions();
       goOn();
       return;
     }

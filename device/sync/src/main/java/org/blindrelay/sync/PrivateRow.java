@@ -217,7 +217,7 @@ public enum PrivateRow {
   BARE_BUNDLE(tag("Fa"), SPACE, SPACE_FREED, BLANK),
   /** This device's latest bundle when it freed the space. */
   FREED_OWN_BUNDLE(tag("Fo"), SPACE, SPACE_ERASED, BLANK),
-  /** The newest bundles then. */
+  /** The newest bundles then, and the attachments. */
   FREED_HEADS(tag("Fh"), SPACE, SPACE_ERASED, BLANK),
   /** The end of the log whose heads the outbox has. */
   HEADS_OFFERED(tag("Fk"), SPACE, SPACE_ERASED, BLANK),

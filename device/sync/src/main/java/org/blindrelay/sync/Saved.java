@@ -120,7 +120,7 @@ public final class Saved {
         || unconfirmed(space).findFirst().isPresent();
   }
 
-  /** The same for a space that is not followed, whose saved work stays in the outbox. */
+  /** The same for a space that is left or not followed, whose saved work stays in the outbox. */
   public boolean awaitsWholeSync(Hash space) {
     PositionSet vouched = vouched(space);
     return unsaved(space).items() > 0
@@ -202,7 +202,7 @@ public final class Saved {
   }
 
   /** Whether a quorum has ever vouched for the item, whatever has been found out since. */
-  boolean wasVouchedFor(Hash space, Hash item) {
+  public boolean wasVouchedFor(Hash space, Hash item) {
     return vouched(space).contains(stored(space).position(item));
   }
 

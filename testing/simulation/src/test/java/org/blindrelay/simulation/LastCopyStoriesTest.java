@@ -12,6 +12,7 @@ import java.util.List;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -142,6 +143,62 @@ class LastCopyStoriesTest {
 
     assertThat(core(quay.anna).<List<String>>with(parts -> parts.erasure().obeyRemovals()))
         .anyMatch(one -> one.contains("attachments that may be unsaved (1), by " + quay.ben.name));
+  }
+
+  @Test
+  void aCouriersReceiptsEraseNoSpace() {
+    core(quay.admin).remove(space, quay.anna.name);
+    List.of(quay.admin, quay.ben).forEach(quay::upToDate);
+    photograph(quay.anna, "deck");
+    List<Frame> receipts = new ArrayList<>();
+    quay.loses = (from, frame) -> frame.hasReceipt() && receipts.add(frame);
+    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
+    quay.loses = (from, frame) -> false;
+    new FileReceipts(core(quay.anna)).read(() -> Quay.file(receipts));
+    assertThat(core(quay.anna).outbox().holdsUnacked(space)).isFalse();
+    Runnable erase = () -> core(quay.anna).workspace().erasure().erase(space, false);
+
+    assertThatThrownBy(() -> core(quay.anna).run(erase)).hasMessageContaining("may exist only");
+
+    quay.upToDate(quay.anna);
+    core(quay.anna).run(erase);
+  }
+
+  @Test
+  void aFullTabletUploadsItsPhotosBeforeItStops() {
+    photograph(quay.ben, "deck");
+    quay.attach(quay.anna, space, 5 * MEGABYTE);
+    quay.anna.image().disk().fullUntil(Long.MAX_VALUE);
+    quay.upToDate(quay.ben);
+
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), result -> {});
+    quay.scheduler.sleep(10 * SECOND);
+
+    quay.upToDate(quay.ben);
+    assertThat(report(quay.ben, quay.anna.name).status()).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  @Test
+  void aLossIsReportedHoweverManyFilesWereFreedAfterIt() {
+    Runnable withoutTheFirst = savedWithoutAnnasPhoto(1030);
+    quay.upToDate(quay.anna);
+    annaFrees();
+    quay.world.rolledBackAt = quay.scheduler.now();
+    withoutTheFirst.run();
+
+    assertThat(quay.upToDate(quay.anna).warnings()).anyMatch(one -> one.contains("freed here"));
+  }
+
+  private Runnable savedWithoutAnnasPhoto(int files) {
+    setBudget(quay.ben, 0);
+    quay.upToDate(quay.ben);
+    restore();
+    for (int i = 0; i < files; i++) {
+      report(quay.ben, "deck" + i / 20).attach("scan" + i, new byte[1]);
+    }
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(4 * SECOND);
+    return quay.backUp();
   }
 
   private void annaFrees() {

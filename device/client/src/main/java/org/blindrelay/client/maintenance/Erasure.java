@@ -25,6 +25,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.Saved;
 
 /**
  * Deletes a space from a device that was removed from it. The ids of its removals stay, so that the
@@ -46,7 +47,7 @@ public final class Erasure {
     SpaceState state = auth.spaces.current(space);
     if (state == null) {
       return;
-    } else if (!wasRemoved(state) && !auth.trust.list().isRevoked(auth.identity.id())) {
+    } else if (!wasRemoved(state) && !isRevoked()) {
       throw new BlindrelayException(
           "This device has not been removed from "
               + state.label()
@@ -75,7 +76,7 @@ public final class Erasure {
 
   /** For a sync that fell short, as all those of a revoked device do. Mere removals wait. */
   public List<String> obeyRevocation() {
-    return auth.trust.list().isRevoked(auth.identity.id()) ? obeyRemovals() : new ArrayList<>();
+    return isRevoked() ? obeyRemovals() : new ArrayList<>();
   }
 
   /**
@@ -184,8 +185,15 @@ public final class Erasure {
                     || new AccessRecord(record).action().requires() == Role.ADMIN);
   }
 
+  /** A courier's receipts may be of any age, so they do only for a device that can sync no more. */
   private boolean isAllSaved(Hash space) {
-    return auth.outbox.saved().unsaved(space).items() == 0 && unsavedChanges(space) == 0;
+    Saved saved = auth.outbox.saved();
+    return unsavedChanges(space) == 0
+        && (isRevoked() ? saved.unsaved(space).items() == 0 : !saved.awaitsWholeSync(space));
+  }
+
+  private boolean isRevoked() {
+    return auth.trust.list().isRevoked(auth.identity.id());
   }
 
   private long unsavedChanges(Hash space) {

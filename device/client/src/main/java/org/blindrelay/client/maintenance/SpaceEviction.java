@@ -94,7 +94,7 @@ public final class SpaceEviction {
 
   /** The device's own last bundle is always among them, since it has that one's receipts. */
   private void rememberHeads(@Nullable Hash own) {
-    Set<Hash> heads = Heads.ofAttachments(auth.verifiedStore, auth.outbox.saved(), space);
+    Set<Hash> heads = Heads.ofAttachments(auth.verifiedStore, auth.outbox, space);
     heads.addAll(Heads.of(auth.verifiedStore, space, coverage.freedHeads(space)));
     if (own != null) {
       heads.remove(own);

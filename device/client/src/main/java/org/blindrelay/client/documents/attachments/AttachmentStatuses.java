@@ -62,6 +62,6 @@ public final class AttachmentStatuses {
     if (file == null || !file.hasHeader() || file.content().roots().isEmpty()) {
       return ofText != DocumentStatus.ON_DEVICE;
     }
-    return saved.contains(file.contentId());
+    return saved.contains(file.contentId()) && (file.preview() == null || isSaved(file.preview()));
   }
 }
