@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.blindrelay.access.Role;
@@ -280,6 +282,104 @@ class SalvageTest {
       assertThat(tablet.space("aurora").document("hull").status())
           .isEqualTo(DocumentStatus.TEXT_SAVED);
     }
+  }
+
+  @Test
+  void whatIsMadeAgainOverwritesNoWorkOfAColleague() {
+    hull(admin).put("{\"mm\": 0}");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(admin, tablet);
+      sealALargeEdit(tablet);
+      hull(tablet).edit(edit -> edit.set("/mm", 12));
+      hull(tablet).edit(edit -> edit.set("/berth", 7));
+      hull(tablet).attach("crack", new byte[10]);
+      hull(admin).edit(edit -> edit.set("/mm", 6));
+      hull(admin).attach("crack", new byte[20]);
+      carry(admin, tablet);
+    }
+    rotOneBody(row -> row.length > 30_000);
+
+    assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
+        .containsExactly("hull: set \"/mm\" 12");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(hull(tablet).json()).contains("\"mm\":6", "\"berth\":7");
+      assertThat(hull(tablet).attachmentInfo())
+          .extracting(AttachmentInfo::bytes)
+          .containsExactly(20L, 10L);
+    }
+  }
+
+  @Test
+  void nothingDoublesWhenAShipmateHadTheEditsBehindARottenBundle() {
+    hull(admin).put("{\"cracks\": 10, \"findings\": [], \"notes\": \"\"}");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(admin, tablet);
+      sealALargeEdit(tablet);
+      hull(tablet).edit(edit -> edit.increment("/cracks", 5));
+      hull(tablet).put(hull(tablet).json().replace("[]", "[1]"));
+      hull(tablet).edit(edit -> edit.splice("/notes", 0, 0, "12"));
+      carry(tablet, admin);
+    }
+    String meant = hull(admin).json();
+    rotOneBody(row -> row.length > 30_000);
+
+    Device.salvage(home, KEY, OPTIONS);
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(tablet, admin);
+    }
+    assertThat(hull(admin).json()).isEqualTo(meant);
+  }
+
+  @Test
+  void anUndoThatWasLostIsNotAnsweredAsMadeAndCanBeMadeAnew() {
+    List<Hash> slip;
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      hull(tablet).put("{\"mm\": 6}");
+      slip = List.of(hull(tablet).edit(edit -> edit.set("/mm", 60)));
+      tablet.core().seal();
+      hull(tablet).undo(slip, "first");
+    }
+    rotFirstPage();
+    Device.salvage(home, KEY, OPTIONS);
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThatThrownBy(() -> hull(tablet).undo(slip, "first")).hasMessageContaining("a new id");
+      hull(tablet).undo(slip, "second");
+      assertThat(hull(tablet).json()).isEqualTo("{\"mm\":6}");
+    }
+  }
+
+  @Test
+  void typingInTwoPlacesIsNotSpelledOutAsOneValue() {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      hull(tablet).put("{\"notes\": \"Port 14 mm. Starboard  mm.\"}");
+      tablet.core().seal();
+      hull(tablet).edit(edit -> edit.set("/log", "x".repeat(4000)));
+      hull(tablet).edit(edit -> edit.splice("/notes", 22, 0, "9"));
+      hull(tablet).edit(edit -> edit.splice("/notes", 7, 0, "."));
+      hull(tablet).edit(edit -> edit.splice("/notes", 8, 0, "25"));
+      hull(tablet).edit(edit -> edit.splice("/notes", 10, 0, "0"));
+    }
+    rotFirstPage();
+
+    assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
+        .containsExactly("hull: type into \"/notes\" \"9\"", "hull: type into \"/notes\" \".250\"");
+  }
+
+  private static Document hull(Device device) {
+    return device.space("aurora").document("hull");
+  }
+
+  private static void sealALargeEdit(Device tablet) {
+    byte[] noise = new byte[40_000];
+    new Random(1).nextBytes(noise);
+    hull(tablet).edit(edit -> edit.set("/log", Base64.getEncoder().encodeToString(noise)));
+    tablet.core().seal();
+  }
+
+  private void rotFirstPage() {
+    rot(home, keys(home).stream().filter(key -> key.startsWith("up")).findFirst().orElseThrow());
   }
 
   private void rotOneBody(Predicate<byte[]> which) {

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.documents.attachments.Attachment;
@@ -27,9 +30,11 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.edit.Leftover;
 import org.blindrelay.secrets.DocumentKey;
@@ -48,9 +53,20 @@ import org.jspecify.annotations.Nullable;
  * were given up because they need a lost one. Needs the lock.
  *
  * <p>A change whose past is whole is kept as it is. One that follows a lost change could never be
- * applied anywhere, so it is made again if it can stand alone, and is otherwise spelled out.
+ * applied anywhere, so it is made again if that can neither overwrite a colleague's work nor count
+ * twice, and is otherwise spelled out.
  */
 public final class BacklogSalvage {
+  /** Where a change stands among a document's orphans; see {@link Leftover.Orphan}. */
+  private record Link(Hash id, int number, int chained) {
+    static final Link NONE = new Link(Hash.ZERO, 0, 0);
+
+    Link then(Change next) {
+      return new Link(
+          next.id(), number + 1, next.dependencies().equals(List.of(id)) ? chained + 1 : 0);
+    }
+  }
+
   private final Documents documents;
   private final DocumentSource.Shared shared;
   private final Engine engine;
@@ -59,8 +75,11 @@ public final class BacklogSalvage {
   private final Consumer<String> notes;
   private final List<byte[]> pages = new ArrayList<>();
   private final Map<Topic, String> names = new HashMap<>();
-  private final Map<Topic, List<byte[]>> unusable = new LinkedHashMap<>();
+  private final Map<Topic, List<Leftover.Orphan>> unusable = new LinkedHashMap<>();
   private final Set<String> remade = new TreeSet<>();
+  private final Set<Hash> madeAgain = new HashSet<>();
+  private final Map<Topic, UnseenWork> unseen = new LruMap<>(1);
+  private final Map<Topic, Link> lastOrphans = new HashMap<>();
   private int lostPages;
   private int keptChanges;
   private int remadeChanges;
@@ -123,8 +142,9 @@ public final class BacklogSalvage {
     if (context != null) {
       List<OpenBundle.Stored> changes = new ArrayList<>();
       pages.forEach(page -> changes.addAll(OpenBundle.decodePage(context, page)));
-      restore(changes, true);
+      restore(changes, plaintext -> true);
     }
+    UndoLog.forgetLostReversals(shared, space);
     if (context != null || !givenUp.isEmpty()) {
       notes.accept(keptChanges + " unsynced edits are kept as they were");
     }
@@ -149,13 +169,17 @@ public final class BacklogSalvage {
     lostPages = Math.max(expected, keys.size()) - pages.size();
   }
 
-  /** A shipmate has all that its own changes follow, so they are only spelled out. */
+  /**
+   * A shipmate has all that its own changes follow, so they are only spelled out. This device's may
+   * have left it too, and then come back beside what is made again.
+   */
   private void restore(Bundle bundle) {
     List<OpenBundle.Stored> changes = new ArrayList<>();
     for (Change change : bundle.changes()) {
       changes.add(new OpenBundle.Stored(change, List.of(), partsOf(change)));
     }
-    restore(changes, bundle.context().author().equals(self));
+    boolean isOurs = bundle.context().author().equals(self);
+    restore(changes, plaintext -> isOurs && Leftover.mayHappenTwice(plaintext));
   }
 
   /** Those of the file that it attaches, unless that is not on this device at all. */
@@ -169,7 +193,7 @@ public final class BacklogSalvage {
         .orElse(List.of());
   }
 
-  private void restore(List<OpenBundle.Stored> changes, boolean mayMakeAgain) {
+  private void restore(List<OpenBundle.Stored> changes, Predicate<byte[]> mayMakeAgain) {
     List<OpenBundle.Stored> orphans = new ArrayList<>();
     for (OpenBundle.Stored stored : changes) {
       if (!keep(stored)) {
@@ -177,17 +201,25 @@ public final class BacklogSalvage {
       }
     }
     keptChanges += changes.size() - orphans.size();
+    orphans.sort(Comparator.comparing(orphan -> orphan.change().document()));
     for (OpenBundle.Stored orphan : orphans) {
       Topic topic = orphan.change().document();
       byte[] plaintext = Optional.ofNullable(decrypt(orphan.change())).orElse(new byte[0]);
       String name = nameOf(topic, plaintext);
-      if (mayMakeAgain && !orphan.parts().isEmpty()) {
+      Link link = lastOrphans.getOrDefault(topic, Link.NONE).then(orphan.change());
+      lastOrphans.put(topic, link);
+      unseenIn(topic).saw(orphan.change().dependencies());
+      if (mayMakeAgain.test(plaintext) && !orphan.parts().isEmpty()) {
         rescue(orphan, name != null ? name : "salvaged-" + topic.brief(), plaintext);
-      } else if (mayMakeAgain && name != null && makeAgain(name, plaintext, List.of())) {
+      } else if (mayMakeAgain.test(plaintext)
+          && name != null
+          && makeAgain(name, plaintext, List.of())) {
         remade.add(name);
         remadeChanges++;
       } else if (!ChangeSummary.isEmpty(plaintext)) {
-        unusable.computeIfAbsent(topic, unused -> new ArrayList<>()).add(plaintext);
+        unusable
+            .computeIfAbsent(topic, unused -> new ArrayList<>())
+            .add(new Leftover.Orphan(link.number, link.chained, plaintext));
       }
     }
   }
@@ -387,19 +419,34 @@ public final class BacklogSalvage {
                 .orElseGet(() -> ChangeSummary.name(plaintext).orElse(null)));
   }
 
+  private UnseenWork unseenIn(Topic topic) {
+    return unseen.computeIfAbsent(
+        topic,
+        unused ->
+            new UnseenWork(new DocumentSource(shared, new Address(space, topic)), self, madeAgain));
+  }
+
   private boolean makeAgain(String name, byte[] plaintext, List<Hash> parts) {
     if (!Leftover.standsAlone(plaintext)) {
       return false;
     }
     long before = documents.committer.written();
     try {
-      documents.committer.commit(
-          new Committer.Request(
-              new Address(space, shared.keyring().topic(space, name)),
-              Leftover.repeat(plaintext).andThen(edit -> edit.name(name)),
-              parts,
-              true,
-              null));
+      Topic topic = shared.keyring().topic(space, name);
+      boolean overwrites = unseenIn(topic).mayBeOverwrittenBy(plaintext);
+      if (overwrites && parts.isEmpty()) {
+        return false;
+      }
+      Consumer<Transaction> again =
+          overwrites ? Leftover.attachBeside(plaintext) : Leftover.repeat(plaintext);
+      madeAgain.add(
+          documents.committer.commit(
+              new Committer.Request(
+                  new Address(space, topic),
+                  again.andThen(edit -> edit.name(name)),
+                  parts,
+                  true,
+                  null)));
       return true;
     } catch (BlindrelayException e) {
       if (e instanceof StoreException || documents.committer.written() != before) {

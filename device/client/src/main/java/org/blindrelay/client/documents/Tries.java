@@ -3,11 +3,14 @@ package org.blindrelay.client.documents;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.client.documents.history.SeenVersion;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
@@ -70,11 +73,22 @@ final class Tries {
     byte[] key = source.address.begin(PrivateRow.REQUEST).id(request.hash()).toBytes();
     byte[] made = engine.get(PRIVATE, key);
     if (made != null) {
-      return Hash.fromBytes(made);
+      return requireInHistory(source, Hash.fromBytes(made));
     }
     Hash change = write.get();
     engine.write(new Batch().put(PRIVATE, key, change.toBytes()));
     return change;
+  }
+
+  private static Hash requireInHistory(DocumentSource source, Hash made) {
+    Set<Hash> missing = new HashSet<>(Set.of(made));
+    new StoredPast(source, false).forEach(change -> missing.remove(change.id()));
+    if (!missing.isEmpty()) {
+      throw new BlindrelayException(
+          "a salvage has given up the change that this request made; check the document, and if"
+              + " it is still needed, send it with a new id");
+    }
+    return made;
   }
 
   private static boolean isSameWrite(Change ours, Change other) {

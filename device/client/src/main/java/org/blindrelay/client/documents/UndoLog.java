@@ -7,12 +7,15 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.OwnChanges;
+import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -58,6 +61,24 @@ final class UndoLog {
           return true;
         });
     reversals.values().forEach(reversed::addAll);
+  }
+
+  /** For a salvage: what an undo took back stands again if that undo is lost. */
+  static void forgetLostReversals(DocumentSource.Shared shared, Hash space) {
+    Engine engine = shared.verifiedStore().store().engine();
+    for (Address address : new LinkedHashSet<>(Address.scan(engine, PrivateRow.REVERSAL, space))) {
+      UndoLog log = new UndoLog(new DocumentSource(shared, address));
+      try {
+        new StoredPast(log.source, false).forEach(change -> log.reversals.remove(change.id()));
+      } catch (StoredPast.Unavailable e) {
+        continue; // They may be in the bundle that a sync will mend.
+      }
+      log.reversals
+          .keySet()
+          .forEach(
+              lost ->
+                  engine.write(new Batch().delete(PRIVATE, log.key(PrivateRow.REVERSAL, lost))));
+    }
   }
 
   /** The latest edit or redo that is still on its stack, with all its pieces, or nothing. */

@@ -122,6 +122,20 @@ public final class Attachments {
     editor.emit(Kind.ATTACH, Path.ROOT.key(key), Value.bytes(reference));
   }
 
+  /** Attaches a file unless it is there already, and as a rival if another has its name. */
+  public static void attachBeside(Editor editor, String key, Value file) {
+    SortedMap<String, File> files = list(editor.state());
+    String name = listed(key);
+    if (files.values().stream().noneMatch(each -> each.value.equals(file))) {
+      attach(
+          editor,
+          files.containsKey(name)
+              ? rivalName(new File(name, name, key, file, editor.node()))
+              : name,
+          file.toBytes());
+    }
+  }
+
   public static void detach(Editor editor, String name) {
     File file = require(editor, name);
     separate(editor, file.name, Set.of(file.listedName));

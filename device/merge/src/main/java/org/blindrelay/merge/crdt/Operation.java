@@ -40,7 +40,7 @@ public record Operation(Kind kind, Path path, Place place, long subject, Value v
       return this != NAME && this != DELETE && this != UNDELETE;
     }
 
-    boolean writesFile() {
+    public boolean writesFile() {
       return this == ATTACH || this == DETACH;
     }
 

@@ -1,22 +1,81 @@
 package org.blindrelay.merge.edit;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.crdt.Editor;
 import org.blindrelay.merge.crdt.Operation;
 import org.blindrelay.merge.crdt.Operation.Kind;
 import org.blindrelay.merge.crdt.OperationReader;
+import org.blindrelay.merge.crdt.Place;
 import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.crdt.ValueType;
 
 /** What can be made of a change when one that it depends on is lost for good. */
 public final class Leftover {
+  /**
+   * Such a change.
+   *
+   * @param number higher than that of any earlier one, and at least 1
+   * @param chained how many of the numbers right before it are, each, the sole parent of the next
+   */
+  public record Orphan(int number, int chained, byte[] plaintext) {}
+
+  private static final Set<Kind> ADDING = EnumSet.of(Kind.INCREMENT, Kind.TYPE, Kind.INSERT);
+
   private Leftover() {}
+
+  /** Whether it adds nothing to a count, text or list, which a second copy would add again. */
+  public static boolean mayHappenTwice(byte[] plaintext) {
+    return edits(plaintext).stream().noneMatch(operation -> ADDING.contains(operation.kind()));
+  }
+
+  /** Tells the changes that write in, or around, a place where this one does. */
+  public static Predicate<byte[]> overlapping(byte[] plaintext) {
+    List<Operation> ours = edits(plaintext);
+    return other ->
+        edits(other).stream()
+            .anyMatch(theirs -> ours.stream().anyMatch(one -> overlap(one, theirs)));
+  }
+
+  private static boolean overlap(Operation one, Operation other) {
+    if (!one.kind().hasPath() || !other.kind().hasPath()) {
+      return true;
+    } else if (one.kind().writesFile() && other.kind().writesFile()) {
+      return fileName(one).equals(fileName(other));
+    }
+    return one.kind().isInValue()
+        && other.kind().isInValue()
+        && one.path().shared(other.path()) == Math.min(one.path().length, other.path().length);
+  }
+
+  private static String fileName(Operation operation) {
+    return Attachments.listed(String.valueOf(operation.path().key));
+  }
+
+  private static List<Operation> edits(byte[] plaintext) {
+    List<Operation> operations = ChangeSummary.operations(plaintext);
+    operations.removeIf(operation -> operation.isMark() || operation.kind() == Kind.NAME);
+    return operations;
+  }
+
+  /** An edit that attaches a change's files again, and replaces none. */
+  public static Consumer<Transaction> attachBeside(byte[] plaintext) {
+    return transaction ->
+        edits(plaintext).stream()
+            .filter(operation -> operation.kind() == Kind.ATTACH)
+            .forEach(
+                file ->
+                    Attachments.attachBeside(Editor.of(transaction), fileName(file), file.value()));
+  }
 
   /** Whether it names no character or list item of an earlier change, and so can be made again. */
   public static boolean standsAlone(byte[] plaintext) {
@@ -44,19 +103,23 @@ public final class Leftover {
   }
 
   /** Says what some changes did, with every value in full. A run of typing is one line. */
-  public static List<String> spellOut(List<byte[]> plaintexts) {
+  public static List<String> spellOut(List<Orphan> changes) {
     List<String> lines = new ArrayList<>();
     StringBuilder typed = new StringBuilder();
     String place = "";
-    for (byte[] plaintext : plaintexts) {
-      for (Operation operation : ChangeSummary.operations(plaintext)) {
+    Place endOfTyping = null;
+    for (Orphan change : changes) {
+      for (Operation operation : operations(change)) {
         String path = Json.print(Value.string(operation.path().toString()).toJson());
-        if (operation.kind() != Kind.TYPE || !path.equals(place)) {
+        if (operation.kind() != Kind.TYPE || !operation.place().equals(endOfTyping)) {
           endTyping(typed, place, lines);
         }
         place = path;
         if (operation.kind() == Kind.TYPE) {
-          typed.append(operation.value().text());
+          String text = operation.value().text();
+          typed.append(text);
+          endOfTyping =
+              new Place(operation.id() + text.codePointCount(0, text.length()) - 1, false);
         } else if (operation.kind() != Kind.ADOPT
             && operation.kind() != Kind.NAME
             && !operation.isMark()) {
@@ -66,6 +129,14 @@ public final class Leftover {
     }
     endTyping(typed, place, lines);
     return lines;
+  }
+
+  /** A change that it names from before its chain is unknown, and becomes node 0. */
+  private static List<Operation> operations(Orphan change) {
+    return OperationReader.read(
+        change.plaintext,
+        change.number,
+        (distance, rank) -> rank == 0 && distance <= change.chained ? change.number - distance : 0);
   }
 
   private static String spellOut(Operation operation, String path) {
