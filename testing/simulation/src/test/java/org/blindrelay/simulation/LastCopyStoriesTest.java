@@ -151,7 +151,9 @@ class LastCopyStoriesTest {
     List.of(quay.admin, quay.ben).forEach(quay::upToDate);
     photograph(quay.anna, "deck");
     List<Frame> receipts = new ArrayList<>();
-    quay.loses = (from, frame) -> frame.hasReceipt() && receipts.add(frame);
+    quay.loses =
+        (from, frame) ->
+            frame.hasReceipt() && Quay.sends(quay.anna, from.other()) && receipts.add(frame);
     assertThat(quay.sync(quay.anna).upToDate()).isFalse();
     quay.loses = (from, frame) -> false;
     new FileReceipts(core(quay.anna)).read(() -> Quay.file(receipts));
