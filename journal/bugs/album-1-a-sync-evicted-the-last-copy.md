@@ -12,4 +12,4 @@ Eviction also spares a file that a second header still names, as after a salvage
 
 Cost: a device can exceed its budget until a sync completes. Setting a budget, fetching on demand and a shipmate's sync still go by the last sync.
 
-Test: `LastCopyStoriesTest.aDownloadEvictsNothingThatTheClusterHasLost`.
+Test: `LastCopyStoriesTest.aDownloadEvictsNothingThatTheClusterHasLost`. `LastCopyPropertyTest` mixes budgets, freeing, orders to erase and restores at random, and fails when a deletion takes a last copy.

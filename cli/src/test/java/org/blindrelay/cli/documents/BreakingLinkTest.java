@@ -9,6 +9,7 @@ import java.util.Random;
 import org.blindrelay.access.Role;
 import org.blindrelay.cli.port.Port;
 import org.blindrelay.cli.port.WithPort;
+import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
@@ -68,6 +69,9 @@ class BreakingLinkTest extends WithPort {
     reader.fetch("one", "report", BRIEF);
 
     assertThat(report(reader, "one").json()).isEqualTo(report(author, "one").json());
+    assertThat(report(reader, "one").attachmentInfo())
+        .extracting(AttachmentInfo::status)
+        .containsExactly(AttachmentInfo.Status.UNKNOWN);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.blindrelay.reconcile;
 import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.List;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.RevocationList;
@@ -80,6 +81,36 @@ public final class UploadTokens {
   public static Frame sign(Put.Builder put, Signer signer, Hash list) {
     put.setWaybill(Wire.bytes(signer.sign(digest(put.build(), list))));
     return Frame.newBuilder().setPut(put).build();
+  }
+
+  /** Says that whoever has these items has all of a space's text. Earlier releases pass over it. */
+  public static Frame endOfSpace(Hash space, Collection<Hash> heads, Signer signer, Hash list) {
+    Put.Builder put =
+        Put.newBuilder()
+            .setSpace(Wire.bytes(space))
+            .setFromCluster(true)
+            .setHeads(Wire.bytes(List.copyOf(heads)));
+    return sign(
+        put.setHeadsSignature(Wire.bytes(signer.sign(headsDigest(put.build())))), signer, list);
+  }
+
+  /** Those items, or none unless the sender signed them. */
+  public static List<Hash> heads(Put put, Sender sender, Verifier verifier) {
+    return !put.getHeads().isEmpty()
+            && verifier.signed(
+                sender.device, headsDigest(put), put.getHeadsSignature().toByteArray())
+        ? Wire.hashes(put.getHeads())
+        : List.of();
+  }
+
+  /** It starts with an empty space, as no waybill does. */
+  private static Hash headsDigest(Put put) {
+    return Domain.CONSIGNMENT
+        .begin()
+        .bytes(new byte[0])
+        .bytes(put.getSpace().toByteArray())
+        .bytes(put.getHeads().toByteArray())
+        .hash();
   }
 
   /** Whether a frame uploads just what the device signed, and asks nothing. */

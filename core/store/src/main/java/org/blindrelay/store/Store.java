@@ -348,12 +348,7 @@ public final class Store {
       return false;
     }
     KeyOrder.require(engine);
-    Runnable makeRoom =
-        () -> {
-          if (!engine.hasRoom()) {
-            engine.sync();
-          }
-        };
+    Runnable makeRoom = () -> Deletion.makeRoom(engine);
     for (Decoder in = new Decoder(numbers); in.remaining() > 0; ) {
       long number = in.varint();
       for (Engine.Table table : List.of(Engine.Table.BODIES, INDEX)) {

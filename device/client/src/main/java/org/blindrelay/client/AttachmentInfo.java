@@ -18,6 +18,8 @@ public record AttachmentInfo(
     /** It is on two replicas. */
     SAVED,
     /** It is not here, and as of the last sync its author had not got it to two replicas. */
-    NOT_SENT
+    NOT_SENT,
+    /** It is not here, and no sync has read its space since its document came. */
+    UNKNOWN
   }
 }

@@ -305,7 +305,7 @@ public final class Device implements AutoCloseable {
               .anyMatch(
                   file ->
                       file.name().equals(attachmentName)
-                          && file.status() == AttachmentInfo.Status.NOT_SENT);
+                          && file.status() != AttachmentInfo.Status.SAVED);
       String cause = (isUnsent ? "its author may not have sent it yet: " : "") + e.getMessage();
       throw new BlindrelayException(
           "could not download the attachment: " + cause + "; try again later", e);

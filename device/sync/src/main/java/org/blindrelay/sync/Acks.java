@@ -33,6 +33,9 @@ final class Acks {
   /** Spaces that the device has left, and asks about only because a notice says to. */
   final Set<Hash> turnedAwayFrom = new LinkedHashSet<>();
 
+  /** See {@link PartPages}. */
+  final Set<Hash> partsInPlace = new HashSet<>();
+
   private final SyncHost host;
   private final Tally tally;
   private final SyncObserver listener;
@@ -47,6 +50,7 @@ final class Acks {
   private final Set<Hash> reportedOfFreed = new HashSet<>();
   private final Map<Hash, Item> kept = new HashMap<>();
   private long keptBytes;
+  private long generation;
 
   Acks(SyncHost host, Tally tally, SyncObserver listener) {
     this.host = host;
@@ -85,6 +89,21 @@ final class Acks {
   void doubtConfirmed() {
     confirmed.clear();
     forgetRejections();
+  }
+
+  /**
+   * A link that breaks early cannot carry the receipts of every attachment again, so there those of
+   * this sync stand until a restore shows.
+   */
+  void reconnected(boolean linksAreShort) {
+    List<Entry> standing =
+        linksAreShort && generation == host.map().generation()
+            ? host.outbox().entries()
+            : new ArrayList<>();
+    standing.removeIf(entry -> entry.kind() != Outbox.Kind.ATTACHMENT || !isConfirmed(entry));
+    doubtConfirmed();
+    standing.forEach(entry -> confirmed.add(entry.id()));
+    generation = host.map().generation();
   }
 
   /** A rejection counts only if a download has had the chance to find its cause. */

@@ -17,6 +17,7 @@ final class AttachmentBacklog {
   static final int BATCH_BYTES = 4 << 20;
 
   private static final int MAX_BATCH_ITEMS = 2048;
+  private static final int SHORT_LINK_BATCH_ITEMS = 32;
 
   private final Outbox outbox;
   private final Deque<Entry> waiting = new ArrayDeque<>();
@@ -30,6 +31,11 @@ final class AttachmentBacklog {
   /** Whether these hold more attachments than may go with the text. */
   static boolean existsIn(List<Entry> entries) {
     return entries.stream().mapToLong(Entry::attachmentBytes).sum() > BATCH_BYTES;
+  }
+
+  static boolean outlastsShortLink(List<Entry> entries) {
+    return entries.stream().filter(entry -> entry.kind() == Outbox.Kind.ATTACHMENT).count()
+        > SHORT_LINK_BATCH_ITEMS;
   }
 
   void add(Entry entry) {
@@ -46,8 +52,20 @@ final class AttachmentBacklog {
     waiting.removeIf(entry -> entry.space().equals(space));
   }
 
-  /** Takes the next ones of one space. Of those that were acked before, only the ids go up. */
-  List<Entry> nextBatch() {
+  void dropLike(Entry refused) {
+    waiting.removeIf(entry -> shareBatch(entry, refused));
+  }
+
+  /** A replica refuses parts by their author's quota, which must hold up no other author's. */
+  private boolean shareBatch(Entry one, Entry other) {
+    return one.space().equals(other.space()) && outbox.payer(one).equals(outbox.payer(other));
+  }
+
+  /**
+   * Takes the next ones of one space and author. Of those that were acked before, only the ids go
+   * up.
+   */
+  List<Entry> nextBatch(boolean linksAreShort) {
     if (!outbox.urgent().equals(sortedFor)) {
       if (sortedFor != null) {
         // The urgent ones may be newer than this round.
@@ -60,13 +78,13 @@ final class AttachmentBacklog {
       waiting.clear();
       waiting.addAll(sorted);
     }
-    Hash space = waiting.element().space();
+    Entry first = waiting.element();
     List<Entry> batch = new ArrayList<>();
     long bytes = 0;
     while (bytes < BATCH_BYTES
-        && batch.size() < MAX_BATCH_ITEMS
+        && batch.size() < (linksAreShort ? SHORT_LINK_BATCH_ITEMS : MAX_BATCH_ITEMS)
         && !waiting.isEmpty()
-        && waiting.element().space().equals(space)) {
+        && shareBatch(waiting.element(), first)) {
       Entry next = waiting.remove();
       batch.add(next);
       bytes += next.state() == Outbox.State.ACKED ? 0 : next.attachmentBytes();

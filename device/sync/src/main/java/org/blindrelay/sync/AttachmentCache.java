@@ -112,6 +112,11 @@ public final class AttachmentCache {
             : index.rows(space, document));
   }
 
+  /** For a write that deletes attachments for good: the next sync fills the room that they took. */
+  public static void noteRoom(Batch batch) {
+    batch.put(PRIVATE, TIGHT_BUDGET, new byte[Long.BYTES]);
+  }
+
   private void reconsider(List<Row> rows) {
     rows.stream()
         .filter(row -> row.state() == State.LEFT)
@@ -243,9 +248,19 @@ public final class AttachmentCache {
     return chosen;
   }
 
-  /** Its parts may have come before its header, and then it is held. */
+  /**
+   * Its parts may have come before its header, and then it is held. If only some of a saved one are
+   * here, they go, since the budget does not count them.
+   */
   private void passOver(Row row, State state, Consumer<AttachmentHeader> arrived) {
-    if (!settle(row, false, arrived)) {
+    boolean isBegun = index.isBegun(row);
+    if (isBegun && settle(row, false, arrived)) {
+      return;
+    }
+    if (isBegun && saved.wasVouchedFor(row.space(), row.id())) {
+      index.evict(row, state);
+      engine().shrink();
+    } else {
       index.move(row, state, false);
     }
   }

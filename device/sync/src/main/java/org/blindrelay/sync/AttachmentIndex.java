@@ -137,6 +137,13 @@ public final class AttachmentIndex {
     return verifiedStore.missingParts(header).isEmpty();
   }
 
+  /** Whether any of its parts are here. Roots come first. */
+  boolean isBegun(Row row) {
+    Item header = header(row);
+    return header != null
+        && header.parts().stream().anyMatch(verifiedStore.store().space(row.space)::holdsPart);
+  }
+
   /** Null while it is damaged. */
   @Nullable Item header(Row row) {
     long position = position(row);
@@ -251,6 +258,7 @@ public final class AttachmentIndex {
       rows.removeIf(row -> !row.id.equals(now.id()));
     }
     for (Row row : rows) {
+      AttachmentCache.noteRoom(batch);
       batch.delete(PRIVATE, key(PrivateRow.ATTACHMENT, row));
       for (State state : State.values()) {
         batch.delete(PRIVATE, key(state.rows, row));

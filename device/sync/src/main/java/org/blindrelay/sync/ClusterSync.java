@@ -223,12 +223,13 @@ public final class ClusterSync {
   private final class LinkEvents implements Rounds.Events {
     @Override
     public void connected() {
+      findings.forgetPositionsIfOutdated();
       findings.covered = isPartial() ? Covered.AS_LAST_KNOWN : Covered.NOTHING;
       if (only != null) {
         startPartialPass(only);
         return;
       }
-      acks.doubtConfirmed();
+      acks.reconnected(connector.linksAreShort());
       checksFreed = !keptUp.getAsBoolean();
       if (keptUp.getAsBoolean()) {
         acks.trustSpacesUnread();

@@ -51,7 +51,10 @@ public final class FileIntake {
   /** For each space, the number of the last frame that has an access record. */
   private final Map<Hash, Integer> recordsEnd = new HashMap<>();
 
-  /** The spaces that the file has from their founding on, and of which nothing was left out. */
+  /**
+   * The spaces that the file, or its set, has from their founding on, and of which nothing was left
+   * out.
+   */
   private final Set<Hash> whole = new HashSet<>();
 
   private final Set<String> problems = new LinkedHashSet<>();
@@ -186,6 +189,11 @@ public final class FileIntake {
       }
     }
     ReceiptExchange.take(host, space, put.getReceiptsList());
+    List<Hash> heads =
+        UploadTokens.heads(put, requireNonNull(sender), host.verifiedStore().verifier());
+    if (!heads.isEmpty() && heads.stream().allMatch(stored::holds)) {
+      whole.add(space);
+    }
   }
 
   private void take(Item item, boolean fromCluster) {

@@ -1,5 +1,8 @@
 package org.blindrelay.sync;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -8,10 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.AttachmentHeader;
@@ -41,9 +45,14 @@ import org.jspecify.annotations.Nullable;
 public final class FileOutput {
   private static final int ITEMS_PER_TURN = 64;
 
+  /** A courier sends only whole frames, so with one more chunk it must cross a link that breaks. */
+  private static final int FRAME_BYTES = 16 * 1024;
+
+  private static final int MAX_HEADS = 16_384;
+
   private final SyncHost host;
   private final Consumer<Frame> out;
-  private final @Nullable LongConsumer keepTogether;
+  private final @Nullable LongPredicate keepTogether;
   private final List<Entry> attachments = new ArrayList<>();
   private final Set<String> problems = new LinkedHashSet<>();
   private Hash listHash = Hash.ZERO;
@@ -57,9 +66,9 @@ public final class FileOutput {
   /**
    * For output that is split.
    *
-   * @param keepTogether is told how many bytes had best go in one file
+   * @param keepTogether is told how many bytes had best go in one file, and says whether they can
    */
-  public FileOutput(SyncHost host, Consumer<Frame> out, @Nullable LongConsumer keepTogether) {
+  public FileOutput(SyncHost host, Consumer<Frame> out, @Nullable LongPredicate keepTogether) {
     this.keepTogether = keepTogether;
     this.host = host;
     this.out = out;
@@ -73,20 +82,95 @@ public final class FileOutput {
     out.accept(UploadTokens.pass(host.credential(), host.signer(), list));
     RevocationWire.pagesFor(Revocations.getDefaultInstance(), list)
         .forEach(page -> out.accept(page.build()));
-    host.transact(this::savedRemovals).forEach((space, ids) -> writeSpace(space, ids, true));
+    host.transact(this::savedRemovals)
+        .forEach(
+            (space, ids) -> {
+              keepInOneFile(space, ids);
+              writeSpace(space, ids, true);
+            });
     host.transact(() -> select(whole))
         .forEach(
             (space, ids) -> {
-              writeSpace(space, ids, false);
+              if (keepTogether == null) {
+                writeSpace(space, ids, false);
+              } else {
+                writeSplit(space, ids, whole.contains(space));
+              }
               writeReceipts(space, ids);
             });
     for (Entry entry : host.transact(() -> host.outbox().inOrderOfUpload(attachments))) {
       if (keepTogether != null) {
-        keepTogether.accept(entry.attachmentBytes());
+        keepTogether.test(entry.attachmentBytes());
       }
       writeSpace(entry.space(), List.of(entry.id()), false);
     }
     return new FileOutcome(changes, attachmentCount, List.copyOf(problems));
+  }
+
+  /** A new member takes a space's records only from a file that also has its grant. */
+  private void writeSplit(Hash space, List<Hash> ids, boolean isWhole) {
+    Set<Hash> all =
+        host.transact(
+            () ->
+                stored(space).positions(Topic.ACCESS, 0, Integer.MAX_VALUE).stream()
+                    .map(position -> stored(space).entry(position).id())
+                    .collect(toSet()));
+    int records = (int) ids.stream().filter(all::contains).count();
+    if (!keepInOneFile(space, ids.subList(0, records)) && isWhole) {
+      problems.add(
+          "the grants and keys of "
+              + host.describe(space)
+              + " do not fit in one file, as a new member needs them to; allow larger files");
+    }
+    writeSpace(space, ids.subList(0, records), false);
+    writeSpace(space, ids.subList(records, ids.size()), false);
+    if (isWhole && !host.transact(() -> host.following().coverage().isBehind(space))) {
+      writeHeads(space, ids);
+    }
+  }
+
+  private boolean keepInOneFile(Hash space, List<Hash> records) {
+    return keepTogether == null || keepTogether.test(host.transact(() -> bytesOf(space, records)));
+  }
+
+  private long bytesOf(Hash space, List<Hash> ids) {
+    long bytes = 0;
+    for (Hash id : ids) {
+      Item item = item(space, id);
+      if (item != null) {
+        bytes += item.encoded().length;
+        for (Hash part : host.verifiedStore().reachableParts(item)) {
+          byte[] body = stored(space).part(part);
+          bytes += body == null ? 0 : body.length;
+        }
+      }
+    }
+    return bytes;
+  }
+
+  /**
+   * Names the items that need all the rest, so that a reader can tell that it has missed no file.
+   */
+  private void writeHeads(Hash space, List<Hash> ids) {
+    Set<Hash> heads = new LinkedHashSet<>(ids);
+    for (List<Hash> some : Chunks.of(ids, ITEMS_PER_TURN)) {
+      host.transact(
+              () ->
+                  some.stream()
+                      .map(id -> item(space, id))
+                      .filter(Objects::nonNull)
+                      .collect(toList()))
+          .forEach(
+              item -> (item.isCache() ? List.of(item.id()) : item.needs()).forEach(heads::remove));
+    }
+    if (heads.size() <= MAX_HEADS) {
+      out.accept(UploadTokens.endOfSpace(space, heads, host.signer(), listHash));
+    }
+  }
+
+  private @Nullable Item item(Hash space, Hash id) {
+    long position = stored(space).position(id);
+    return position == 0 ? null : host.verifiedStore().item(space, position);
   }
 
   private Map<Hash, List<Hash>> savedRemovals() {
@@ -197,10 +281,9 @@ public final class FileOutput {
 
   private PutPlan plan(Hash space, List<Hash> ids, Set<Hash> plannedParts) {
     VerifiedStore verifiedStore = host.verifiedStore();
-    PutPlan plan = new PutPlan(verifiedStore, space, PutPlan.SMALL_FRAME_BYTES);
+    PutPlan plan = new PutPlan(host, space, FRAME_BYTES);
     for (Hash id : ids) {
-      long position = stored(space).position(id);
-      Item item = position == 0 ? null : verifiedStore.item(space, position);
+      Item item = item(space, id);
       if (item == null) {
         problems.add("item " + id + " of " + host.describe(space) + " is damaged on this device");
       } else if (!item.isCache()) {

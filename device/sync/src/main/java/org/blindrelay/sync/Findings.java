@@ -46,6 +46,7 @@ final class Findings {
 
   private final SyncHost host;
   private Set<Hash> lacking = Set.of();
+  private int coverageVersion;
 
   Findings(SyncHost host, Arrivals arrivals, SyncObserver listener) {
     this.host = host;
@@ -59,6 +60,15 @@ final class Findings {
   void forgetPositions() {
     firstLengths.clear();
     covered = Covered.NOTHING;
+  }
+
+  /** A background sync outlives the freeing or erasure of a space. */
+  void forgetPositionsIfOutdated() {
+    int now = host.following().coverage().version();
+    if (coverageVersion != now) {
+      coverageVersion = now;
+      forgetPositions();
+    }
   }
 
   /** A removed device cannot fetch what is damaged, and is up to date without it. */

@@ -113,6 +113,7 @@ public final class Outbox {
   }
 
   private final VerifiedStore verifiedStore;
+  private final PublicKey self;
   private final Saved saved;
   private final ReceiptStore receipts;
   private final AttachmentIndex attachments;
@@ -123,6 +124,7 @@ public final class Outbox {
 
   public Outbox(VerifiedStore verifiedStore, PublicKey self) {
     this.verifiedStore = verifiedStore;
+    this.self = self;
     this.saved = new Saved(verifiedStore, this, self);
     this.receipts = new ReceiptStore(verifiedStore);
     this.attachments = new AttachmentIndex(verifiedStore);
@@ -146,9 +148,12 @@ public final class Outbox {
     return urgent;
   }
 
-  /** By kind, and then as they came. Attachments go by their {@link #rank}. */
+  /**
+   * By kind, and then as they came. Attachments go by their {@link #rank}, and then by author, this
+   * device first.
+   */
   List<Entry> inOrderOfUpload(Collection<Entry> entries) {
-    record Ranked(Entry entry, int rank, long position) {}
+    record Ranked(Entry entry, int rank, PublicKey payer, long position) {}
     Map<Hash, Set<Hash>> first = new HashMap<>();
     return entries.stream()
         .map(
@@ -156,14 +161,29 @@ public final class Outbox {
                 new Ranked(
                     entry,
                     rank(entry, first),
+                    payer(entry),
                     verifiedStore.store().space(entry.space).position(entry.id)))
         .sorted(
             Comparator.comparing((Ranked one) -> one.entry.kind)
                 .thenComparing(Ranked::rank)
+                .thenComparing(one -> !one.payer.equals(self))
+                .thenComparing(Ranked::payer)
                 .thenComparing(one -> one.entry.space)
                 .thenComparing(Ranked::position))
         .map(Ranked::entry)
         .collect(toList());
+  }
+
+  /** Whose quota an entry may meet: the author's for an attachment that is to be sent. */
+  PublicKey payer(Entry entry) {
+    long position =
+        entry.kind == Kind.ATTACHMENT && entry.isToBeSent()
+            ? verifiedStore.store().space(entry.space).position(entry.id)
+            : 0;
+    return position != 0
+            && verifiedStore.item(entry.space, position) instanceof AttachmentHeader header
+        ? header.author()
+        : self;
   }
 
   /** The urgent ones, previews, the rest, and those that need only be confirmed. */

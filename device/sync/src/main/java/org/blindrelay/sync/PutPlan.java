@@ -13,6 +13,7 @@ import java.util.Set;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.Fragments;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -38,6 +39,7 @@ final class PutPlan {
   private record Job(Step step, List<Hash> needs, List<Hash> parts) {}
 
   private final VerifiedStore verifiedStore;
+  private final PublicKey self;
   private final Hash space;
   private final int frameBytes;
   private final Deque<Step> plain = new ArrayDeque<>();
@@ -59,20 +61,24 @@ final class PutPlan {
    */
   private boolean recordIsBehind;
 
-  PutPlan(VerifiedStore verifiedStore, Hash space, int frameBytes) {
+  PutPlan(SyncHost host, Hash space, int frameBytes) {
     this.frameBytes = frameBytes;
-    this.verifiedStore = verifiedStore;
+    this.verifiedStore = host.verifiedStore();
+    this.self = host.signer().publicKey();
     this.space = space;
   }
 
   /** Adds an item, after any that it needs, with those of its parts that must be sent. */
   void add(Item item, List<Hash> parts) {
+    if (item instanceof AttachmentHeader header && !header.author().equals(self)) {
+      carry(header, parts);
+    }
     heldBack.add(
         new Job(new Step(item.id(), false, item instanceof Statement), item.needs(), parts));
   }
 
   /** The frames that bring these parts are to show whose they are. */
-  void carry(AttachmentHeader header, List<Hash> parts) {
+  private void carry(AttachmentHeader header, List<Hash> parts) {
     ByteString encoded = Wire.bytes(header.encoded());
     parts.forEach(part -> carried.put(part, encoded));
   }

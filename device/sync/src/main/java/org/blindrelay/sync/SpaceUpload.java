@@ -55,6 +55,7 @@ final class SpaceUpload {
   private final Round round;
   private final VerifiedStore verifiedStore;
   private final Hash space;
+  private final Entry first;
   private final boolean inbox;
   private final Quorums quorums;
   private final List<Integer> replicas;
@@ -81,6 +82,7 @@ final class SpaceUpload {
   private final Set<Integer> rejectingNodes = new HashSet<>();
   private final Set<String> refusals = new LinkedHashSet<>();
   private final PutPlan plan;
+  private PartPages pages;
   private final List<Hash> sentByShipmates = new ArrayList<>();
   private Loop.Timer shipmateWait = () -> {};
 
@@ -123,9 +125,11 @@ final class SpaceUpload {
     this.receipts =
         new ReceiptCount(round.host.map().cluster(), quorums, space, verifiedStore.verifier());
     this.replicas = quorums.members();
+    this.pages = new PartPages(upload.acks.partsInPlace);
+    this.first = entries.get(0);
     this.plan =
         new PutPlan(
-            verifiedStore,
+            round.host,
             space,
             upload.sendsLargeFrames() ? PutPlan.LARGE_FRAME_BYTES : PutPlan.SMALL_FRAME_BYTES);
     // Access records need only each other, and one of them may be what lets this device upload.
@@ -165,12 +169,17 @@ final class SpaceUpload {
       boolean idIsEnough = isBatch && entry.state() == Outbox.State.ACKED;
       if (position != 0 && !idIsEnough && stored.entry(position).partCount() > 0) {
         Item item = upload.acks.itemToSend(entry);
-        parts.addAll(item == null ? List.of() : verifiedStore.reachableParts(item));
+        if (item instanceof AttachmentHeader && round.linksAreShort()) {
+          pages.add(verifiedStore.reachableParts(item));
+        } else if (item != null) {
+          parts.addAll(verifiedStore.reachableParts(item));
+        }
       }
     }
     List<Hash> ids = new ArrayList<>(unacked.keySet());
     int items = ids.size();
     ids.addAll(parts);
+    ids.addAll(pages.next(lacked));
     for (int from = 0; from < ids.size(); from += MAX_IDS_PER_OFFER) {
       int to = Math.min(ids.size(), from + MAX_IDS_PER_OFFER);
       int split = Math.max(from, Math.min(to, items));
@@ -202,10 +211,7 @@ final class SpaceUpload {
       if (item != null) {
         List<Hash> parts = verifiedStore.reachableParts(item);
         parts.removeIf(part -> !(everything || lacked.contains(part)) || !plannedParts.add(part));
-        if (item instanceof AttachmentHeader header
-            && !header.author().equals(round.host.signer().publicKey())) {
-          plan.carry(header, parts);
-        }
+
         plan.add(item, parts);
       } else if (lacking) {
         refusals.add(
@@ -398,6 +404,7 @@ final class SpaceUpload {
     open.forEach(sent -> upload.inFlight(-sent.bytes));
     open.clear();
     offers.clear();
+    pages = new PartPages(upload.acks.partsInPlace);
     lacked.clear();
     prepareOffers();
     upload.pumpSoon();
@@ -449,6 +456,9 @@ final class SpaceUpload {
       }
       missing.addAll(Wire.hashes(stored.getMissingParts()));
       lacked.addAll(missing);
+      if (!isOffer) {
+        pages.missing(missing);
+      }
       if (isOffer && round.linksAreShort()) {
         plan.resume(missing, stored.getBegunList());
       }
@@ -556,7 +566,11 @@ final class SpaceUpload {
 
   private void settled() {
     if (offering && offers.isEmpty() && open.isEmpty()) {
-      if (awaitsWitness()) {
+      List<Hash> page = pages.next(lacked);
+      if (!page.isEmpty()) {
+        offers.add(newPut().setOfferedParts(Wire.bytes(page)));
+        upload.pumpSoon();
+      } else if (awaitsWitness()) {
         witnessWait = round.after(upload.manner.receiptWaitMillis(), this::endOffering);
       } else {
         endOffering();
@@ -641,7 +655,7 @@ final class SpaceUpload {
   private void failed(int node) {
     failedNodes.add(node);
     if (!quorums.canForm(slot -> !failedNodes.contains(replicas.get(slot)))) {
-      upload.cutOff(space);
+      upload.cutOff(first, isBatch);
       giveUp();
     } else {
       endOfferingIfWitnessed();

@@ -83,7 +83,9 @@ final class Upload {
     this.trial = new LinkTrial(round, this::idleWaiters);
     Map<Hash, List<Entry>> bySpace = new LinkedHashMap<>();
     this.backlog = new AttachmentBacklog(round.host.outbox());
-    boolean hasBacklog = AttachmentBacklog.existsIn(entries);
+    boolean hasBacklog =
+        AttachmentBacklog.existsIn(entries)
+            || (round.linksAreShort() && AttachmentBacklog.outlastsShortLink(entries));
     for (Entry entry : entries) {
       if (hasBacklog && entry.kind() == Outbox.Kind.ATTACHMENT) {
         backlog.add(entry);
@@ -158,7 +160,7 @@ final class Upload {
     }
     while (hasRoomForBatch()) {
       batchesLeft--;
-      active.add(new SpaceUpload(this, backlog.nextBatch(), false, true));
+      active.add(new SpaceUpload(this, backlog.nextBatch(round.linksAreShort()), false, true));
     }
     send(SpaceUpload::sendOffer);
     send(space -> space.sendBodies(isFast()));
@@ -185,9 +187,13 @@ final class Upload {
     }
   }
 
-  /** No quorum of a space's replicas takes anything in this round. */
-  void cutOff(Hash space) {
-    backlog.drop(space);
+  /** No quorum takes what went with this entry. A batch may have met only its author's quota. */
+  void cutOff(Entry entry, boolean wasBatch) {
+    if (wasBatch) {
+      backlog.dropLike(entry);
+    } else {
+      backlog.drop(entry.space());
+    }
   }
 
   /** A shipmate that sends one batch will come to the next. */

@@ -11,6 +11,7 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeEvents;
@@ -93,12 +94,14 @@ public final class Quota {
    *
    * @param author who has signed for the part, if that can be shown. It is seldom asked.
    */
-  void chargePart(int bytes, Supplier<Optional<PublicKey>> author, Consumer<PublicKey> storing) {
+  void chargePart(Part part, Supplier<Optional<PublicKey>> author, Consumer<PublicKey> storing) {
+    int bytes = part.encoded().length;
     PublicKey payer = room() > policy.bytes() / 2.0 ? device : author.get().orElse(device);
-    if (payer.equals(device)) {
-      charge(bytes, () -> storing.accept(payer));
+    Quota authors = new Quota(store, payer, policy, "the author of a carried attachment");
+    // Only an index shows whose its chunks are, so without it the carrier would pay for them all.
+    if (payer.equals(device) || (!part.children().isEmpty() && cost(bytes) > authors.room())) {
+      charge(bytes, () -> storing.accept(device));
     } else {
-      Quota authors = new Quota(store, payer, policy, "the author of a carried attachment");
       authors.charge(bytes, () -> storing.accept(payer));
       authors.save();
     }

@@ -304,8 +304,7 @@ final class Writes {
       require(isOrWasMember());
       requireRoom();
       verifiedStore.eraser().partArriving(space.id(), part.id());
-      quota.chargePart(
-          part.encoded().length, () -> authors.of(part.id()), payer -> space.addPart(part, payer));
+      quota.chargePart(part, () -> authors.of(part.id()), payer -> space.addPart(part, payer));
     }
     replica.shard.reservations.arrived(space.id(), part.id(), part.encoded().length);
   }

@@ -41,6 +41,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.Outbox;
 import org.blindrelay.sync.PrivateRow;
@@ -206,6 +207,19 @@ public final class Documents {
     deleteRows(space, event, batch);
     upkeep.forget(space);
     reload();
+  }
+
+  /**
+   * Call it before that, with nothing half written: a full disk has no room to delete them in one
+   * commit.
+   */
+  public void dropCachesInSteps(Hash space) {
+    Engine engine = shared.verifiedStore().store().engine();
+    reload();
+    SpaceReader.dropCatalogInSteps(SpaceReader.ALL_SPACES, engine);
+    SpaceReader.dropCatalogInSteps(space, engine);
+    Deletion.inSteps(engine, Engine.Table.PRIVATE, PrivateRow.SNAPSHOT.key(space));
+    Deletion.inSteps(engine, Engine.Table.PRIVATE, PrivateRow.SECTION.key(space));
   }
 
   /** Deletes what was worked out from the order of a space's log. Audits are done again. */

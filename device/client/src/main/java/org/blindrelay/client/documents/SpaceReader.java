@@ -107,6 +107,7 @@ public final class SpaceReader {
   private @Nullable LogView searchedIn;
 
   private boolean hasAttachments;
+  private boolean isBehind;
 
   public SpaceReader(Documents documents, Hash space) {
     documents.checkNotEditing();
@@ -132,6 +133,17 @@ public final class SpaceReader {
 
   public static void dropCatalog(Hash space, Engine engine) {
     Deletion.inPages(engine, Engine.Table.PRIVATE, catalogKey(space).toBytes());
+  }
+
+  /** The last of a catalog's keys. It is there while only some of the others are deleted. */
+  public static Encoder halfDroppedKey(Hash space) {
+    return catalogKey(space).u8('~');
+  }
+
+  static void dropCatalogInSteps(Hash space, Engine engine) {
+    engine.write(
+        new Batch().put(Engine.Table.PRIVATE, halfDroppedKey(space).toBytes(), new byte[0]));
+    Deletion.inSteps(engine, Engine.Table.PRIVATE, catalogKey(space).toBytes());
   }
 
   /** The present view. Its cost follows the outbox and the held bundles, not the log. */
@@ -411,12 +423,14 @@ public final class SpaceReader {
     if (!view.equals(searchedIn)) {
       searchedIn = view;
       hasAttachments = index.hasAny(space);
+      isBehind = shared.keyring().whyBehind(space) != null;
     }
     return new AttachmentStatuses(
         index,
         hasAttachments ? index.rows(space, document) : List.of(),
         view,
-        statusOfText(document, view));
+        statusOfText(document, view),
+        view.previews().containsKey(document) || isBehind);
   }
 
   private DocumentStatus statusOfText(Topic document, LogView view) {

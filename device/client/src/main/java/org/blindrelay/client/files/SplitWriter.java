@@ -17,8 +17,8 @@ public final class SplitWriter implements Consumer<Frame>, AutoCloseable {
   /** A file's first line, its end and its checksum. */
   private static final int OVERHEAD_BYTES = 128;
 
-  /** At most, what framing and waybills add to an attachment: a 128th, and a header. */
-  private static final int FRAMING_FRACTION = 128;
+  /** At most, what framing and waybills add to an attachment: a 32nd, and a header. */
+  private static final int FRAMING_FRACTION = 32;
 
   private static final int HEADER_BYTES = 1024;
 
@@ -40,9 +40,11 @@ public final class SplitWriter implements Consumer<Frame>, AutoCloseable {
     files.add(first);
   }
 
-  /** Starts the next file, unless this one has room for so much content. */
-  public void keepTogether(long contentBytes) {
-    makeRoom(contentBytes + contentBytes / FRAMING_FRACTION + HEADER_BYTES);
+  /** Starts the next file, unless this one has room for so much content. Says whether it fits. */
+  public boolean keepTogether(long contentBytes) {
+    long framed = contentBytes + contentBytes / FRAMING_FRACTION + HEADER_BYTES;
+    makeRoom(framed);
+    return framed <= maxBytes - bytes;
   }
 
   @Override

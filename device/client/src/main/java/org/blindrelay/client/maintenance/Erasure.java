@@ -24,6 +24,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Statement;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.sync.AttachmentCache;
 import org.blindrelay.sync.PrivateRow;
 import org.blindrelay.sync.Saved;
 
@@ -62,12 +63,15 @@ public final class Erasure {
               + " that may exist only on this device. Sync, or look at them with 'status' and"
               + " 'space held --show'; 'space erase --force' destroys them.");
     }
+    auth.coverage.outdateRunningSyncs();
+    documents.dropCachesInSteps(space);
     List<Hash> removals = new ArrayList<>();
     auth.verifiedStore.access(space).rights().removals().forEach(each -> removals.add(each.id()));
     Batch batch = new Batch();
     batch.put(PRIVATE, PrivateRow.ERASED.key(space), new Encoder().ids(removals).toBytes());
     auth.spaces.forget(state, batch);
     auth.outbox.erase(space);
+    AttachmentCache.noteRoom(batch);
     documents.forget(space, PrivateRow.Event.SPACE_ERASED, batch);
     auth.verifiedStore.store().erase(space, batch);
     auth.reload();

@@ -81,6 +81,7 @@ public final class SpaceEviction {
     }
     rememberHeads(own);
     dropAttachments();
+    documents.dropCachesInSteps(space);
     keepOnlyAccessRecords(state);
     auth.verifiedStore.store().sweep();
     engine.shrink();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.blindrelay.client.DocumentChange;
+import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.documents.SpaceReader.Shown;
 import org.blindrelay.client.documents.changes.LogView;
 import org.blindrelay.client.query.CatalogRows.Kind;
@@ -53,6 +54,9 @@ final class Catalog {
     this.engine = engine;
     space = scope;
     rows = new CatalogRows(engine, scope);
+    if (rows.get(SpaceReader.halfDroppedKey(scope)) != null) {
+      throw new CatalogRows.Rotten(null);
+    }
     schema = Schema.load(engine, scope);
     byte[] saved = rows.get(rows.key(Kind.PROGRESS));
     progress = saved == null ? new Progress() : Progress.decode(saved);

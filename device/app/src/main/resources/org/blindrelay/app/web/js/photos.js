@@ -63,6 +63,7 @@ export function photosSection(editor) {
 
 function whereIs({ status, downloaded }) {
   if (status === 'not_sent') return 'Its author has not sent it yet';
+  if (status === 'unknown') return 'Not downloaded, and not known to be saved';
   if (status === 'on_device') return 'Not saved yet';
   return downloaded ? '' : 'Not downloaded';
 }

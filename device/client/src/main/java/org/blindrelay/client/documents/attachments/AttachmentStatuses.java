@@ -17,10 +17,16 @@ import org.jspecify.annotations.Nullable;
 public final class AttachmentStatuses {
   private final Set<Hash> saved = new HashSet<>();
   private final DocumentStatus ofText;
+  private final boolean mayLackHeaders;
   private boolean holdsUnsaved;
 
   public AttachmentStatuses(
-      AttachmentIndex index, List<AttachmentIndex.Row> rows, LogView view, DocumentStatus ofText) {
+      AttachmentIndex index,
+      List<AttachmentIndex.Row> rows,
+      LogView view,
+      DocumentStatus ofText,
+      boolean mayLackHeaders) {
+    this.mayLackHeaders = mayLackHeaders;
     this.ofText = ofText;
     for (AttachmentIndex.Row row : rows) {
       long position = index.position(row);
@@ -54,8 +60,10 @@ public final class AttachmentStatuses {
   public AttachmentInfo.Status of(@Nullable Attachment file, boolean isDownloaded) {
     if (isSaved(file)) {
       return AttachmentInfo.Status.SAVED;
+    } else if (isDownloaded) {
+      return AttachmentInfo.Status.ON_DEVICE;
     }
-    return isDownloaded ? AttachmentInfo.Status.ON_DEVICE : AttachmentInfo.Status.NOT_SENT;
+    return mayLackHeaders ? AttachmentInfo.Status.UNKNOWN : AttachmentInfo.Status.NOT_SENT;
   }
 
   private boolean isSaved(@Nullable Attachment file) {
