@@ -66,9 +66,16 @@ class HeadOfficeTest {
             + " {'team': 'south', 'space': 'borealis', 'role': 'writer'}]";
     JsonObject plan = office.ok("POST", "/v1/roster/plan", "{" + rows + "}");
     assertThat(plan.get("steps").toString()).contains("\"remove\"", "\"create_space\"");
+    String confirmed = "{" + rows + ", 'confirm': " + plan.get("code");
     office.fails(
-        409, "POST", "/v1/roster/apply", "{" + rows + ", 'confirm': 'yes'}", "Plan it again");
-    office.ok("POST", "/v1/roster/apply", "{" + rows + ", 'confirm': " + plan.get("code") + "}");
+        409,
+        "POST",
+        "/v1/roster/apply",
+        "{" + rows + ", 'confirm': 'yes', 'offline': true}",
+        "Plan it again");
+    office.ok("PUT", "/v1/online", "{'online': false}");
+    office.fails(409, "POST", "/v1/roster/apply", confirmed + "}", "could not sync first");
+    office.ok("POST", "/v1/roster/apply", confirmed + ", 'offline': true}");
     assertThat(ship.shipmate.space("aurora").members()).map(Member::name).containsExactly("admin");
     office.ok("POST", "/v1/people/p/rename", "{'name': 'q'}");
     assertThat(office.get("/v1/teams").toString()).contains("[\"q\"]", "{\"borealis\":\"writer\"}");

@@ -27,10 +27,18 @@ class HeldWorkTest {
       assertThat(view.get("value").toString()).contains("sound");
       assertThat(view.get("held").toString()).contains("\"author\":\"tablet-1\",\"changes\":1");
       writer.fails(404, "GET", DOCS + "new", "", "1 edit by tablet-1 is held");
-      assertThat(writer.send("POST", DOCS + "survey/admit", "").body()).contains("role 'admin'");
+      String seen =
+          "{'bundles': ["
+              + view.getAsJsonArray("held").get(0).getAsJsonObject().get("bundle")
+              + "]";
+      String all = seen + ", 'other_documents': true}";
+      assertThat(writer.send("POST", DOCS + "survey/admit", all).body()).contains("role 'admin'");
 
       ship.serveShipmate();
-      new Caller(dir.resolve("admin").resolve("app")).ok("POST", DOCS + "survey/admit", "");
+      Caller admin = new Caller(dir.resolve("admin").resolve("app"));
+      admin.fails(400, "POST", DOCS + "survey/admit", "", "bundles");
+      admin.fails(409, "POST", DOCS + "survey/admit", seen + "}", "new: create");
+      admin.ok("POST", DOCS + "survey/admit", all);
       ship.meet();
       view = writer.get(DOCS + "survey");
       assertThat(view.get("value").toString()).contains("CRACKED");

@@ -27,10 +27,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("slow")
 class LastCopyPropertyTest {
   private static final int PHOTO_BYTES = 70_000;
-  private static final int STEPS = 40;
+  private static final int STEPS = 3;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 20));
+    return IntStream.range(0, Integer.getInteger("seeds", 12));
   }
 
   @ParameterizedTest
@@ -47,7 +47,6 @@ class LastCopyPropertyTest {
     private final Scheduler dice;
     private final Hash space;
     private final List<Runnable> backups = new ArrayList<>();
-    private final List<String> story = new ArrayList<>();
 
     Voyage(int seed) {
       quay = new Quay(seed, new Scenario(Scenario.Host.FORGETFUL, 3, 1, 1, 3, 0, 0, 0), 60 * MILLI);
@@ -61,41 +60,47 @@ class LastCopyPropertyTest {
       backUp();
     }
 
+    /** Each ends in a restore, which is when a deletion can do harm. */
     void step(String name) {
       Tablet tablet = dice.pick(List.of(quay.anna, quay.ben));
-      int action = dice.between(0, 11);
-      story.add(tablet + ":" + action);
-      Coverage coverage = core(tablet).following().coverage();
-      switch (action) {
-        case 0, 1, 2 -> unlessRefused(() -> photograph(tablet, name));
-        case 3 -> {
-          quay.world.rolledBackAt = dice.now();
-          dice.pick(backups).run();
-        }
-        case 4 -> quay.meet(quay.anna, quay.ben);
-        case 5 -> core(tablet).run(() -> coverage.setFollowed(space, !coverage.isFollowed(space)));
-        case 6 -> sync(tablet, true);
-        case 7 -> {
-          if (dice.chance(0.4)) {
-            unlessRefused(
-                () ->
-                    core(quay.admin)
-                        .run(
-                            () ->
-                                core(quay.admin)
-                                    .workspace()
-                                    .membership(space)
-                                    .remove(List.of(tablet.name), true)));
-          }
-          sync(quay.admin, false);
-        }
-        default -> sync(tablet, false);
+      Tablet shipmate = tablet.equals(quay.anna) ? quay.ben : quay.anna;
+      for (int left = dice.between(1, 3); left > 0; left--) {
+        photograph(tablet, name + "-" + left);
       }
+      Coverage coverage = core(tablet).following().coverage();
+      switch (dice.between(0, 3)) {
+        case 0 -> quay.meet(tablet, shipmate);
+        case 1 -> core(tablet).run(() -> coverage.setFollowed(space, false));
+        case 2 -> {
+          unlessRefused(
+              () ->
+                  core(quay.admin)
+                      .run(
+                          () ->
+                              core(quay.admin)
+                                  .workspace()
+                                  .membership(space)
+                                  .remove(List.of(tablet.name), true)));
+        }
+        default -> {}
+      }
+      quay.world.rolledBackAt = dice.now();
+      dice.pick(backups).run();
+      sync(quay.admin, false);
+      if (dice.chance(0.5)) {
+        photograph(shipmate, name);
+      }
+      sync(tablet, dice.chance(0.5));
+      core(tablet).run(() -> coverage.setFollowed(space, true));
+      sync(tablet, false);
     }
 
     /** Sometimes a shipmate saves the text alone, and the backup falls between the two. */
     private void photograph(Tablet tablet, String name) {
-      Reader.open(tablet.run(), new Edits.Place(space, name)).attach(name, dice.bytes(PHOTO_BYTES));
+      unlessRefused(
+          () ->
+              Reader.open(tablet.run(), new Edits.Place(space, name))
+                  .attach(name, dice.bytes(PHOTO_BYTES)));
       if (dice.chance(0.4)) {
         quay.meet(tablet, quay.admin);
         sync(quay.admin, false);
@@ -120,7 +125,7 @@ class LastCopyPropertyTest {
           unlessRefused(() -> core(tablet).run(core(tablet).workspace().eviction(space)::run));
         }
       }
-      assertThat(whatHasACopy()).as(story.toString()).containsAll(before);
+      assertThat(whatHasACopy()).containsAll(before);
     }
 
     private List<String> whatHasACopy() {
@@ -138,7 +143,7 @@ class LastCopyPropertyTest {
       try {
         action.run();
       } catch (BlindrelayException e) {
-        story.add("refused");
+        quay.world.note("action refused", e.getMessage());
       }
     }
   }

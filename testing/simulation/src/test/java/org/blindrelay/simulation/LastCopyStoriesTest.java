@@ -147,17 +147,12 @@ class LastCopyStoriesTest {
 
   @Test
   void aCouriersReceiptsEraseNoSpace() {
+    quay.upToDate(quay.admin);
     core(quay.admin).remove(space, quay.anna.name);
-    List.of(quay.admin, quay.ben).forEach(quay::upToDate);
-    photograph(quay.anna, "deck");
-    List<Frame> receipts = new ArrayList<>();
-    quay.loses =
-        (from, frame) ->
-            frame.hasReceipt() && Quay.sends(quay.anna, from.other()) && receipts.add(frame);
-    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
-    quay.loses = (from, frame) -> false;
+    Quay.handOverWithoutReceipts(quay.admin, quay.anna, space);
+    List<Frame> receipts = receiptsOfSync(quay.admin);
     new FileReceipts(core(quay.anna)).read(() -> Quay.file(receipts));
-    assertThat(core(quay.anna).outbox().holdsUnacked(space)).isFalse();
+    assertThat(core(quay.anna).outbox().saved().unsaved(space).items()).isZero();
     Runnable erase = () -> core(quay.anna).workspace().erasure().erase(space, false);
 
     assertThatThrownBy(() -> core(quay.anna).run(erase)).hasMessageContaining("may exist only");

@@ -22,6 +22,7 @@ import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SignOff;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.ConflictedVersionException;
 import org.blindrelay.merge.TooLargeException;
@@ -56,6 +57,8 @@ final class DocumentRoutes {
 
   private record Admitted(List<Held> admitted) {}
 
+  private static final int MAX_NAMED_EDITS = 50;
+
   private final Targets targets;
 
   DocumentRoutes(Targets targets) {
@@ -70,7 +73,7 @@ final class DocumentRoutes {
     routes.add("POST", DOCUMENT + "/edits", this::edit);
     routes.addBare(DOCUMENT + "/restore", call -> new Written(targets.document(call).restore()));
     routes.add("POST", DOCUMENT + "/resolve", this::resolve);
-    routes.addBare(DOCUMENT + "/admit", this::admit);
+    routes.add("POST", DOCUMENT + "/admit", this::admit);
     routes.add("POST", DOCUMENT + "/undo", this::undo);
     routes.addBare(DOCUMENT + "/redo", call -> takeBack(targets.document(call)::redo));
   }
@@ -224,8 +227,21 @@ final class DocumentRoutes {
             .orElseGet(() -> document.resolve(conflict, choice)));
   }
 
-  private Admitted admit(Call call) {
-    List<Held> held = held(targets.document(call));
+  private Admitted admit(Call call) throws IOException {
+    Fields body = call.fields("bundles", "other_documents");
+    body.required("bundles");
+    List<Hash> seen = body.texts("bundles").orElseThrow().stream().map(Hash::fromHex).toList();
+    List<Held> held =
+        held(targets.document(call)).stream().filter(each -> seen.contains(each.bundle())).toList();
+    for (Held each : body.flag("other_documents") ? List.<Held>of() : held) {
+      List<String> edits = targets.space(call).inspect(each.bundle());
+      if (edits.size() > each.changes()) {
+        throw new BlindrelayException(
+            "nothing was admitted, since edits of other documents would take effect too: "
+                + edits.stream().distinct().limit(MAX_NAMED_EDITS).toList()
+                + "; see 'space held --show', and then send \"other_documents\": true");
+      }
+    }
     targets.space(call).admit(held.stream().map(Held::bundle).toList());
     return new Admitted(held);
   }

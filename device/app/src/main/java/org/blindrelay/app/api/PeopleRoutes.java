@@ -2,6 +2,7 @@ package org.blindrelay.app.api;
 
 import com.google.gson.JsonElement;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
@@ -10,9 +11,12 @@ import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.Load;
 import org.blindrelay.app.http.Routes;
+import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.People;
 import org.blindrelay.client.Roster;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.SyncState;
 import org.blindrelay.format.BlindrelayException;
 
 /** People, teams and rosters, on an administrator's device. */
@@ -21,9 +25,14 @@ final class PeopleRoutes {
   private static final long MAX_ROSTER_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
 
-  private final People people;
+  private static final SyncOptions FIRST =
+      SyncOptions.defaults().withTimeout(Duration.ofMinutes(1));
 
-  PeopleRoutes(Device device) {
+  private final People people;
+  private final BackgroundSync sync;
+
+  PeopleRoutes(Device device, BackgroundSync sync) {
+    this.sync = sync;
     this.people = device.organization().people();
   }
 
@@ -51,8 +60,17 @@ final class PeopleRoutes {
   }
 
   private Object apply(Call call) throws IOException {
-    Fields body = call.fields(MAX_ROSTER_BYTES, "rows", "confirm");
-    return people.apply(roster(body), body.requiredText("confirm"));
+    Fields body = call.fields(MAX_ROSTER_BYTES, "rows", "confirm", "offline");
+    Roster roster = roster(body);
+    String code = body.requiredText("confirm");
+    if (!body.flag("offline")
+        && (sync.state().phase() == SyncState.Phase.OFFLINE
+            || sync.syncAndWait(FIRST).currentAsOf() == null)) {
+      throw new BlindrelayException(
+          "this device could not sync first, so a removal might hold saved work; nothing was"
+              + " changed. Try again, or send \"offline\": true");
+    }
+    return people.apply(roster, code);
   }
 
   private static Roster roster(Fields body) {
