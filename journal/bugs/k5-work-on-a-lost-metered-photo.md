@@ -23,6 +23,8 @@ A part that is only marked damaged on the uploader is not given up, because that
 A receipt for such a bundle does not cover its attachment. The nodes count the parts as damaged for as long as nobody supplies them. Nodes of 0.2.0 ignore the new field, and
 refuse as before.
 
+So a device lists such an attachment as `unknown` until it has downloaded it. Release 0.4.0 said `saved`, also of one that was lost.
+
 ## Tests
 
 `DamageStoriesTest.workThatBuildsOnALostPhotoIsSavedAndThePhotoMayStillComeBack`. A test in `StorageControlTest` demanded the dead end. It now demands the

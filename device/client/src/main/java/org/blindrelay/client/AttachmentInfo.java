@@ -19,7 +19,10 @@ public record AttachmentInfo(
     SAVED,
     /** It is not here, and as of the last sync its author had not got it to two replicas. */
     NOT_SENT,
-    /** It is not here, and no sync has read its space since its document came. */
+    /**
+     * It is not here, and no sync has read its space since its document came, or it is from before
+     * 0.4.0.
+     */
     UNKNOWN
   }
 }

@@ -22,7 +22,10 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
@@ -365,6 +368,54 @@ class SalvageTest {
 
     assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
         .containsExactly("hull: type into \"/notes\" \"9\"", "hull: type into \"/notes\" \".250\"");
+  }
+
+  @Test
+  void aPhotoThatIsLeftWithoutItsHeaderIsNotFreedAndASalvageSendsIt() {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      hull(tablet).attach("crack", new byte[1000]);
+      Core core = tablet.core();
+      core.seal();
+      List<Item> items = Office.items(core, space);
+      Hash root =
+          items.stream()
+              .filter(AttachmentHeader.class::isInstance)
+              .findFirst()
+              .orElseThrow()
+              .parts()
+              .get(0);
+      Part chunk = Part.decode(core.verifiedStore().store().space(space).part(root));
+      callAllSaved(core);
+      tablet.space("aurora").freeStorage();
+      tablet.space("aurora").follow();
+      Office.deliver(core, items.stream().filter(Bundle.class::isInstance).toList(), core);
+      core.run(() -> core.verifiedStore().store().space(space).addPart(chunk));
+      callAllSaved(core);
+
+      assertThatThrownBy(tablet.space("aurora")::freeStorage).hasMessageContaining("Salvage");
+    }
+    Device.salvage(home, KEY, OPTIONS);
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(tablet.attachmentProgress().toSend()).isOne();
+    }
+  }
+
+  private void callAllSaved(Core core) {
+    core.run(() -> core.outbox().erase(space));
+    core.run(() -> core.outbox().saved().vouchForAll(space));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Pp", "Pb"})
+  void aLostPinOrBudgetIsNamed(String row) {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.setAttachmentBudget(1L);
+      tablet.space("aurora").setAttachmentPolicy(AttachmentPolicy.PINNED);
+    }
+    rot(home, keys(home).stream().filter(key -> key.startsWith(row)).findFirst().orElseThrow());
+
+    assertThat(Device.salvage(home, KEY, OPTIONS).notes())
+        .anyMatch(n -> n.contains("set it again"));
   }
 
   private static Document hull(Device device) {

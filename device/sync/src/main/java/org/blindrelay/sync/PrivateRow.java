@@ -234,11 +234,15 @@ public enum PrivateRow {
   /** An attachment that a quorum had and then lacked, while only its header was here. */
   LOST_ATTACHMENT(tag("Px"), SPACE, SPACE_ERASED, BLANK),
   /** A document or the whole space, to its policy. */
-  ATTACHMENT_POLICY(tag("Pp"), SPACE, SPACE_ERASED, DELETE),
+  ATTACHMENT_POLICY(
+      tag("Pp"),
+      SPACE,
+      SPACE_ERASED,
+      "a policy for attachments, such as a pin, is lost; set it again"),
   /** The number of the attachment that came last. */
   LAST_ARRIVAL(tag("Pn"), DEVICE, NEVER, DELETE),
   /** The budget, if one was set. */
-  BUDGET(tag("Pb"), DEVICE, NEVER, DELETE),
+  BUDGET(tag("Pb"), DEVICE, NEVER, "the budget for attachments is lost; set it again"),
   /** The budget that last left something out. The default grows with a move to a larger disk. */
   TIGHT_BUDGET(tag("Pt"), DEVICE, NEVER, DELETE),
 

@@ -17,6 +17,7 @@ import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.auth.quarantine.LateBundles;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.documents.StrandedFiles;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
@@ -205,6 +206,8 @@ public final class Erasure {
   }
 
   private long changesOutsideBundles(Hash space) {
-    return documents.unsealedChanges(space) + (BacklogSalvage.keepsWork(engine, space) ? 1 : 0);
+    return documents.unsealedChanges(space)
+        + (BacklogSalvage.keepsWork(engine, space) ? 1 : 0)
+        + StrandedFiles.in(documents, space, auth.identity.id()).size();
   }
 }

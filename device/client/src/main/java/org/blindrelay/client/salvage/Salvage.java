@@ -14,6 +14,8 @@ import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.client.documents.StrandedFiles;
+import org.blindrelay.client.documents.changes.UnsealedAttachment;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.BlindrelayException;
@@ -194,6 +196,13 @@ public final class Salvage {
     }
     for (Hash space : spaces) {
       otherFaults += backlogOf(core, space).attachRescued();
+      for (UnsealedAttachment file :
+          StrandedFiles.in(parts.documents, space, core.identity().id())) {
+        parts.outbox.publish(file.sign(core.signer(), parts.verifiedStore), new Batch());
+        notesOn(core, space)
+            .accept("an attachment had lost its header, and goes with the next sync");
+        otherFaults++;
+      }
     }
   }
 

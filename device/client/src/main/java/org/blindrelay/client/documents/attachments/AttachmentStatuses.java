@@ -58,7 +58,9 @@ public final class AttachmentStatuses {
   }
 
   public AttachmentInfo.Status of(@Nullable Attachment file, boolean isDownloaded) {
-    if (isSaved(file)) {
+    if (file != null && !file.hasHeader() && !isDownloaded) {
+      return AttachmentInfo.Status.UNKNOWN; // Its bundle may have been saved without it.
+    } else if (isSaved(file)) {
       return AttachmentInfo.Status.SAVED;
     } else if (isDownloaded) {
       return AttachmentInfo.Status.ON_DEVICE;

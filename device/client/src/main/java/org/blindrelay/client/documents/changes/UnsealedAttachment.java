@@ -14,7 +14,7 @@ public record UnsealedAttachment(Change change, boolean isPreview, List<Hash> ro
   /** Among a change's parts, it stands between the file's and the preview's. */
   public static final Hash PREVIEW_FOLLOWS = Hash.ZERO;
 
-  static List<UnsealedAttachment> of(Change change, List<Hash> parts) {
+  public static List<UnsealedAttachment> of(Change change, List<Hash> parts) {
     int split = parts.indexOf(PREVIEW_FOLLOWS);
     List<UnsealedAttachment> all = new ArrayList<>();
     if (split >= 0) {
@@ -33,7 +33,7 @@ public record UnsealedAttachment(Change change, boolean isPreview, List<Hash> ro
     return (parts.size() - 1) * Part.MAX_BYTES + (last == null ? Part.MAX_BYTES : last.length);
   }
 
-  AttachmentHeader sign(Signer author, VerifiedStore verifiedStore) {
+  public AttachmentHeader sign(Signer author, VerifiedStore verifiedStore) {
     return AttachmentHeader.sign(
         change.context(), author, change.document(), isPreview, bytes(verifiedStore), roots);
   }
