@@ -32,7 +32,7 @@ I did not count each deletion's rows, as the tester proposed: that misses the do
 
 **Cost.** Each read and deletion compares one more key, which I did not time. A salvage looks up every key, and needs room for a copy of a table that is out of order. Some rot in a mirror's key that reads used to pass over now asks for a salvage.
 
-**Left.** A store in which the rotten row has already been deleted may still be told once of a page that it did not lose. A body whose key rots and stays in order was given up until [locks-3](locks-3-salvage-gave-up-intact-work.md). If a private row truly vanishes without trace while the index has rot too, salvage takes it for deleted, unless a head names it.
+**Left.** A store in which the rotten row has already been deleted may still be told once of a page that it did not lose. A body whose key rots and stays in order was given up until [locks-3](locks-3-salvage-gave-up-intact-work.md). If a private row truly vanishes without trace while the index has rot too, 0.4.0 took it for deleted, unless a head named it. Now no row that only the user can replace is excused so, at the cost of a rare needless note (`RottenKeyTest.anIrreplaceableRowThatVanishesBesideRotInTheIndexIsNamed`).
 
 **Tests.** `RottenKeyTest.inEachPartOfEachKindOfKeyInTheFileOneSalvageEndsIt` flips up to four bytes of each kind of key and mirror in the file, works on, and demands that one salvage ends it and loses nothing.
 I saw it fail without the fix, and `theMirrorOfAPageThatWasSealedIsNoLoss` too. Once I ran it with all eight bits of each byte. `SqliteEngineTest` disorders each table, that of the bodies included; I saw its `aRowWithARottenKeyIsNeitherReadNorDeletedInPlaceOfAnother` fail first.

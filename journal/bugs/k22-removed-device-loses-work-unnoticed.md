@@ -1,6 +1,7 @@
 # K22: the host could lose a removed device's acked work unnoticed
 
 Status: fixed, for as long as the device keeps the space. No fix beyond that: one that has erased it has no copy, and a revoked one cannot sync.
+Its [photos](album-2-a-removed-tablet-erased-a-lost-photo.md) are offered too, and it [erases only after a complete sync](roots-1-a-failed-sync-erased-the-last-copy.md).
 
 It was left open in an earlier round ([saved-work.md](../saved-work.md)), and the tester of known bugs wrote its script. A removed tablet hands in its
 work, and the cluster is restored to before that. The tablet was up to date, called the work saved, and gave no warning.

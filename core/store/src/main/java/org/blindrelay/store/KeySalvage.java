@@ -25,9 +25,11 @@ final class KeySalvage {
   private final Predicate<Batch.Write> opens;
   private final List<Batch.Write> unsoundMirrors = new ArrayList<>();
   private final List<Batch.Write> unmirrored = new ArrayList<>();
+  private final Predicate<byte[]> isIrreplaceable;
   private final Batch mending = new Batch();
 
-  KeySalvage(Engine rows, Predicate<Batch.Write> opens) {
+  KeySalvage(Engine rows, Predicate<Batch.Write> opens, Predicate<byte[]> isIrreplaceable) {
+    this.isIrreplaceable = isIrreplaceable;
     this.rows = rows;
     this.opens = opens;
   }
@@ -45,8 +47,10 @@ final class KeySalvage {
         row -> mending.writes().add(isStray(row) ? deletion(INDEX, row.key()) : Mirror.of(row)));
     boolean indexHadRot = disordered.contains(INDEX) || !mending.writes().isEmpty();
     if (anyVanished && indexHadRot && noPrivateKeyHasChanged()) {
-      // So these rows were deleted, and the search for their mirrors failed.
-      vanishedPrivateKeys().forEach(key -> mending.writes().add(Mirror.of(deletion(PRIVATE, key))));
+      // So these rows were most likely deleted, and the search for their mirrors failed.
+      vanishedPrivateKeys().stream()
+          .filter(isIrreplaceable.negate())
+          .forEach(key -> mending.writes().add(Mirror.of(deletion(PRIVATE, key))));
     }
     rows.write(mending);
     rows.sync();

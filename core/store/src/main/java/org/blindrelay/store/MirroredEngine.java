@@ -104,10 +104,11 @@ public final class MirroredEngine extends ForwardingEngine {
    * row that stays away counts as damaged from now on.
    *
    * @param opens whether a body or private row, as it is stored, is authentic under its key
+   * @param isIrreplaceable the private rows that are never presumed to have been deleted on purpose
    */
-  public boolean beginSalvage(Predicate<Batch.Write> opens) {
+  public boolean beginSalvage(Predicate<Batch.Write> opens, Predicate<byte[]> isIrreplaceable) {
     salvaging = true;
-    boolean harmed = new KeySalvage(rows, opens).run();
+    boolean harmed = new KeySalvage(rows, opens, isIrreplaceable).run();
     filled = Mirror.areAllMade(rows); // A rotten key may have hidden that.
     return harmed;
   }

@@ -217,6 +217,29 @@ class RottenKeyTest {
     assertThat(work(spoiled)).isEqualTo(right);
   }
 
+  @Test
+  void anIrreplaceableRowThatVanishesBesideRotInTheIndexIsNamed() throws IOException {
+    Path home = sail();
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.space("aurora").declare(Index.text("words"));
+    }
+    Batch rot = new Batch();
+    for (Batch.Write row : rows(home)) {
+      if (row.table() == PRIVATE && latin(row.key()).startsWith("qi")) {
+        rot.delete(PRIVATE, row.key());
+      }
+    }
+    Batch.Write mirror =
+        rows(home).stream()
+            .filter(row -> row.table() == INDEX && row.key()[0] == (byte) 0xfd)
+            .findFirst()
+            .orElseThrow();
+    rot.put(INDEX, mirror.key(), flip(mirror.value()));
+
+    assertThat(Device.salvage(copy(home, rot), KEY, OPTIONS).notes())
+        .anyMatch(note -> note.contains("indexes is lost"));
+  }
+
   private static int placeInItsTree(String file, Batch.Write row) {
     int page = row.table() == INDEX ? INDEX_ROWS : PRIVATE_KEYS;
     String cell = latin(row.key()) + (row.table() == INDEX ? latin(row.value()) : "");

@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.format.AttachmentHeader;
@@ -50,9 +49,15 @@ public final class FileOutput {
 
   private static final int MAX_HEADS = 16_384;
 
+  /** What cuts the output into files. */
+  public interface Splitter {
+    /** Is told how many bytes had best go in one file, and says whether they can. */
+    boolean keepTogether(long bytes);
+  }
+
   private final SyncHost host;
   private final Consumer<Frame> out;
-  private final @Nullable LongPredicate keepTogether;
+  private final @Nullable Splitter splitter;
   private final List<Entry> attachments = new ArrayList<>();
   private final Set<String> problems = new LinkedHashSet<>();
   private Hash listHash = Hash.ZERO;
@@ -63,13 +68,9 @@ public final class FileOutput {
     this(host, out, null);
   }
 
-  /**
-   * For output that is split.
-   *
-   * @param keepTogether is told how many bytes had best go in one file, and says whether they can
-   */
-  public FileOutput(SyncHost host, Consumer<Frame> out, @Nullable LongPredicate keepTogether) {
-    this.keepTogether = keepTogether;
+  /** For output that is split. */
+  public FileOutput(SyncHost host, Consumer<Frame> out, @Nullable Splitter splitter) {
+    this.splitter = splitter;
     this.host = host;
     this.out = out;
   }
@@ -91,7 +92,7 @@ public final class FileOutput {
     host.transact(() -> select(whole))
         .forEach(
             (space, ids) -> {
-              if (keepTogether == null) {
+              if (splitter == null) {
                 writeSpace(space, ids, false);
               } else {
                 writeSplit(space, ids, whole.contains(space));
@@ -99,8 +100,8 @@ public final class FileOutput {
               writeReceipts(space, ids);
             });
     for (Entry entry : host.transact(() -> host.outbox().inOrderOfUpload(attachments))) {
-      if (keepTogether != null) {
-        keepTogether.test(entry.attachmentBytes());
+      if (splitter != null) {
+        splitter.keepTogether(entry.attachmentBytes());
       }
       writeSpace(entry.space(), List.of(entry.id()), false);
     }
@@ -130,7 +131,7 @@ public final class FileOutput {
   }
 
   private boolean keepInOneFile(Hash space, List<Hash> records) {
-    return keepTogether == null || keepTogether.test(host.transact(() -> bytesOf(space, records)));
+    return splitter == null || splitter.keepTogether(host.transact(() -> bytesOf(space, records)));
   }
 
   private long bytesOf(Hash space, List<Hash> ids) {
@@ -255,7 +256,7 @@ public final class FileOutput {
   private void writeSpace(Hash space, List<Hash> ids, boolean fromCluster) {
     Set<Hash> plannedParts = new HashSet<>();
     boolean partial =
-        keepTogether != null || host.transact(() -> host.following().coverage().isBehind(space));
+        splitter != null || host.transact(() -> host.following().coverage().isBehind(space));
     for (List<Hash> some : Chunks.of(ids, ITEMS_PER_TURN)) {
       PutPlan plan = host.transact(() -> plan(space, some, plannedParts));
       while (!plan.isEmpty()) {

@@ -352,6 +352,12 @@ public enum PrivateRow {
     return null;
   }
 
+  /** Whether the user must hear if the row with this key is gone. */
+  public static boolean isIrreplaceable(byte[] key) {
+    PrivateRow row = of(key);
+    return row != null && (row.loss != null || row.repair == RESTORE_REVOCATION);
+  }
+
   public boolean isKindOf(byte[] key) {
     return Keys.startsWith(key, prefix);
   }

@@ -23,6 +23,7 @@ import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.LogFile;
 import org.blindrelay.store.sqlite.SqliteEngine;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,7 +163,8 @@ public final class DeviceHome implements AutoCloseable {
       }
       SalvageReport report;
       try (DeviceHome opened = new DeviceHome(directory, mode, keyFile, random)) {
-        boolean reindexed = opened.mirrored.beginSalvage(opened.encrypted::opens);
+        boolean reindexed =
+            opened.mirrored.beginSalvage(opened.encrypted::opens, PrivateRow::isIrreplaceable);
         report = salvager.run(opened.engine, random, Files.exists(cutMark));
         if (reindexed && report.damagedRows() == 0) {
           report = new SalvageReport(1, report.notes(), report.toEnterAgain());
