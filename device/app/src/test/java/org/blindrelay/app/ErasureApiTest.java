@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ErasureApiTest {
+  private static final String ALL = "{'pending': true}";
   private static final String ERASURE = "/v1/spaces/aurora/erasure/";
   private static final String MEMO = "/v1/spaces/aurora/documents/memo";
 
@@ -39,16 +40,18 @@ class ErasureApiTest {
 
       tablet.fails(409, "POST", ERASURE + "request", "{'documents': ['memo']}", "admin");
       admin.fails(400, "POST", ERASURE + "plan", "{'documents': []}", "is empty");
+      admin.fails(400, "POST", ERASURE + "plan", "", "pending");
+      admin.fails(400, "POST", ERASURE + "withdraw", "", "pending");
       admin.ok("POST", ERASURE + "request", "{'documents': ['memo']}");
-      admin.ok("POST", ERASURE + "withdraw", "");
-      assertThat(admin.ok("POST", ERASURE + "plan", "").getAsJsonArray("documents")).isEmpty();
+      admin.ok("POST", ERASURE + "withdraw", ALL);
+      assertThat(admin.ok("POST", ERASURE + "plan", ALL).getAsJsonArray("documents")).isEmpty();
       admin.ok("POST", ERASURE + "request", "{'documents': ['memo']}");
-      JsonObject plan = admin.ok("POST", ERASURE + "plan", "");
+      JsonObject plan = admin.ok("POST", ERASURE + "plan", ALL);
       assertThat(plan.toString()).contains("\"name\":\"memo\"", "\"attachments\":1");
       ship.theirs("memo").edit(edit -> edit.set("/more", "since the plan"));
       admin.fails(409, "POST", ERASURE + "confirm", confirmation(ship, plan), "nothing was erased");
       admin.ok(
-          "POST", ERASURE + "confirm", confirmation(ship, admin.ok("POST", ERASURE + "plan", "")));
+          "POST", ERASURE + "confirm", confirmation(ship, admin.ok("POST", ERASURE + "plan", ALL)));
       ship.meet();
 
       tablet.fails(404, "GET", MEMO, "", "erased for good");
@@ -114,6 +117,7 @@ class ErasureApiTest {
   private static String confirmation(Ship ship, JsonObject plan) {
     JsonObject body = new JsonObject();
     body.add("confirm", plan.get("code"));
+    body.addProperty("pending", true);
     body.addProperty("recovery", ship.shipmate.organization().exportRecoveryKey());
     return body.toString();
   }

@@ -13,6 +13,7 @@ import org.blindrelay.client.Unlock;
 
 /** Requests, plans and confirms a space's erasures. */
 final class ErasureRoutes {
+  private static final String PENDING = "pending";
   private static final String ERASURE = Targets.SPACE + "/erasure";
   private static final String DOCUMENTS = "documents";
 
@@ -30,8 +31,9 @@ final class ErasureRoutes {
   }
 
   private Object plan(Call call) throws IOException {
-    List<String> names = names(call.fields(DOCUMENTS));
-    return names.isEmpty() ? of(call).planPending() : of(call).plan(names);
+    Fields body = call.fields(DOCUMENTS, PENDING);
+    List<String> names = names(body);
+    return meansAll(body) ? of(call).planPending() : of(call).plan(names);
   }
 
   private Object request(Call call) throws IOException {
@@ -40,25 +42,34 @@ final class ErasureRoutes {
   }
 
   private Object withdraw(Call call) throws IOException {
-    List<String> names = names(call.fields(DOCUMENTS));
-    if (names.isEmpty()) {
+    Fields body = call.fields(DOCUMENTS, PENDING);
+    if (meansAll(body)) {
       of(call).withdrawAll();
     } else {
-      of(call).withdraw(names);
+      of(call).withdraw(names(body));
     }
     return Map.of();
   }
 
   private Object confirm(Call call) throws IOException {
-    Fields body = call.fields(DOCUMENTS, "confirm", "recovery", "passphrase");
+    Fields body = call.fields(DOCUMENTS, PENDING, "confirm", "recovery", "passphrase");
     Unlock unlock =
         body.text("passphrase").map(words -> Unlock.passphrase(words.toCharArray())).orElse(null);
     List<String> names = names(body);
     String code = body.requiredText("confirm");
     String recovery = body.requiredText("recovery");
-    return names.isEmpty()
+    return meansAll(body)
         ? of(call).confirmPending(code, recovery, unlock)
         : of(call).confirm(names, code, recovery, unlock);
+  }
+
+  /** Everyone's requests are meant only if the caller says so. */
+  private static boolean meansAll(Fields body) {
+    if (body.flag(PENDING) != names(body).isEmpty()) {
+      throw HttpError.badRequest(
+          "give either \"documents\", or \"pending\": true for all that is requested or held");
+    }
+    return body.flag(PENDING);
   }
 
   /**
@@ -67,7 +78,7 @@ final class ErasureRoutes {
   private static List<String> names(Fields body) {
     Optional<List<String>> names = body.texts(DOCUMENTS);
     if (names.isPresent() && names.get().isEmpty()) {
-      throw HttpError.badRequest("\"documents\" is empty; name some, or leave it out");
+      throw HttpError.badRequest("\"documents\" is empty; name some");
     }
     return names.orElse(List.of());
   }
