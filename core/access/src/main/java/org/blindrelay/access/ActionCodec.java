@@ -49,10 +49,13 @@ final class ActionCodec {
   private static final int WITNESS = 22;
   private static final int PROOF = 25;
 
-  private static final int FOUND = 32;
-  private static final int UPGRADE = 33;
+  private static final int FOUND_V0_4 = 32;
+  private static final int UPGRADE_V0_4 = 33;
   private static final int REQUEST_ERASURE = 34;
   private static final int ERASE = 35;
+
+  private static final int FOUND = 48;
+  private static final int UPGRADE = 49;
 
   private ActionCodec() {}
 
@@ -101,10 +104,12 @@ final class ActionCodec {
 
   static Action decode(Decoder in) {
     return switch (in.u8()) {
-      case FOUND -> founding(in, FormatVersion.V0_4);
+      case FOUND -> founding(in, FormatVersion.V0_5);
+      case FOUND_V0_4 -> founding(in, FormatVersion.V0_4);
       case FOUND_V0_3 -> founding(in, FormatVersion.V0_3);
       case FOUND_V0_1 -> founding(in, FormatVersion.V0_1);
-      case UPGRADE -> new Upgrade(FormatVersion.V0_4);
+      case UPGRADE -> new Upgrade(FormatVersion.V0_5);
+      case UPGRADE_V0_4 -> new Upgrade(FormatVersion.V0_4);
       case UPGRADE_V0_3 -> new Upgrade(FormatVersion.V0_3);
       case ADD -> new Add(epochs(in), grants(in), in.bytes());
       case REMOVE -> removal(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
@@ -154,7 +159,8 @@ final class ActionCodec {
     return switch (version) {
       case V0_1 -> FOUND_V0_1;
       case V0_3 -> FOUND_V0_3;
-      case V0_4 -> FOUND;
+      case V0_4 -> FOUND_V0_4;
+      case V0_5 -> FOUND;
     };
   }
 
@@ -162,7 +168,8 @@ final class ActionCodec {
     return switch (version) {
       case V0_1 -> throw new IllegalArgumentException("nothing is upgraded to the first rules");
       case V0_3 -> UPGRADE_V0_3;
-      case V0_4 -> UPGRADE;
+      case V0_4 -> UPGRADE_V0_4;
+      case V0_5 -> UPGRADE;
     };
   }
 

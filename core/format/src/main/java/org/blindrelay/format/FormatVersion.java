@@ -11,9 +11,10 @@ public enum FormatVersion {
   /** Also the rules of 0.2.0. */
   V0_1(1),
   V0_3(5),
-  V0_4(8);
+  V0_4(8),
+  V0_5(12);
 
-  public static final FormatVersion CURRENT = V0_4;
+  public static final FormatVersion CURRENT = V0_5;
 
   private static final FormatVersion[] ALL = values();
 

@@ -61,7 +61,15 @@ class BundleTest {
     BundleBuilder builder = new BundleBuilder(context, null);
     assertThat(builder.add(changes(1, 1, 40).get(0), List.of(), List.of())).isTrue();
     Map<FormatVersion, Integer> kinds =
-        Map.of(FormatVersion.V0_1, 1, FormatVersion.V0_3, 5, FormatVersion.V0_4, 8);
+        Map.of(
+            FormatVersion.V0_1,
+            1,
+            FormatVersion.V0_3,
+            5,
+            FormatVersion.V0_4,
+            8,
+            FormatVersion.V0_5,
+            12);
 
     for (FormatVersion version : FormatVersion.values()) {
       Bundle sealed = builder.seal(author, version);

@@ -38,7 +38,7 @@ public final class Spaces {
   static final byte[] REVOCATIONS_SEEN = PrivateRow.REVOCATIONS_SEEN.key();
 
   /** Goes up when the same records may give other rights, or call for an upgrade. */
-  private static final int RULES_VERSION = 3;
+  private static final int RULES_VERSION = 4;
 
   private static final int FEED_PAGE_ENTRIES = 256;
 

@@ -7,17 +7,25 @@ import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.merge.ExactNumber;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.graph.Ids;
 import org.blindrelay.merge.snapshot.Lazy;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The increments to a slot that no write has seen. Each is kept apart, because a write that forked
  * long ago cancels exactly those in its past.
+ *
+ * <p>An undo corrects an increment by another that is kept under the first one's change. So a write
+ * cancels both or neither.
  */
 final class Counter implements Container {
   private record Increment(int node, BigDecimal amount) {}
@@ -28,6 +36,9 @@ final class Counter implements Container {
   private @Nullable Chains<Increment> survivors;
 
   private BigDecimal sum = BigDecimal.ZERO;
+
+  /** The changes that have increments here, once a correction has asked. */
+  private @Nullable Set<Integer> changes;
 
   static Counter read(StateReader in) {
     Counter counter = new Counter();
@@ -68,15 +79,40 @@ final class Counter implements Container {
         });
   }
 
-  void add(BigDecimal amount, Context context) {
+  void apply(Operation increment, Context context) {
+    int node = increment.correctsIncrement() ? Ids.node(increment.subject()) : context.node;
+    if (!increment.correctsIncrement() || has(node)) {
+      add(node, new BigDecimal(increment.value().text()), context);
+    }
+  }
+
+  boolean has(int node) {
+    if (changes == null) {
+      changes = new HashSet<>();
+      forEachWriter(changes::add);
+    }
+    return changes.contains(node);
+  }
+
+  Map<Integer, BigDecimal> byChange() {
+    Map<Integer, BigDecimal> amounts = new TreeMap<>();
+    all().forEach(each -> amounts.merge(each.node(), each.amount(), BigDecimal::add));
+    return amounts;
+  }
+
+  private void add(int node, BigDecimal amount, Context context) {
     List<Increment> list = increments.get();
     BigDecimal old = sum;
-    list.add(new Increment(context.node, amount));
+    list.add(new Increment(node, amount));
+    if (changes != null) {
+      changes.add(node);
+    }
     sum = sum.add(amount);
     context.onUndo(
         () -> {
           list.remove(list.size() - 1);
           sum = old;
+          changes = null;
         });
   }
 
@@ -87,12 +123,18 @@ final class Counter implements Container {
     BigDecimal oldSum = sum;
     if (context.sawEverything()) {
       survivors = null;
+      changes = null;
       sum = BigDecimal.ZERO;
     } else {
       Chains<Increment> all =
           survivors != null ? survivors : new Chains<>(context.history, add -> {});
       old.get().forEach(increment -> all.add(increment, increment.node()));
-      all.removeSeen(context).forEach(seen -> sum = sum.subtract(seen.amount()));
+      for (Increment seen : all.removeSeen(context)) {
+        sum = sum.subtract(seen.amount());
+        if (changes != null) {
+          changes.remove(seen.node());
+        }
+      }
       survivors = all.isEmpty() ? null : all;
     }
     increments = Lazy.of(new ArrayList<>());
@@ -101,6 +143,7 @@ final class Counter implements Container {
           increments = old;
           survivors = oldSurvivors;
           sum = oldSum;
+          changes = null;
         });
   }
 
@@ -141,6 +184,7 @@ final class Counter implements Container {
   public long footprint() {
     long bytes = (long) Footprint.COUNTER + sum.precision() + increments.unreadFootprint();
     if (increments.isRead()) {
+      bytes += changes == null ? 0 : (long) Footprint.INCREMENT * changes.size();
       bytes += survivors == null ? 0 : survivors.footprint();
       for (Increment increment : all()) {
         bytes += Footprint.INCREMENT + 4L * increment.amount().precision();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Change;
+import org.blindrelay.merge.ExactNumber;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.SnapshotException;
@@ -164,6 +166,17 @@ public final class Editor {
   private void eraseString(Path path, Slot.Write string) {
     long seed = Ids.seed(string.node());
     emit(Kind.ERASE, path, Place.after(seed), seed + Ids.SEED_LENGTH - 1, Value.NULL);
+  }
+
+  /**
+   * Adds to what a change added to a number. If an undo has written that number again since, it
+   * adds to the increment that came with that write.
+   */
+  public void correctIncrement(Location number, int node, BigDecimal by) {
+    Slot slot = number.slot();
+    int corrected = slot.counter().has(node) ? node : slot.winner().node();
+    Value amount = Value.number(ExactNumber.format(by));
+    emit(Kind.INCREMENT, number.path, Place.START, Ids.of(corrected, 0), amount);
   }
 
   public void insert(Location list, int index, JsonElement json) {

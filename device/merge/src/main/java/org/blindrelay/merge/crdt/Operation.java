@@ -7,7 +7,8 @@ import org.blindrelay.merge.graph.Ids;
  * One step of a change.
  *
  * @param place where to insert, or the first element to erase, or a seed to adopt
- * @param subject the last element to erase, or the item to move
+ * @param subject the last element to erase, the item to move, or the change whose increments an
+ *     increment corrects
  * @param id the first id that the operation creates
  */
 public record Operation(Kind kind, Path path, Place place, long subject, Value value, long id) {
@@ -75,6 +76,11 @@ public record Operation(Kind kind, Path path, Place place, long subject, Value v
 
   public Operation withValue(Value other) {
     return new Operation(kind, path, place, subject, other, id);
+  }
+
+  /** Whether it is an increment that counts only while those of its subject do. */
+  boolean correctsIncrement() {
+    return kind == Kind.INCREMENT && subject != Ids.START;
   }
 
   Operation at(Path other) {

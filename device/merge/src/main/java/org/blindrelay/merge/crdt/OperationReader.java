@@ -27,6 +27,9 @@ public final class OperationReader {
   static final int SHARES_PATH = 0x40;
   static final int STRING_VALUE = 0x80;
 
+  /** What that bit means in an increment, whose value is never a string. */
+  static final int CORRECTS = STRING_VALUE;
+
   private static final Kind[] KINDS = Kind.values();
 
   private final Decoder in;
@@ -80,10 +83,12 @@ public final class OperationReader {
     Kind kind = KINDS[opcode & HINT];
     Path path = kind.hasPath() ? path(opcode) : Path.ROOT;
     Place place = kind.hasPlace() ? reference() : Place.START;
-    long subject = kind.hasSubject() ? reference().element() : Ids.START;
+    boolean corrects = kind == Kind.INCREMENT && (opcode & CORRECTS) != 0;
+    long subject = kind.hasSubject() || corrects ? reference().element() : Ids.START;
     Value value = Value.NULL;
     if (kind.hasValue()) {
-      value = (opcode & STRING_VALUE) != 0 ? Value.string(in.string()) : Value.read(in);
+      value =
+          !corrects && (opcode & STRING_VALUE) != 0 ? Value.string(in.string()) : Value.read(in);
     }
     check(fits(kind, path, value.type()), "an operation has the wrong kind of argument");
     return Operation.of(kind, path, place, subject, value, ids);

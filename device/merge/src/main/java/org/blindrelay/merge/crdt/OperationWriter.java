@@ -40,6 +40,7 @@ final class OperationWriter {
     Kind kind = operation.kind();
     boolean isString = operation.value().type() == ValueType.STRING;
     int opcode = kind.ordinal() | (isString ? STRING_VALUE : 0);
+    opcode |= operation.correctsIncrement() ? OperationReader.CORRECTS : 0;
     if (kind.hasPath()) {
       opcodeAndPath(opcode, operation.path());
     } else {
@@ -48,7 +49,7 @@ final class OperationWriter {
     if (kind.hasPlace()) {
       reference(operation.place());
     }
-    if (kind.hasSubject()) {
+    if (kind.hasSubject() || operation.correctsIncrement()) {
       reference(Place.after(operation.subject()));
     }
     if (isString) {

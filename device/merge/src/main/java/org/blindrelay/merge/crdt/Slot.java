@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Json;
@@ -117,7 +118,7 @@ public final class Slot {
       list().place(operation, context);
     } else if (!context.held) {
       switch (operation.kind()) {
-        case INCREMENT -> counter().add(new BigDecimal(operation.value().text()), context);
+        case INCREMENT -> counter().apply(operation, context);
         case SET, ATTACH -> overwrite(operation.value(), context);
         case DELETE -> set(operation.value(), context);
         case KEEP -> add(operation.value(), unseenOrStrings(context), context);
@@ -372,7 +373,12 @@ public final class Slot {
     return at(TEXT) instanceof SharedText text ? text : put(TEXT, new SharedText());
   }
 
-  private Counter counter() {
+  /** What each change adds to the number here, by its node. */
+  public Map<Integer, BigDecimal> increments() {
+    return at(COUNTER) instanceof Counter counter ? counter.byChange() : Collections.emptyMap();
+  }
+
+  Counter counter() {
     return at(COUNTER) instanceof Counter counter ? counter : put(COUNTER, new Counter());
   }
 

@@ -4,6 +4,7 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -80,8 +81,13 @@ sealed interface Excerpt {
     }
   }
 
-  /** A number, a boolean or null. */
-  record Scalar(Writes writes, JsonElement value) implements Excerpt {
+  /**
+   * A number, a boolean or null.
+   *
+   * @param increments what each change has added to it, by node
+   */
+  record Scalar(Writes writes, JsonElement value, Map<Integer, BigDecimal> increments)
+      implements Excerpt {
     @Override
     public JsonElement toJson() {
       return value;

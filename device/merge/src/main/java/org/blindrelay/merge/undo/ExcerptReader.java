@@ -66,7 +66,7 @@ final class ExcerptReader {
     } else if (type == ValueType.STRING || type == ValueType.TEXT) {
       return new Excerpt.Text(writes, slot.toJson().getAsString(), characters(slot, route));
     }
-    return new Excerpt.Scalar(writes, slot.toJson());
+    return new Excerpt.Scalar(writes, slot.toJson(), slot.increments());
   }
 
   private Writes writes(Slot slot, Path route) {

@@ -1,19 +1,33 @@
 package org.blindrelay.merge.undo;
 
 import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.blindrelay.merge.ExactNumber;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.crdt.Path;
+import org.blindrelay.merge.crdt.Slot;
 import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.undo.Excerpt.Scalar;
 import org.jspecify.annotations.Nullable;
 
-/** Subtracts what an edit added to the number that one write made. Others' increments stay. */
-record IncrementInverse(long write, BigDecimal amount) implements Inverse {
+/**
+ * Subtracts what an edit added to the number that one write made. Others' increments stay.
+ *
+ * @param corrections what to add to each change's increments, by node
+ */
+record IncrementInverse(long write, Map<Integer, BigDecimal> corrections) implements Inverse {
   static @Nullable Inverse between(Scalar before, Scalar after) {
-    return Json.equal(before.value(), after.value())
-        ? null
-        : new IncrementInverse(after.writes().id(), numberIn(before).subtract(numberIn(after)));
+    if (Json.equal(before.value(), after.value())) {
+      return null;
+    }
+    Map<Integer, BigDecimal> corrections = new TreeMap<>(before.increments());
+    after
+        .increments()
+        .forEach((node, amount) -> corrections.merge(node, amount.negate(), BigDecimal::add));
+    corrections.values().removeIf(amount -> amount.signum() == 0);
+    return new IncrementInverse(after.writes().id(), corrections);
   }
 
   private static BigDecimal numberIn(Scalar scalar) {
@@ -28,15 +42,27 @@ record IncrementInverse(long write, BigDecimal amount) implements Inverse {
   @Override
   public Excerpt apply(@Nullable Excerpt now, UndoTarget target) {
     target.requireNoConflict();
-    if (!(now instanceof Scalar number)
-        || number.writes().id() != write
-        || !Json.isNumber(number.value())) {
+    if (!(now instanceof Scalar number) || !Json.isNumber(number.value())) {
       throw target.changed();
     }
-    String sum = ExactNumber.format(numberIn(number).add(amount));
-    Scalar result = new Scalar(number.writes(), Value.number(sum).toJson());
-    // A decrement would also come off a figure that someone else writes meanwhile.
-    target.steps().set(target.pointer(), result);
-    return result;
+    BigDecimal sum = numberIn(number);
+    for (Map.Entry<Integer, BigDecimal> correction : corrections.entrySet()) {
+      if (!counts(correction.getKey(), number)) {
+        throw target.changed();
+      }
+      target.steps().correctIncrement(target.pointer(), correction.getKey(), correction.getValue());
+      sum = sum.add(correction.getValue());
+    }
+    return new Scalar(
+        number.writes(), Value.number(ExactNumber.format(sum)).toJson(), number.increments());
+  }
+
+  /** Whether the number has a change's increments, or one that an undo wrote in their place. */
+  private boolean counts(int node, Scalar number) {
+    List<Slot.Write> writes = number.writes().all();
+    return number.increments().containsKey(node)
+        || (number.writes().id() == write
+            && !writes.isEmpty()
+            && number.increments().containsKey(writes.get(writes.size() - 1).node()));
   }
 }

@@ -141,7 +141,7 @@ final class UndoPlanner {
    * @param isPresent false if the history was cut short, at {@link #versionWithoutRivals}
    */
   Undo plan(boolean isPresent) {
-    UndoTarget root = new UndoTarget(Path.ROOT, "", conflicts(), new UndoSteps());
+    UndoTarget root = new UndoTarget(Path.ROOT, "", conflicts(), new UndoSteps(copy.history));
     VersionExcerpt result = present;
     for (DocumentInverse inverse : inverses) {
       result = inverse.apply(result, root);

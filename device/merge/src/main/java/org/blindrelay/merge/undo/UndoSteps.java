@@ -3,18 +3,22 @@ package org.blindrelay.merge.undo;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Pointer;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.Editor;
 import org.blindrelay.merge.crdt.GuessMark;
 import org.blindrelay.merge.crdt.Lineage;
 import org.blindrelay.merge.crdt.Row;
+import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.undo.Excerpt.Item;
 import org.blindrelay.merge.undo.Excerpt.Members;
 import org.blindrelay.merge.undo.Excerpt.Rows;
+import org.blindrelay.merge.undo.Excerpt.Scalar;
 import org.blindrelay.merge.undo.Undo.Listener;
 
 /** The steps of an undo, which are kept until all of it is known to be possible. */
@@ -59,6 +63,13 @@ final class UndoSteps {
 
   private final List<Consumer<Listener>> steps = new ArrayList<>();
 
+  /** The history on which the undo is planned, which numbers its changes in its own way. */
+  private final History planned;
+
+  UndoSteps(History planned) {
+    this.planned = planned;
+  }
+
   void add(Consumer<Listener> step) {
     steps.add(step);
   }
@@ -69,6 +80,16 @@ final class UndoSteps {
 
   void set(String pointer, Excerpt value) {
     add(listener -> write(pointer, value, listener));
+  }
+
+  void correctIncrement(String pointer, int node, BigDecimal by) {
+    Hash change = planned.ids.id(node);
+    addSmall(
+        edit -> {
+          Editor editor = Editor.of(edit);
+          int corrected = editor.history().ids.find(change, 0);
+          editor.correctIncrement(editor.root().require(pointer), corrected, by);
+        });
   }
 
   void insert(String list, int index, Item row) {
@@ -128,6 +149,9 @@ final class UndoSteps {
       for (int i = 0; i < list.items().size(); i++) {
         writeRow(pointer, i, list.items().get(i), listener);
       }
+    } else if (value instanceof Scalar number && !number.increments().isEmpty()) {
+      // It stands for the increments that the number includes, so that they can still be undone.
+      listener.step(edit -> edit.increment(pointer, BigDecimal.ZERO));
     }
   }
 }

@@ -9,11 +9,11 @@ import org.blindrelay.store.Engine.Table;
 /** The file's layout and settings, whichever driver opens it. Each string is one statement. */
 public final class SqliteSchema {
   /**
-   * Since version 2, a row may stand for a body in another file. Versions 3 and 5 have kinds of
+   * Since version 2, a row may stand for a body in another file. Versions 3, 5 and 6 have kinds of
    * items that an earlier release would take for damage. Since version 4, each row must be written
    * with its mirror. Older files need no change.
    */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   /** Goes with the first write to an older file, so that a full disk does not keep that shut. */
   public static final String SET_VERSION = "PRAGMA user_version = " + VERSION;

@@ -21,7 +21,9 @@ enum Family {
   /** Empty. It keeps out version 0.2, which would take the newer kinds of item for damage. */
   GUARD("this-store-needs-blindrelay-0.3"),
   /** The same, for version 0.3. */
-  GUARD_V0_4("this-store-needs-blindrelay-0.4");
+  GUARD_V0_4("this-store-needs-blindrelay-0.4"),
+  /** The same, for version 0.4. */
+  GUARD_V0_5("this-store-needs-blindrelay-0.5");
 
   private final String stored;
 

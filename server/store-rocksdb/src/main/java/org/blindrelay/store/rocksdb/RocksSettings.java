@@ -87,7 +87,7 @@ final class RocksSettings implements AutoCloseable {
       case INDEX ->
           family().setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
       case BLOBS -> family().setEnableBlobFiles(true).setMinBlobSize(MIN_BLOB_BYTES);
-      case PRIVATE, ADDRESSES, POSITION, GUARD, GUARD_V0_4 -> family();
+      case PRIVATE, ADDRESSES, POSITION, GUARD, GUARD_V0_4, GUARD_V0_5 -> family();
     };
   }
 

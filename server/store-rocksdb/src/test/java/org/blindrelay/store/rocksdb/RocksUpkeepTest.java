@@ -118,7 +118,7 @@ class RocksUpkeepTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"GUARD", "GUARD_V0_4"})
+  @EnumSource(names = {"GUARD", "GUARD_V0_4", "GUARD_V0_5"})
   void copyingAStoreOfAnEarlierReleaseShutsThatOutOfNeither(Family firstUnknown)
       throws RocksDBException {
     Path data = dir.resolve("data");
@@ -143,7 +143,7 @@ class RocksUpkeepTest {
 
     assertThat(Family.in(data))
         .isEqualTo(Family.in(dir.resolve("copy")))
-        .doesNotContain(firstUnknown, Family.GUARD_V0_4);
+        .doesNotContain(firstUnknown, Family.GUARD_V0_5);
     try (RocksEngine engine = RocksEngine.open(dir.resolve("copy"))) {
       assertThat(bodies(engine)).isEqualTo(range(0, 10));
     }
