@@ -14,7 +14,7 @@ import org.blindrelay.format.Hash;
  */
 public final class Snapshot {
   /** The first byte of a root. A snapshot of another version is of no use, and is made again. */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   /** Supplies sections by digest, at any time in the life of the loaded document. */
   @FunctionalInterface

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.text.Stops.Stop;
 import org.jspecify.annotations.Nullable;
@@ -143,9 +144,15 @@ public final class Passages {
               boolean isEnd = transcript.endsSentence(stop, merge);
               boolean isShared = branchesAgree(stop, isEnd);
               differs[0] |= !isShared;
-              return isEnd && isShared;
+              return isEnd && isShared && !mayAbbreviate(stop);
             });
     return new Scan(end, differs[0]);
+  }
+
+  private boolean mayAbbreviate(Stop stop) {
+    return Stream.concat(Stream.of(merge), branches.stream().limit(Clash.MAX_SIDES))
+        .map(version -> transcript.before(stop.index() + 1, Abbreviations.REACH + 1, version))
+        .anyMatch(Abbreviations::end);
   }
 
   /** Given whether a stop ends a sentence in the merge. */

@@ -20,6 +20,9 @@ public final class SentenceRule {
   /** Of more authors than this, each is taken to have changed the passage. */
   private static final int MAX_COMPARED = 16;
 
+  /** Stands for what comes before a passage on its first line. */
+  private static final String EARLIER_SENTENCE = "\ufffc\u3002";
+
   private final Transcript transcript;
   private final List<Run> runs;
   private final boolean isLong;
@@ -96,7 +99,7 @@ public final class SentenceRule {
   private boolean keepsChosenSentences() {
     return sides.stream()
         .filter(this::hasChosen)
-        .allMatch(side -> count(merged).keySet().containsAll(Sentences.in(text(side))));
+        .allMatch(side -> count(merged).keySet().containsAll(count(text(side)).keySet()));
   }
 
   private boolean addsWholeSentences() {
@@ -104,7 +107,10 @@ public final class SentenceRule {
     if (runs.stream().anyMatch(run -> isErasedStop(run, common))) {
       return false; // Each side may be bringing that sentence back, in other words.
     }
-    return combinesWholeSentences(text(common), sides.stream().map(this::text), merged)
+    String previous = transcript.before(runs.get(0).from, 1, merge);
+    String start = previous.isEmpty() || previous.equals("\n") ? "" : EARLIER_SENTENCE;
+    return combinesWholeSentences(
+            start + text(common), sides.stream().map(side -> start + text(side)), start + merged)
         && keepsChosenSentences()
         && !new EarlierWordings(transcript, merge, sides, history).mayRepeatASentence(runs);
   }
@@ -118,13 +124,21 @@ public final class SentenceRule {
     return false;
   }
 
-  /** Whether a merge has just each side's new sentences, and no two sides replaced the same. */
+  /**
+   * Whether a merge has just each side's new sentences, each on its line, and no two sides replaced
+   * the same.
+   */
   public static boolean combinesWholeSentences(String base, Stream<String> sides, String merged) {
     Map<String, Integer> old = count(base);
     Map<String, Integer> expected = new HashMap<>(old);
     Set<String> added = new HashSet<>();
+    LineRule lines = new LineRule(base, merged);
     for (Iterator<String> side = sides.iterator(); side.hasNext(); ) {
-      Map<String, Integer> difference = count(side.next());
+      String own = side.next();
+      if (!lines.holdsFor(own)) {
+        return false;
+      }
+      Map<String, Integer> difference = count(own);
       old.forEach((sentence, times) -> difference.merge(sentence, -times, Integer::sum));
       for (Map.Entry<String, Integer> each : difference.entrySet()) {
         if (each.getValue() > 0 && !added.add(each.getKey())) {
@@ -157,7 +171,9 @@ public final class SentenceRule {
   /** How often each sentence occurs. */
   private static Map<String, Integer> count(String text) {
     Map<String, Integer> counts = new HashMap<>();
-    Sentences.in(text).forEach(sentence -> counts.merge(sentence, 1, Integer::sum));
+    for (String line : text.split("\n", -1)) {
+      Sentences.certainIn(line).forEach(sentence -> counts.merge(sentence, 1, Integer::sum));
+    }
     return counts;
   }
 }

@@ -90,6 +90,22 @@ public final class Sentences {
     return sentences;
   }
 
+  /**
+   * The same of one line, but those that only {@linkplain Abbreviations a doubtful point} parts are
+   * one.
+   */
+  static List<String> certainIn(String line) {
+    List<String> sentences = new ArrayList<>();
+    List<String> parts = in(line);
+    for (int from = 0, i = 0; i < parts.size(); i++) {
+      if (i + 1 == parts.size() || !Abbreviations.end(parts.get(i))) {
+        sentences.add(String.join(" ", parts.subList(from, i + 1)));
+        from = i + 1;
+      }
+    }
+    return sentences;
+  }
+
   /** Whether {@link String#trim} would remove it. */
   static boolean isBlank(int c) {
     return c <= ' ';

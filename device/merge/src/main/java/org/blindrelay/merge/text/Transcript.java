@@ -186,6 +186,22 @@ public final class Transcript {
         && (stop.isCertain() || isEnd(new int[] {stop.index()}, version));
   }
 
+  /** Up to so many of the characters that a version shows before an index. */
+  String before(int index, int count, Frontier version) {
+    int[] found = new int[count];
+    int first = count;
+    for (int r = index == 0 ? -1 : runIndex(index - 1);
+        r >= 0 && first > 0;
+        r = skipLater(r - 1, -1, version)) {
+      Run run = runs.get(r);
+      int from = run.showsIn(version) ? run.from : run.to;
+      for (int i = Math.min(run.to, index) - 1; i >= from && first > 0; i--) {
+        found[--first] = codePointAt(i);
+      }
+    }
+    return new String(found, first, count - first);
+  }
+
   /** The index of the last character that {@link #endsSentence} reads. */
   int lastThatDecidesEnd(Stop stop, Frontier version) {
     int[] at = {stop.index()};

@@ -2,11 +2,13 @@ package org.blindrelay.merge.text;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
 
@@ -36,7 +38,7 @@ public final class Wordings {
 
   /**
    * What shows; each author's wording with what was typed there since, and without; and then the
-   * authors' additions on lines of their own. No two read alike.
+   * authors' additions on lines of their own, or in another order. No two read alike.
    */
   public static List<Wording> of(Clash clash, Transcript transcript, History history) {
     return new Wordings(clash, transcript, history).list();
@@ -55,7 +57,48 @@ public final class Wordings {
       later.carriedOverTo(own, node).forEach(text -> add(setApart(text, side), node));
     }
     add(brokenAt(seams(clash.disputes.get(clash.disputes.size() - 1))), latest);
+    add(withLinesKept(clash.disputes.get(clash.disputes.size() - 1)), latest);
     return new ArrayList<>(found.values());
+  }
+
+  /** What shows, but an addition to a line is not parted from it by another's new lines. */
+  private String withLinesKept(Dispute dispute) {
+    BitSet added = shownAt(dispute.merge());
+    added.andNot(shownIn(Frontier.common(dispute.sides())));
+    if (added.stream().noneMatch(this::isBreak)) {
+      return transcript.text(present);
+    }
+    List<BitSet> sides =
+        dispute.sides().stream()
+            .limit(Clash.MAX_SIDES)
+            .map(this::shownAt)
+            .collect(Collectors.toList());
+    StringBuilder text = new StringBuilder();
+    for (int at = present.nextSetBit(0); at >= 0; ) {
+      String previous = added.get(at) ? transcript.before(at, 1, dispute.merge()) : "";
+      Map<Integer, StringBuilder> bySide = new LinkedHashMap<>();
+      for (; at >= 0 && added.get(at); at = present.nextSetBit(at + 1)) {
+        int side = 0;
+        while (side < sides.size() && !sides.get(side).get(at)) {
+          side++;
+        }
+        bySide
+            .computeIfAbsent(side, unused -> new StringBuilder())
+            .appendCodePoint(transcript.codePointAt(at));
+      }
+      boolean startsLine = previous.isEmpty() || previous.equals("\n");
+      bySide.values().stream()
+          .map(StringBuilder::toString)
+          .sorted(
+              Comparator.comparing(
+                  each -> startsLine ? !each.endsWith("\n") : each.startsWith("\n")))
+          .forEachOrdered(text::append);
+      if (at >= 0) {
+        text.appendCodePoint(transcript.codePointAt(at));
+        at = present.nextSetBit(at + 1);
+      }
+    }
+    return text.toString();
   }
 
   /** A side that lacks the sentence before the passage may lack the space after that too. */
