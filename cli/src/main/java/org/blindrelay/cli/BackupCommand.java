@@ -3,6 +3,8 @@ package org.blindrelay.cli;
 import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.membership.Departed;
+import org.blindrelay.membership.Trouble;
 import org.blindrelay.server.Backups;
 import org.blindrelay.server.Backups.Backup;
 import org.blindrelay.server.Confirmation;
@@ -96,7 +98,7 @@ final class BackupCommand {
               description =
                   "Needed if the nodes' folders were lost: the one device that may bring back the revocations. ID is the device_id in its 'status --json'.")
           @Nullable PublicKey administrator) {
-    String done = "The nodes that were restored before now may vote, once every node runs.";
+    String done = "The stores that are in reach now may vote, once every node runs.";
     Confirmation confirmation = new Confirmation(new NodeDirectory(dir)).naming(administrator);
     Output.note(
         switch (confirmation.give(key)) {
@@ -106,6 +108,19 @@ final class BackupCommand {
           case UNSIGNED ->
               done + " If keys were rotated since the backups, run this with --operator-key too.";
         });
+    Departed departed = confirmation.departed();
+    if (!departed.retired().isEmpty()) {
+      Output.warn(
+          "some stores are from before the removal of "
+              + Trouble.name(departed.retired())
+              + ", so the cluster waits for those too. Restore and start each that has a backup, and declare the others lost");
+    }
+    if (!departed.lost().isEmpty()) {
+      Output.warn(
+          "some stores are from before the loss of "
+              + Trouble.name(departed.lost())
+              + ", whose backups may hold more. For each, make a node with 'cluster add --host', and restore the backup into its folder before it first starts");
+    }
     if (confirmation.lacksAdministrator()) {
       Output.warn(
           "this node has lost its list of revocations. If others have too, no device is served until you run this with --administrator ID");

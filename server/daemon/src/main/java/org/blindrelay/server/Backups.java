@@ -11,11 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.host.Maps;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.store.rocksdb.RocksBackups;
+import org.blindrelay.store.rocksdb.RocksEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,8 +159,9 @@ public final class Backups {
     try {
       Disk.createFolder(partial);
       stores.restore(backup.id, partial);
+      List<Integer> gone = goneIn(partial);
       Disk.sync(partial);
-      new RestoreMark(node).set();
+      new RestoreMark(node).set(gone);
       // The keys go last: with them, the folder is taken for a node's.
       saved.keySet().stream()
           .sorted(Comparator.comparing(NodeDirectory.IDENTITY_FILE::equals))
@@ -170,9 +174,19 @@ public final class Backups {
     return backup;
   }
 
+  /** The nodes that a store knows to have left. The saved map may be that of a later backup. */
+  private static List<Integer> goneIn(Path store) {
+    try (RocksEngine engine = RocksEngine.open(store)) {
+      ClusterMap map = Maps.storedIn(engine);
+      return map == null
+          ? List.of()
+          : IntStream.range(0, map.nodes().size()).filter(map::isGone).boxed().toList();
+    }
+  }
+
   /**
-   * Whether these are of a node that a restored cluster has forgotten, and that one is new. The
-   * forgotten node cannot join once its number is given out again, but any node hands over a store.
+   * Whether these are of a node that a restored cluster has forgotten or given up, and that one is
+   * new. Such a node cannot join, but any node hands over a store.
    */
   private boolean mayInherit(NodeDirectory node) {
     ClusterMap map = CharterFile.read(node.path()).map();
@@ -180,7 +194,7 @@ public final class Backups {
     return map.generation() > 0
         && !Files.exists(node.started())
         && CharterFile.read(forgotten.path()).map().cluster().equals(map.cluster())
-        && forgotten.numberIn(map) < 0;
+        && (forgotten.numberIn(map) < 0 || map.isGone(forgotten.numberIn(map)));
   }
 
   /** Old backups are cleared away by the names of their folders, so those must be its own. */

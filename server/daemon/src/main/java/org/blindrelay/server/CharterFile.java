@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
@@ -39,6 +41,7 @@ final class CharterFile {
       @Nullable List<Integer> absent,
       @Nullable List<ClusterConfig.Departure> departures,
       long confirmedAt,
+      @Nullable Map<Integer, String> confirmedStores,
       @Nullable String administrator,
       @Nullable Weights weights,
       JsonElement map) {}
@@ -74,6 +77,11 @@ final class CharterFile {
     try {
       Text text = GSON.fromJson(Disk.read(file), Text.class);
       FormatException.check(text != null, "it is empty");
+      Map<Integer, Long> stores = new TreeMap<>();
+      if (text.confirmedStores != null) {
+        text.confirmedStores.forEach(
+            (node, hex) -> stores.put(node, Long.parseUnsignedLong(hex, 16)));
+      }
       return new ClusterConfig(
           ClusterMapJson.parse(String.valueOf(text.map)),
           numbers(text.voters),
@@ -83,9 +91,10 @@ final class CharterFile {
           text.departures == null ? List.of() : numbers(text.departures),
           new Confirmed(
               Instant.ofEpochMilli(text.confirmedAt),
-              text.administrator == null ? null : PublicKey.fromHex(text.administrator)),
+              text.administrator == null ? null : PublicKey.fromHex(text.administrator),
+              stores),
           Objects.requireNonNullElse(text.weights, Weights.NONE));
-    } catch (JsonParseException | FormatException e) {
+    } catch (JsonParseException | FormatException | NumberFormatException e) {
       throw new BlindrelayException(file + " is damaged (" + e.getMessage() + ")" + remedy, e);
     }
   }
@@ -101,6 +110,11 @@ final class CharterFile {
 
   private static void write(Path dir, String name, ClusterConfig clusterConfig) {
     JsonElement map = JsonParser.parseString(ClusterMapJson.print(clusterConfig.map()));
+    Map<Integer, String> stores = new TreeMap<>();
+    clusterConfig
+        .confirmed()
+        .stores()
+        .forEach((node, store) -> stores.put(node, Long.toHexString(store)));
     Text text =
         new Text(
             clusterConfig.voters(),
@@ -109,6 +123,7 @@ final class CharterFile {
             clusterConfig.absent(),
             clusterConfig.departures(),
             clusterConfig.confirmed().at().toEpochMilli(),
+            stores,
             Objects.toString(clusterConfig.confirmed().administrator(), null),
             clusterConfig.weights(),
             map);

@@ -13,6 +13,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.Confirmed;
+import org.blindrelay.membership.Departed;
 import org.blindrelay.membership.FailureDetector;
 import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.Vouchers;
@@ -20,6 +21,7 @@ import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.membership.steward.Watch;
 import org.blindrelay.wire.control.Note;
+import org.blindrelay.wire.control.Origin;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ public final class Confirmation {
   private final @Nullable Path cluster;
 
   private @Nullable PublicKey administrator;
+  private Departed departed = Departed.NONE;
 
   public Confirmation(NodeDirectory node) {
     node.requireUser(Disk.user());
@@ -95,6 +98,11 @@ public final class Confirmation {
     return administrator == null && new RevocationFile(node).read() == null;
   }
 
+  /** After {@link #give}, the nodes that had left and whose backups may be needed. */
+  public Departed departed() {
+    return departed;
+  }
+
   /** A key or an administrator that is given is used even if no replica waits. */
   public Outcome give(@Nullable Path keyFile) {
     RestoreMark mark = new RestoreMark(node);
@@ -125,12 +133,6 @@ public final class Confirmation {
     if (key == null && outdated) {
       throw new BlindrelayException(
           "this node's backup is from before its keys were rotated; give --operator-key FILE");
-    }
-    if (!watch.failureDetector().answers(self)) {
-      mark.setIfDue();
-    }
-    if (administrator == null && newest.confirmed().covers(mark.time(), Instant.now())) {
-      administrator = newest.confirmed().administrator();
     }
     begin(configStore.clusterConfig(), key, watch);
     return key == null ? Outcome.UNSIGNED : Outcome.SIGNED;
@@ -188,23 +190,72 @@ public final class Confirmation {
     return key != null && Files.exists(key) ? key : null;
   }
 
-  private void begin(ClusterConfig newest, @Nullable Path key, Watch watch) {
-    Map<Integer, NodeDirectory> restored = new TreeMap<>(Map.of(self, node));
-    for (int number = 0; cluster != null && number < newest.map().nodes().size(); number++) {
-      NodeDirectory other = ClusterLayout.node(cluster, number);
-      RestoreMark mark = new RestoreMark(other);
-      if (mark.isDue()
-          && !watch.failureDetector().answers(number)
-          && !newest.map().isGone(number)) {
-        mark.setIfDue(); // At its start, a lost store would seem to have been lost since.
-        if (key != null && other.numberIn(newest.map()) < 0) {
-          restored.put(number, other);
-        }
+  /** The folders that are in reach, of the nodes that have not left. */
+  private Map<Integer, NodeDirectory> folders(ClusterMap map) {
+    Map<Integer, NodeDirectory> folders = new TreeMap<>();
+    for (int number = 0; cluster != null && number < map.nodes().size(); number++) {
+      if (!map.isGone(number)) {
+        folders.put(number, ClusterLayout.node(cluster, number));
       }
     }
+    folders.put(self, node);
+    return folders;
+  }
+
+  /** What the nodes say of their stores, or else what their folders do. */
+  private Map<Integer, Origin> stores(ClusterMap map, Watch watch) {
+    Map<Integer, Origin> stores = new TreeMap<>();
+    folders(map)
+        .forEach(
+            (number, folder) -> {
+              RestoreMark mark = new RestoreMark(folder);
+              if (!watch.failureDetector().answers(number)
+                  && (mark.isDue() || !folder.store().isEmpty())) {
+                mark.setIfDue();
+                stores.put(number, mark.origin());
+              }
+            });
+    watch
+        .replies()
+        .forEach(
+            (number, reply) -> {
+              if (reply.getCondition().hasOrigin()) {
+                stores.put(number, reply.getCondition().getOrigin());
+              }
+            });
+    return stores;
+  }
+
+  /** The word for these stores. The earlier one stands for the nodes that are out of reach. */
+  private Confirmed word(Confirmed earlier, Map<Integer, Origin> stores, Instant now) {
+    if (administrator == null
+        && earlier.covers(stores.getOrDefault(self, Origin.getDefaultInstance()))
+        && new RestoreMark(node).isUnproven()) {
+      administrator = earlier.administrator();
+    }
+    Map<Integer, Long> names = new TreeMap<>(earlier.stores());
+    stores.forEach((number, store) -> names.put(number, store.getName()));
+    return new Confirmed(Instant.ofEpochMilli(now.toEpochMilli() + 1), administrator, names);
+  }
+
+  private void begin(ClusterConfig newest, @Nullable Path key, Watch watch) {
+    Map<Integer, Origin> stores = stores(newest.map(), watch);
+    Map<Integer, NodeDirectory> restored = new TreeMap<>(Map.of(self, node));
+    folders(newest.map())
+        .forEach(
+            (number, other) -> {
+              if (key != null
+                  && new RestoreMark(other).isDue()
+                  && !watch.failureDetector().answers(number)
+                  && other.numberIn(newest.map()) < 0) {
+                restored.put(number, other);
+              }
+            });
     Instant now = Instant.now();
     Generation generation = new Generation(newest, self, now);
-    generation.confirm(new Confirmed(Instant.ofEpochMilli(now.toEpochMilli() + 1), administrator));
+    generation.confirm(word(newest.confirmed(), stores, now));
+    departed = Departed.since(stores, newest);
+    departed.retired().forEach(generation::recall);
     if (key != null) {
       restored.forEach(
           (number, each) ->

@@ -19,6 +19,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.Confirmed;
 import org.blindrelay.membership.Vouchers;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.ClusterMapJson;
@@ -259,10 +260,10 @@ public final class LocalCluster {
   private boolean isConfirmed(int node, ClusterConfig clusterConfig) {
     RestoreMark mark = new RestoreMark(directory(node));
     Instant started = Instant.ofEpochMilli(directory(node).pid().toFile().lastModified());
+    Confirmed word = clusterConfig.confirmed();
+    // Only its process knows the name of a store with no mark. This merely chooses to wait for it.
     return (mark.isSet() || isRunning(node))
-        && clusterConfig
-            .confirmed()
-            .covers(mark.isUnproven() ? mark.time() : started, Instant.now());
+        && (mark.isUnproven() ? word.covers(mark.origin()) : word.at().isAfter(started));
   }
 
   /** A restored node, if all such would wait for the operator though every node ran. */

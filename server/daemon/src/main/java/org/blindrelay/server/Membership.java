@@ -139,10 +139,18 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         .addAllUnreachable(supervisor.node().map(Node::unreachable).orElse(List.of()))
         .setAwaitsAdministrator(awaitsAdministrator())
         .setUnready(!supervisor.isServing())
+        .setOrigin(
+            restore.origin(
+                reports().stream()
+                    .anyMatch(one -> one.phase() == PartitionReport.Phase.UNCONFIRMED)))
         .setRelease(Build.VERSION)
         .setUsage(supervisor.usage())
         .setDiskFreeBytes(disk.getUsableSpace())
         .setDiskTotalBytes(disk.getTotalSpace());
+  }
+
+  private List<PartitionReport> reports() {
+    return supervisor.node().map(Node::report).orElse(List.of());
   }
 
   private boolean awaitsAdministrator() {
@@ -162,7 +170,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     takeConfirmed();
     supervisor.node().map(Node::map).ifPresent(configStore::learn);
     supervisor.node().map(Node::scouted).ifPresent(configStore::sight);
-    List<PartitionReport> reports = supervisor.node().map(Node::report).orElse(List.of());
+    List<PartitionReport> reports = reports();
     boolean serving =
         !reports.isEmpty()
             && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);

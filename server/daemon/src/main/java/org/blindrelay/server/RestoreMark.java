@@ -3,9 +3,10 @@ package org.blindrelay.server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.regex.Matcher;
+import java.security.SecureRandom;
+import java.util.List;
 import java.util.regex.Pattern;
+import org.blindrelay.wire.control.Origin;
 
 /**
  * A file that says that a node came from a backup or lost its store, and that nobody has vouched
@@ -15,29 +16,37 @@ import java.util.regex.Pattern;
 record RestoreMark(NodeDirectory node) {
   private static final String TEXT =
       "This node was restored from a backup, or lost its store. See docs/operations/backup.md.\n";
-  private static final Pattern TIME = Pattern.compile("at (\\d{1,15}) ms");
+  private static final Pattern NAME = Pattern.compile("Its name is ([0-9a-f]{1,16})\\.");
+  private static final Pattern GONE = Pattern.compile("Node (\\d{1,5}) had left");
 
   private Path file() {
     return node.path().resolve("restored");
   }
 
-  void set() {
-    set(Instant.now());
+  /** Gives the store a new name. Takes the nodes that had left when its backup was made. */
+  void set(List<Integer> gone) {
+    StringBuilder text = new StringBuilder(TEXT);
+    text.append("Its name is ").append(Long.toHexString(unnamed().getName())).append(".\n");
+    gone.forEach(number -> text.append("Node ").append(number).append(" had left before.\n"));
+    Disk.write(file(), text.toString());
   }
 
-  private void set(Instant time) {
-    Disk.write(file(), TEXT + "That was at " + time.toEpochMilli() + " ms since 1970.\n");
+  private static Origin.Builder unnamed() {
+    return Origin.newBuilder().setName(new SecureRandom().nextLong());
   }
 
   /**
-   * When an {@link #isUnproven unproven} store was restored or found missing. Now at the latest.
+   * Only an {@link #isUnproven unproven} store keeps its name. Any other gets a new one each time.
    */
-  Instant time() {
-    Instant now = Instant.now();
-    Matcher noted = TIME.matcher(text(isSet() ? file() : unproven()));
-    return noted.find()
-        ? Instant.ofEpochMilli(Math.min(Long.parseLong(noted.group(1)), now.toEpochMilli()))
-        : now;
+  Origin origin() {
+    String text = text(file());
+    text = text.isEmpty() ? text(unproven()) : text;
+    Origin.Builder origin = unnamed().setBlank(isUnproven() || node.store().isEmpty());
+    NAME.matcher(text)
+        .results()
+        .forEach(name -> origin.setName(Long.parseUnsignedLong(name.group(1), 16)));
+    GONE.matcher(text).results().forEach(gone -> origin.addGone(Integer.parseInt(gone.group(1))));
+    return origin.build();
   }
 
   /** Empty if there is no such file. A running node may delete it at any moment. */
@@ -58,10 +67,10 @@ record RestoreMark(NodeDirectory node) {
     return isSet() || (node.store().isEmpty() && (Files.exists(node.started()) || isUnproven()));
   }
 
-  /** Sets it if it is due, and gives one that an earlier release has left a time. */
+  /** Sets it if it is due, and gives one that an earlier release has left a name. */
   void setIfDue() {
-    if (isDue()) {
-      set(isSet() ? time() : Instant.now());
+    if (isDue() && !NAME.matcher(text(file())).find()) {
+      set(List.of());
     }
   }
 

@@ -7,6 +7,7 @@ import java.time.format.DateTimeParseException;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.wire.control.Origin;
 
 /** What a running node knows of its store's past, and of the operator's word on it. Thread-safe. */
 final class RestoreState {
@@ -24,8 +25,7 @@ final class RestoreState {
   private volatile boolean idle;
   private volatile long vouchedUntilNanos = System.nanoTime();
 
-  /** An earlier confirmation was not about this store. */
-  private volatile Instant since;
+  private volatile Origin origin;
 
   private Instant notedRun = Instant.EPOCH;
 
@@ -35,7 +35,7 @@ final class RestoreState {
     this.clusterConfig = clusterConfig;
     this.votesFromVersion = mark.isSet() ? Long.MAX_VALUE : 0;
     this.unproven = mark.isUnproven();
-    this.since = mark.time();
+    this.origin = mark.origin();
     this.idle = Files.exists(node.lastRun()) && lastRun().isBefore(Instant.now().minus(IDLE_AFTER));
   }
 
@@ -63,6 +63,14 @@ final class RestoreState {
 
   boolean isUnproven() {
     return unproven;
+  }
+
+  /**
+   * Takes whether a replica waits for a confirmation, as one may that began empty in an earlier
+   * run.
+   */
+  Origin origin(boolean unconfirmed) {
+    return unconfirmed && !idle ? origin.toBuilder().setBlank(true).build() : origin;
   }
 
   boolean wasIdle() {
@@ -104,7 +112,7 @@ final class RestoreState {
   }
 
   private boolean confirms(ClusterConfig known) {
-    return known.confirmed().covers(since, Instant.now());
+    return known.confirmed().covers(origin);
   }
 
   /** The node votes in all that it holds, and knows who is revoked. */
@@ -114,6 +122,7 @@ final class RestoreState {
     }
     unproven = false;
     idle = false;
+    origin = origin.toBuilder().setBlank(false).build();
     Disk.attempt("delete", node.lostRows(), () -> Files.deleteIfExists(node.lostRows()));
   }
 

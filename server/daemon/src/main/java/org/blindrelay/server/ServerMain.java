@@ -15,6 +15,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.Popularity;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.transport.Addresses;
@@ -66,11 +67,31 @@ public final class ServerMain {
       ClusterConfig clusterConfig = CharterFile.read(path);
       directory.takeUpNextIdentity(clusterConfig.map());
       NodeConfig config = config(directory, clusterConfig.map());
-      if (clusterConfig.map().isGone(config.self())) {
+      if (!clusterConfig.map().isGone(config.self())) {
+        again = run(directory, clusterConfig, config);
+      } else if (new RestoreMark(directory).isSet()) {
+        requireRecall(directory, clusterConfig, config);
+      } else {
         Log.line("node " + config.self() + " has left the cluster; its directory can be deleted");
         return;
       }
-      again = run(directory, clusterConfig, config);
+    }
+  }
+
+  /** A confirmation may have taken a restored node back. Any node that it calls then says so. */
+  private static void requireRecall(
+      NodeDirectory directory, ClusterConfig known, NodeConfig config) {
+    ConfigStore configStore =
+        new ConfigStore(known, next -> CharterFile.write(directory.path(), next));
+    try (Enquiries others = new Enquiries(config.self(), config.signer(), configStore)) {
+      others.survey();
+    }
+    if (configStore.clusterConfig().map().isGone(config.self())) {
+      throw new BlindrelayException(
+          ("node "
+                  + config.self()
+                  + " has left the cluster, but was restored since. If the other nodes were too,")
+              + " keep this folder, run 'backup confirm' on one of them, and do as it says");
     }
   }
 

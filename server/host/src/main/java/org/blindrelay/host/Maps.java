@@ -18,6 +18,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.Engine.Table;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.MapRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest map that a node has. It lives in the same store as the data, and is fsynced before
@@ -40,12 +41,17 @@ public final class Maps {
   public Maps(Engine engine, ClusterMap given, NodeEnvironment environment) {
     this.environment = environment;
     this.engine = engine;
-    byte[] saved = engine.get(Table.PRIVATE, KEY);
-    ClusterMap stored = saved == null ? null : MapCodec.decode(saved);
+    ClusterMap stored = storedIn(engine);
     boolean ours = stored != null && stored.cluster().equals(given.cluster());
     newest = stored != null && ours && isNewer(stored, given) ? stored : given;
     current = newest;
     storedVersion = stored != null && ours ? stored.version() : 1;
+  }
+
+  /** Null if the store has only known the map that its cluster was made with. */
+  public static @Nullable ClusterMap storedIn(Engine engine) {
+    byte[] saved = engine.get(Table.PRIVATE, KEY);
+    return saved == null ? null : MapCodec.decode(saved);
   }
 
   /** Runs a task on the gateway's loop once the map that the node was given is durable too. */

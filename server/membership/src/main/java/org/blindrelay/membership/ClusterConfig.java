@@ -119,7 +119,8 @@ public record ClusterConfig(
             Instant.ofEpochMilli(update.getConfirmedAt()),
             update.getAdministrator().isEmpty()
                 ? null
-                : PublicKey.fromBytes(update.getAdministrator().toByteArray())),
+                : PublicKey.fromBytes(update.getAdministrator().toByteArray()),
+            update.getConfirmedStoresMap()),
         new Weights(update.getCapacitiesList(), update.getSizesList()));
   }
 
@@ -144,6 +145,7 @@ public record ClusterConfig(
         .addAllCapacities(weights.capacities())
         .addAllSizes(weights.sizes())
         .setConfirmedAt(confirmed.at().toEpochMilli())
+        .putAllConfirmedStores(confirmed.stores())
         .setAdministrator(administrator == null ? ByteString.EMPTY : Wire.bytes(administrator))
         .build();
   }

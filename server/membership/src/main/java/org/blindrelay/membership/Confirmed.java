@@ -1,23 +1,28 @@
 package org.blindrelay.membership;
 
-import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.wire.control.Origin;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator's latest word that the cluster may go on from the stores that it had then. It says
- * nothing of a store that was restored or lost later.
+ * The operator's latest word that the cluster may go on from certain stores.
  *
+ * @param at orders two words, and never decides what either covers
  * @param administrator the one device whose revocation list may stand in for the nodes' lost ones
+ * @param stores their names, by node
  */
-public record Confirmed(Instant at, @Nullable PublicKey administrator) {
-  public static final Confirmed NEVER = new Confirmed(Instant.EPOCH, null);
+public record Confirmed(Instant at, @Nullable PublicKey administrator, Map<Integer, Long> stores) {
+  public static final Confirmed NEVER = new Confirmed(Instant.EPOCH, null, Map.of());
 
-  private static final Duration CLOCKS_AGREE_WITHIN = Duration.ofMinutes(5);
+  public Confirmed {
+    stores = Collections.unmodifiableMap(new TreeMap<>(stores));
+  }
 
-  /** One from the future does not count, or it would cover every restore until then. */
-  public boolean covers(Instant restored, Instant now) {
-    return at.isAfter(restored) && at.isBefore(now.plus(CLOCKS_AGREE_WITHIN));
+  public boolean covers(Origin store) {
+    return stores.containsValue(store.getName());
   }
 }

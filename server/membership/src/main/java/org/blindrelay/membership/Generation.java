@@ -32,6 +32,7 @@ public final class Generation {
 
   private final ClusterConfig base;
   private final List<Node> nodes;
+  private final List<ClusterConfig.Departure> departures;
   private final long version;
   private Confirmed confirmed;
 
@@ -42,6 +43,7 @@ public final class Generation {
     this.base = base;
     this.confirmed = base.confirmed();
     this.nodes = new ArrayList<>(base.map().nodes());
+    this.departures = new ArrayList<>(base.departures());
     int lanes = Math.max(MIN_LANES, 2 * Integer.highestOneBit(Math.max(self, nodes.size() - 1)));
     this.version = (Math.max(ticks, base.version() + HEAD_START) / lanes + 1) * lanes + self;
   }
@@ -68,6 +70,11 @@ public final class Generation {
     next.confirm(confirmed);
     next.nodes.clear();
     next.nodes.addAll(merged(base.map(), other));
+    for (int number = 0; number < other.nodes().size(); number++) {
+      if (next.nodes.get(number).state() == State.RETIRED && !other.isGone(number)) {
+        next.recall(number);
+      }
+    }
     return next.build();
   }
 
@@ -87,6 +94,12 @@ public final class Generation {
   /** Without this, it only carries on the operator's earlier word. */
   public void confirm(Confirmed word) {
     confirmed = word;
+  }
+
+  /** Takes a retired node back, until the replicas have read its store and it can leave again. */
+  public void recall(int number) {
+    nodes.set(number, nodes.get(number).stamped(State.DRAINING, version));
+    departures.add(new ClusterConfig.Departure(number, null));
   }
 
   /** Gives a node the keys that it was restored with. They count once they are endorsed. */
@@ -124,7 +137,7 @@ public final class Generation {
         version,
         base.replaceAfterSeconds(),
         base.absent(),
-        base.departures(),
+        departures,
         confirmed,
         base.weights());
   }
