@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
   MembershipCommands.Remove.class,
   MembershipCommands.Replace.class,
   MembershipCommands.Lost.class,
+  MembershipCommands.Begin.class,
   MembershipCommands.Vouch.class,
   MembershipCommands.Rotate.class,
   MembershipCommands.Wait.class,
@@ -151,7 +152,7 @@ final class ClusterCommand {
         dir.path, hosts.stream().map(ClusterLayout.Host::parse).toList(), organization(org));
     Output.note(
         ("Copy each " + dir.path.resolve("node-I") + " to its host, ")
-            + "and run 'blindrelay server --dir node-I' there.");
+            + "and run 'blindrelay server --dir node-I' there. Then run 'cluster begin' here.");
   }
 
   private static String organization(Path file) throws IOException {

@@ -292,6 +292,17 @@ final class MembershipCommands {
   }
 
   @Command(
+      name = "begin",
+      description = "Tell the nodes that 'init' made that their cluster is new. It works once.")
+  static final class Begin extends Waiting {
+    @Override
+    void run(Operator operator, Administration admin) {
+      admin.begin();
+      Output.note("Every partition serves.");
+    }
+  }
+
+  @Command(
       name = "vouch",
       description = {
         "Resume service after a power cut, though a node is still down. No node is given up.",

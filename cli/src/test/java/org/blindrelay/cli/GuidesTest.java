@@ -89,6 +89,7 @@ class GuidesTest {
           done
         }
         for i in 0 1 2; do pod $i; done
+        blindrelay cluster begin --dir c
         for i in 0 1 2; do probe $i; done
         rm -r seeds
         kill $!; wait $! || true

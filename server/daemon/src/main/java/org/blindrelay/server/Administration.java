@@ -32,8 +32,8 @@ import org.blindrelay.wire.control.Order;
 public final class Administration {
   private static final Duration POLL = Duration.ofMillis(300);
 
-  /** By then every node that can act on the operator's word has done so. */
-  private static final Duration VOUCH_TAKES = Duration.ofSeconds(15);
+  /** By then the voters have acted on the operator's word, if they can. */
+  private static final Duration VOTERS_RETURN_WITHIN = Duration.ofSeconds(15);
 
   /** For running nodes to hear of a confirmation that was only just given. */
   private static final Duration CONFIRMATION_TAKES = Duration.ofSeconds(10);
@@ -103,6 +103,16 @@ public final class Administration {
         && node.serial() == firstSerial()
         && node.address().equals(host.address())
         && node.zone().equals(host.zone());
+  }
+
+  /** Lets a new cluster's nodes vote with empty stores, as they start, and waits until they do. */
+  public void begin() {
+    if (Founding.pending(operator.dir(), operator.clusterConfig().map().nodes().size()).isEmpty()
+        && !Polling.until(CONFIRMATION_TAKES, () -> operator.status().waiting() == 0)) {
+      throw new BlindrelayException(
+          "this cluster has begun before, and cannot again; see 'cluster status'");
+    }
+    await(status -> operator.begin().isEmpty() && status.waiting() == 0);
   }
 
   public void drain(List<Integer> nodes) {
@@ -191,7 +201,11 @@ public final class Administration {
     long start = System.nanoTime();
     await(
         status -> {
-          boolean late = System.nanoTime() - start > VOUCH_TAKES.toNanos();
+          long waited = System.nanoTime() - start;
+          boolean late =
+              waited
+                  > (vouched.size() < 2 ? VOTERS_RETURN_WITHIN : RestoreState.VOUCH_LASTS)
+                      .toNanos();
           for (Trouble trouble : status.troubles()) {
             if (late && trouble.waiting() && !trouble.passesByItself()) {
               throw new BlindrelayException(
@@ -202,7 +216,8 @@ public final class Administration {
                       + " three, neither may be fenced; see 'cluster status'");
             }
           }
-          return status.waiting() == 0 && (late || status.canChangeMap());
+          return status.waiting() == 0
+              && (waited > VOTERS_RETURN_WITHIN.toNanos() || status.canChangeMap());
         });
     return vouched;
   }

@@ -124,6 +124,7 @@ public final class ClusterLayout {
             .mapToObj(i -> node(dir, i).create(hosts.get(i)).endorsed(operator, i, 0))
             .toList();
     ClusterMap map = new ClusterMap(operator.publicKey(), nodes, partitions);
+    IntStream.range(0, hosts.size()).forEach(number -> Founding.issue(dir, number));
     share(dir, hosts.size(), ORGANIZATION_FILE, organizationJson);
     share(dir, hosts.size(), MAP_FILE, ClusterMapJson.print(map));
     return map;

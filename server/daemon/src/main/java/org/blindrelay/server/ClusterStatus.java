@@ -161,6 +161,11 @@ public record ClusterStatus(
         && replies.values().stream().anyMatch(one -> one.getCondition().getAwaitsAdministrator())) {
       troubles = List.of(Trouble.awaitingAdministrator(map));
     }
+    if (map.generation() == 0
+        && failureDetector.hasUnconfirmed()
+        && !Founding.pending(dir, held.length).isEmpty()) {
+      troubles = List.of(Trouble.notBegun(map));
+    }
     troubles = split ? List.of(Trouble.otherHistory(map)) : troubles;
     return new ClusterStatus(
         (int) members.stream().filter(member -> member.state == State.SERVING).count(),

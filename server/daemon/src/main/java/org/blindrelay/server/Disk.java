@@ -166,4 +166,11 @@ public final class Disk {
           }
         });
   }
+
+  /** Deletes a file durably, if it is there. */
+  static void delete(Path file) {
+    if (attempt("delete", file, () -> Files.deleteIfExists(file))) {
+      sync(requireNonNull(file.toAbsolutePath().getParent()));
+    }
+  }
 }

@@ -4,8 +4,11 @@ import java.io.File;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
@@ -174,11 +177,34 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     boolean serving =
         !reports.isEmpty()
             && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
-    if (serving && supervisor.isServing() && !awaitsAdministrator()) {
-      restore.recovered();
-    }
+    noteIfRecovered();
     restore.noteRun();
     return serving;
+  }
+
+  /** Copies that are arriving or leaving do not count: no ack rests on them. */
+  private void noteIfRecovered() {
+    if (supervisor
+        .node()
+        .filter(this::votesAsEveryReplica)
+        .filter(Node::knowsRevocations)
+        .isPresent()) {
+      restore.recovered();
+    }
+  }
+
+  private boolean votesAsEveryReplica(Node node) {
+    ClusterMap map = node.map();
+    Set<Integer> voting =
+        node.report().stream()
+            .filter(report -> report.phase() == PartitionReport.Phase.VOTING)
+            .map(PartitionReport::partition)
+            .collect(Collectors.toSet());
+    return map.version() >= restore.votesFromVersion()
+        && supervisor.isServing()
+        && IntStream.range(0, map.partitions().size())
+            .filter(number -> map.partitions().get(number).replicas().contains(config.self()))
+            .allMatch(voting::contains);
   }
 
   @Override
@@ -213,7 +239,13 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   }
 
   @Override
+  public void begin() {
+    restore.explainEmptiness();
+  }
+
+  @Override
   public boolean trustDisk() {
+    noteIfRecovered();
     return restore.trustDisk();
   }
 

@@ -149,6 +149,26 @@ public final class Operator implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Tells the founders that run that their cluster is new, once each. Returns those that are left.
+   */
+  List<Integer> begin() {
+    int count = clusterConfig().map().nodes().size();
+    List<Integer> pending = Founding.pending(dir, count);
+    if (!pending.isEmpty()) {
+      nodes
+          .ask(pending, Note.newBuilder().setBegin(true))
+          .forEach(
+              (node, reply) -> {
+                requireAccepted(reply);
+                if (reply.getDone()) {
+                  Founding.useUp(dir, node);
+                }
+              });
+    }
+    return Founding.pending(dir, count);
+  }
+
   /** Shows a node the newest charter, if it can be reached. */
   void tell(int node) {
     nodes.tell(node);

@@ -77,6 +77,9 @@ record RestoreMark(NodeDirectory node) {
   /** Call it before the store is opened, which makes an empty one if there is none. */
   void beforeStart() {
     setIfDue();
+    if (node.store().isEmpty()) {
+      new Founding(node).beginsEmpty();
+    }
     if (node.store().isEmpty() && !isUnproven()) {
       Disk.write(novice(), "This node began empty, and has yet to meet the cluster.\n");
     }
@@ -84,6 +87,7 @@ record RestoreMark(NodeDirectory node) {
 
   /** From now on, a missing store is a lost one. */
   void storeOpened(int number) {
+    new Founding(node).storeOpened(number);
     if (!Files.exists(node.started())) {
       Disk.write(node.started(), number + "\n");
     }
@@ -94,7 +98,7 @@ record RestoreMark(NodeDirectory node) {
   }
 
   void settledIn() {
-    delete(novice());
+    Disk.delete(novice());
   }
 
   private Path novice() {
@@ -105,7 +109,7 @@ record RestoreMark(NodeDirectory node) {
   void clear() {
     if (isSet()) {
       Disk.write(unproven(), text(file()));
-      delete(file());
+      Disk.delete(file());
     }
   }
 
@@ -115,16 +119,10 @@ record RestoreMark(NodeDirectory node) {
   }
 
   void proven() {
-    delete(unproven());
+    Disk.delete(unproven());
   }
 
   private Path unproven() {
     return node.path().resolve("unproven");
-  }
-
-  private void delete(Path file) {
-    if (Disk.attempt("delete", file, () -> Files.deleteIfExists(file))) {
-      Disk.sync(node.path());
-    }
   }
 }

@@ -15,7 +15,7 @@ final class RestoreState {
   private static final Duration NOTE_RUN_EVERY = Duration.ofMinutes(10);
 
   /** The operator speaks of one moment: the node may get a twin later. */
-  private static final Duration VOUCH_LASTS = Duration.ofMinutes(1);
+  static final Duration VOUCH_LASTS = Duration.ofMinutes(1);
 
   private final NodeDirectory node;
   private final RestoreMark mark;
@@ -23,6 +23,7 @@ final class RestoreState {
   private volatile long votesFromVersion;
   private volatile boolean unproven;
   private volatile boolean idle;
+  private volatile boolean unexplained;
   private volatile long vouchedUntilNanos = System.nanoTime();
 
   private volatile Origin origin;
@@ -35,6 +36,7 @@ final class RestoreState {
     this.clusterConfig = clusterConfig;
     this.votesFromVersion = mark.isSet() ? Long.MAX_VALUE : 0;
     this.unproven = mark.isUnproven();
+    this.unexplained = new Founding(node).isUnexplained();
     this.origin = mark.origin();
     this.idle = Files.exists(node.lastRun()) && lastRun().isBefore(Instant.now().minus(IDLE_AFTER));
   }
@@ -73,6 +75,26 @@ final class RestoreState {
     return unconfirmed && !idle ? origin.toBuilder().setBlank(true).build() : origin;
   }
 
+  void storeOpened(int number) {
+    mark.storeOpened(number);
+    unexplained = new Founding(node).isUnexplained();
+  }
+
+  boolean isEmptinessUnexplained() {
+    return unexplained;
+  }
+
+  /**
+   * Takes the operator's word that the cluster is new. A store that is known to be lost stays
+   * unproven.
+   */
+  void explainEmptiness() {
+    if (unexplained) {
+      new Founding(node).explained();
+    }
+    unexplained = false;
+  }
+
   boolean wasIdle() {
     return idle;
   }
@@ -84,7 +106,7 @@ final class RestoreState {
 
   /** Takes the operator's word for the disk, unless the node knows better. */
   boolean trustDisk() {
-    if (unproven || Files.exists(node.lostRows())) {
+    if (unproven || unexplained || Files.exists(node.lostRows())) {
       return false;
     }
     Log.line("the operator has vouched for this node's disk");
@@ -120,6 +142,7 @@ final class RestoreState {
     if (unproven) {
       mark.proven();
     }
+    explainEmptiness();
     unproven = false;
     idle = false;
     origin = origin.toBuilder().setBlank(false).build();

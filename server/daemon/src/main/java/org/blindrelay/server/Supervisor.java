@@ -185,6 +185,11 @@ final class Supervisor implements Runnable, NodeEvents {
   }
 
   @Override
+  public boolean isEmptinessUnexplained() {
+    return restore.isEmptinessUnexplained();
+  }
+
+  @Override
   public boolean wasIdle() {
     return restore.wasIdle();
   }
@@ -227,7 +232,7 @@ final class Supervisor implements Runnable, NodeEvents {
         Chores chores = new Chores(engine, directory, settings)) {
       usageMeter = chores.usage;
       hadStore = true;
-      new RestoreMark(directory).storeOpened(config.self());
+      restore.storeOpened(config.self());
       reportLoss(engine.lostRows());
       NodeRun run =
           new NodeRun(

@@ -204,9 +204,12 @@ final class RevocationLease {
           known.doubt() == Doubt.RESTORED
               || answers.values().stream()
                   .anyMatch(answer -> answer.word.getDoubt() == Doubt.RESTORED);
-      if (!restored || haveEveryAck(map, partition, words)) {
+      boolean unlisted =
+          known.mayHaveLostList()
+              && words.values().stream().allMatch(word -> word.getDoubt() == Doubt.UNKEPT);
+      if (!(restored || unlisted) || haveEveryAck(map, partition, words)) {
         known.beSure();
-      } else {
+      } else if (restored || known.isConfirmed()) {
         awaitsAdministrator = true;
         known.learntFromBackups();
       }

@@ -117,6 +117,18 @@ public final class KnownRevocations {
     environment.gateway().execute(this::beSure);
   }
 
+  /**
+   * Whether its empty list may stand for one that is lost, as it does unless the cluster is new.
+   */
+  public boolean mayHaveLostList() {
+    return environment.events().isEmptinessUnexplained();
+  }
+
+  /** Whether the operator has said that the cluster goes on from this store, and so is not new. */
+  public boolean isConfirmed() {
+    return environment.events().confirmedGeneration() < Long.MAX_VALUE;
+  }
+
   /** A node that had no list of its own is no surer than the restored ones that it has met. */
   public void learntFromBackups() {
     if (doubt == Doubt.UNKEPT) {

@@ -32,6 +32,13 @@ public interface NodeEvents {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * Whether the store began empty, has not caught up, and nobody has said that its cluster is new.
+   */
+  default boolean isEmptinessUnexplained() {
+    return false;
+  }
+
   /** Whether no node had run from this store for a day, and it has not voted everywhere since. */
   default boolean wasIdle() {
     return false;

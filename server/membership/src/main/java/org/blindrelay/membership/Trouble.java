@@ -51,6 +51,16 @@ public record Trouble(
         "");
   }
 
+  /** The nodes run with empty stores, and have not been told that they are a new cluster. */
+  public static Trouble notBegun(ClusterMap map) {
+    return new Trouble(
+        true,
+        IntStream.range(0, map.partitions().size()).boxed().toList(),
+        "the nodes are empty, and cannot tell a new cluster from one that has lost its data",
+        "if this cluster has never served, let it begin. If it has, restore its backups instead",
+        "begin");
+  }
+
   /** Explains every such partition, those that wait first. */
   public static List<Trouble> find(ClusterConfig clusterConfig, FailureDetector failureDetector) {
     Plan plan = Plan.of(clusterConfig);
@@ -171,8 +181,8 @@ public record Trouble(
       if (!unconfirmed.isEmpty()) {
         return of(
             name(unconfirmed)
-                + " may lack acked changes, since two replicas came from backups or lost their stores, or all three were off for a day",
-            "put back a newer disk if there is one. Otherwise start every node, and accept the loss with 'blindrelay backup confirm --dir D' on the host of node "
+                + " may lack acked changes, since two replicas came from backups or lost their stores, or all three were off for a day by their clocks",
+            "start every node. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back any newer disk, and then accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D' on the host of node "
                 + Collections.min(unconfirmed)
                 + ". Never do so if the cluster lives on elsewhere",
             "");

@@ -17,6 +17,7 @@ import org.blindrelay.replica.Shards;
 import org.blindrelay.replica.cold.ColdPolicy;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.store.Engine;
+import org.blindrelay.wire.Revocations;
 
 /**
  * One server, for the life of one process: a gateway for devices, and a replica of some partitions.
@@ -29,6 +30,7 @@ public final class Node {
   private final NodeEnvironment environment;
   private final Shards shards;
   private final Maps maps;
+  private final KnownRevocations revocations;
   private final Neighbours neighbours;
 
   public Node(
@@ -39,7 +41,7 @@ public final class Node {
     MarkedEngine engine =
         new MarkedEngine(unmarked, fsyncWatermark, environment.random().nextLong());
     this.maps = new Maps(engine, config.map(), environment);
-    KnownRevocations revocations =
+    this.revocations =
         new KnownRevocations(engine, engine.isIntact(), config.organization(), environment);
     this.config = config;
     this.environment = environment;
@@ -83,6 +85,13 @@ public final class Node {
   /** Whether it serves no device until an administrator has synced. Any thread may call. */
   public boolean awaitsAdministrator() {
     return neighbours.gateway.revocations.awaitsAdministrator();
+  }
+
+  /**
+   * Whether its list has every revocation that was acked before it started. Any thread may call.
+   */
+  public boolean knowsRevocations() {
+    return revocations.doubt() == Revocations.Doubt.SURE;
   }
 
   /** Where this node stands in each partition that it holds. Any thread may call. */

@@ -16,7 +16,7 @@ import org.blindrelay.wire.ReplicaHeader.History;
  *
  * <p>An acked item is on two replicas of three. So one that is restored or empty gets it back from
  * its peers, but two may have lost it for good, and neither may vote unasked. Only a new partition
- * begins with several empty stores.
+ * begins with several empty stores, and only the operator can say that it is new.
  *
  * <p>Three stores that were all idle for a day wait too. They may be the old disks of nodes that
  * were replaced, and no frame tells that from a long power cut.
@@ -62,6 +62,10 @@ final class RestoreRule {
         || replica.quorums().generation() >= events.confirmedGeneration()) {
       return History.INTACT;
     }
+    if (stored == History.NEW
+        && (events.isEmptinessUnexplained() || replica.quorums().epoch() > 1)) {
+      return History.RESTORED;
+    }
     return stored == History.INTACT && events.wasIdle() ? History.IDLE : stored;
   }
 
@@ -76,7 +80,7 @@ final class RestoreRule {
 
   /** A peer knows of a process in this slot that this store does not. */
   void hadPredecessor() {
-    if (own() == History.NEW) {
+    if (stored == History.NEW && isBlank(own())) {
       stored = History.RESTORED;
       replica.shard.disk.write(note(new Batch()));
     }

@@ -25,6 +25,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.Disk;
+import org.blindrelay.server.Founding;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.Operator;
 import org.blindrelay.transport.ClusterMapJson;
@@ -137,6 +138,7 @@ public final class Chaos {
   public void layOut(List<String> addresses) throws IOException {
     List<ClusterLayout.Host> hosts = addresses.stream().map(ClusterLayout.Host::parse).toList();
     create(org -> ClusterMapJson.print(ClusterLayout.create(clusterDir(), hosts, org)));
+    Founding.packPermits(clusterDir(), hosts.size());
   }
 
   /** Runs the devices for a while, adding to the record. */

@@ -499,6 +499,11 @@ final class Server implements Durability.Replica {
     }
 
     @Override
+    public boolean isEmptinessUnexplained() {
+      return recovering;
+    }
+
+    @Override
     public boolean cameFromBackup() {
       return restored;
     }

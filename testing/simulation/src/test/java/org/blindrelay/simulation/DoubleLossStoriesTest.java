@@ -83,6 +83,20 @@ class DoubleLossStoriesTest {
     assertWaiting(0, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3", "12"})
+  void threeEmptyStoresAreNoNewPartition(int nodes) {
+    sail(nodes);
+    List.of(0, 1, 2).forEach(slot -> lose(slot, false));
+
+    assertWaiting(0, 1, 2);
+
+    replicas.forEach(Server::confirm);
+    quay.awaitVoting();
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isOne();
+  }
+
   @Test
   void twoEmptyStoresBesideABackupAreNoNewPartition() {
     sail(5);

@@ -56,6 +56,9 @@ public final class MembershipAgent implements Callee.Service {
      * false if the node knows better.
      */
     boolean trustDisk();
+
+    /** The operator says that the cluster is new. */
+    void begin();
   }
 
   private final int self;
@@ -131,10 +134,17 @@ public final class MembershipAgent implements Callee.Service {
       Condition.Builder condition = host.condition(operator).setRestored(!probation.isOver());
       reply.accept(
           Note.newBuilder().setCondition(condition.setSeat(seat).setNovice(host.isNovice())));
-    } else if (!operator && (request.hasOrder() || request.hasMakeKeys() || request.hasVouch())) {
+    } else if (!operator
+        && (request.hasOrder()
+            || request.hasMakeKeys()
+            || request.hasVouch()
+            || request.hasBegin())) {
       reply.accept(Note.newBuilder().setRefusal("that needs the operator's key"));
     } else if (request.hasVouch()) {
       reply.accept(trustDisk());
+    } else if (request.hasBegin()) {
+      host.begin();
+      reply.accept(Calls.done());
     } else if (request.hasMakeKeys()) {
       reply.accept(Note.newBuilder().setKeys(host.makeKeys()));
     } else if (controllerLoop != null && request.hasOrder()) {

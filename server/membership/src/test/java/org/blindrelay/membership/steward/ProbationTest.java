@@ -178,4 +178,7 @@ class ProbationTest implements MembershipAgent.Host {
   public boolean trustDisk() {
     return false;
   }
+
+  @Override
+  public void begin() {}
 }

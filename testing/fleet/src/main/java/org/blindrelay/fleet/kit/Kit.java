@@ -18,6 +18,7 @@ import org.blindrelay.format.FixedBytes;
 import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.server.ClusterLayout;
 import org.blindrelay.server.Disk;
+import org.blindrelay.server.Founding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,7 @@ public final class Kit {
   /** Keeps one copy of the files that all servers share: copying a kit may not keep links. */
   static void layOutCluster(Path dir, List<ClusterLayout.Host> hosts, String organization) {
     ClusterLayout.create(cluster(dir), hosts, organization);
+    Founding.packPermits(cluster(dir), hosts.size());
     for (int node = 0; node < hosts.size(); node++) {
       for (String name : SHARED_FILES) {
         Disk.deleteTree(ClusterLayout.node(cluster(dir), node).path().resolve(name));

@@ -1,0 +1,74 @@
+package org.blindrelay.server;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Whether a node's empty store is that of a new cluster. Its folder cannot say, since a copy of
+ * that may start at any later time. So the cluster's folder holds one permit for each founder,
+ * which is used up when the node starts beside it, or by {@code cluster begin}.
+ */
+public record Founding(NodeDirectory node) {
+  private static Path permit(Path cluster, int number) {
+    return cluster.resolve("permits").resolve("node-" + number);
+  }
+
+  static void issue(Path cluster, int number) {
+    Disk.write(permit(cluster, number), "");
+  }
+
+  /** The founders that have yet to be told that they are. */
+  static List<Integer> pending(Path cluster, int nodes) {
+    return IntStream.range(0, nodes).filter(n -> Files.exists(permit(cluster, n))).boxed().toList();
+  }
+
+  static void useUp(Path cluster, int number) {
+    Disk.delete(permit(cluster, number));
+  }
+
+  /** Moves the permits into the nodes' folders. Only for a cluster whose data is of no value. */
+  public static void packPermits(Path cluster, int nodes) {
+    for (int number : pending(cluster, nodes)) {
+      Disk.write(new Founding(ClusterLayout.node(cluster, number)).packedPermit(), "");
+      useUp(cluster, number);
+    }
+  }
+
+  private Path packedPermit() {
+    return node.path().resolve("permit");
+  }
+
+  private Path mark() {
+    return node.path().resolve("unexplained");
+  }
+
+  /** Call it before an empty store is made. */
+  void beginsEmpty() {
+    Disk.write(mark(), "This node began empty, and nobody has said that its cluster is new.\n");
+  }
+
+  /** Takes the node's permit, if that is in reach. */
+  void storeOpened(int number) {
+    Path folder = node.path().toAbsolutePath().normalize();
+    Path cluster = folder.resolve("..").normalize();
+    Path permit =
+        ClusterLayout.node(cluster, number).path().equals(folder) && !Files.exists(packedPermit())
+            ? permit(cluster, number)
+            : packedPermit();
+    if (Files.exists(permit)) {
+      explained();
+      Disk.delete(permit);
+    }
+  }
+
+  boolean isUnexplained() {
+    return Files.exists(mark());
+  }
+
+  /** The cluster is new, or the node has caught up. */
+  void explained() {
+    Disk.delete(mark());
+  }
+}
