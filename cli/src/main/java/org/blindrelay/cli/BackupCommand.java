@@ -128,6 +128,9 @@ final class BackupCommand {
   }
 
   private static void warnOfDamage(Backups backups) {
+    for (Backup each : backups.flawed()) {
+      Output.warn(describe(each) + " lacks something that was damaged on the node");
+    }
     for (int id : backups.damaged()) {
       Output.warn("backup " + id + " is damaged or incomplete, and cannot be restored as it is");
     }

@@ -83,7 +83,12 @@ public final class Backups {
     return exclusively(() -> Disk.locked(node.path().resolve("backup.lock"), "a backup", copy));
   }
 
-  /** The ids of the backups that lack a file of their index, or cannot read one. */
+  /** Those that lack only what was damaged on the node. They are restored only by their ids. */
+  public List<Backup> flawed() {
+    return reading(() -> stores.flawed().stream().map(Backups::describe).toList());
+  }
+
+  /** The ids of the backups that lack a file, or cannot read one. */
   public List<Integer> damaged() {
     return reading(
         () ->
@@ -133,8 +138,16 @@ public final class Backups {
                 + " or choose another with --id (see 'backup list')");
       }
     }
+    List<Backup> flawed = flawed();
+    for (Backup each : flawed) {
+      if (id == null && each.id > newest) {
+        throw new BlindrelayException(
+            ("backup " + each.id + " in " + dir + " lacks something that was damaged on its node;")
+                + " choose it or an older one with --id (see 'backup list')");
+      }
+    }
     Backup backup =
-        whole.stream()
+        Stream.concat(flawed.stream(), whole.stream())
             .filter(each -> id == null || each.id == id)
             .reduce((older, newer) -> newer)
             .orElseThrow(

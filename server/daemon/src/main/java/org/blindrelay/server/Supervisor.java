@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.host.ErasureCopies;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEvents;
@@ -41,6 +42,7 @@ final class Supervisor implements Runnable, NodeEvents {
   private final NodeDirectory directory;
   private final FsyncWatermark fsyncWatermark;
   private final RestoreState restore;
+  private final ErasureFiles erasures;
   private final NodeSettings settings;
   private final Meters meters = new Meters();
   private final Dialer dialer;
@@ -74,6 +76,7 @@ final class Supervisor implements Runnable, NodeEvents {
     this.reactor = network.reactor();
     this.links = network.budget();
     this.restore = restore;
+    this.erasures = new ErasureFiles(directory);
   }
 
   NodeSettings settings() {
@@ -202,6 +205,11 @@ final class Supervisor implements Runnable, NodeEvents {
   @Override
   public RevocationCopy revocationCopy() {
     return new RevocationFile(directory);
+  }
+
+  @Override
+  public ErasureCopies erasureCopies() {
+    return erasures;
   }
 
   /** Gives a decided map to the node, and to any that starts later. */

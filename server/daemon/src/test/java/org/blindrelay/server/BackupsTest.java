@@ -226,6 +226,45 @@ class BackupsTest {
   }
 
   @Test
+  void aRottenBodyFailsTheBackupWhichDisplacesNoSoundOne() throws IOException {
+    backUp(1);
+    Path segment =
+        Disk.tree(node.data()).stream()
+            .filter(file -> file.toString().endsWith(".segment"))
+            .findFirst()
+            .orElseThrow();
+    flip(segment);
+
+    for (int time = 0; time < 2; time++) {
+      assertThatThrownBy(() -> backUp(1)).hasMessageContaining("damaged on the node's own disk");
+    }
+
+    assertThat(new BackupMark(node.path()).isSet()).isTrue();
+    assertThat(backups.list()).extracting(Backups.Backup::id).containsExactly(1);
+    assertThat(backups.flawed()).extracting(Backups.Backup::id).containsExactly(3);
+    assertThatThrownBy(() -> restoredRows(null)).hasMessageContaining("--id");
+    assertThat(restoredRows(3)).isEqualTo(3);
+    flip(segment);
+    backUp(1);
+    assertThat(backups.flawed()).isEmpty();
+  }
+
+  @Test
+  void aBackupWhoseBodiesAreMissingOrCutShortIsNotListedAsWhole() throws IOException {
+    backUp(1);
+    for (Path file : List.of(files(".segment_").get(0), files(".list_").get(0))) {
+      byte[] whole = Files.readAllBytes(file);
+      Files.write(file, new byte[1]);
+      assertThat(backups.damaged()).containsExactly(1);
+      Files.delete(file);
+      assertThat(backups.damaged()).containsExactly(1);
+      assertThat(backups.list()).isEmpty();
+      Files.write(file, whole);
+      assertThat(backups.damaged()).isEmpty();
+    }
+  }
+
+  @Test
   void anotherUserThanTheNodesIsRefusedBeforeAnythingIsWritten() {
     backUp(2);
     List<Path> before = Disk.tree(dir);

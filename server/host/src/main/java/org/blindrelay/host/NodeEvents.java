@@ -58,6 +58,10 @@ public interface NodeEvents {
     return RevocationCopy.NONE;
   }
 
+  default ErasureCopies erasureCopies() {
+    return ErasureCopies.NONE;
+  }
+
   /** Called on the hot path. */
   default void measured(Measure what, long amount) {}
 

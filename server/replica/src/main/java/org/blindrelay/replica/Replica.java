@@ -65,6 +65,7 @@ final class Replica implements ColdKeeper.Owner {
   private final long process;
   private final @Nullable ColdKeeper coldKeeper;
   private final ErasureQuorum erasureQuorum = new ErasureQuorum(this);
+  private final KeptErasures keptErasures = new KeptErasures(this);
   private final FeedServer feed;
   private final Announcer announcer = new Announcer(this);
   private final List<Follower> followers = new ArrayList<>();
@@ -146,6 +147,7 @@ final class Replica implements ColdKeeper.Owner {
     absentPeer.recoverRevocations();
     absentPeer.watch();
     new ErasureSteps(this).start();
+    keptErasures.start();
     if (coldKeeper != null) {
       coldKeeper.start();
     }
@@ -560,6 +562,7 @@ final class Replica implements ColdKeeper.Owner {
     feed.grew();
     announcer.added(item);
     cutoffs.added(item);
+    keptErasures.added(item);
     if (!tidyDue) {
       tidyDue = true;
       after(TIDY_MILLIS, this::tidy);

@@ -11,6 +11,7 @@ import org.blindrelay.access.Organization;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.host.ErasureCopies;
 import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEnvironment;
@@ -48,6 +49,7 @@ final class Server implements Durability.Replica {
   private NodeConfig config;
   private Run current;
   private Memory memory;
+  private ErasureFolder erasures = new ErasureFolder();
   private boolean recovering;
   private boolean dead;
   private boolean restored;
@@ -276,9 +278,11 @@ final class Server implements Durability.Replica {
     use(disk);
   }
 
-  /** As {@link #replaceDisk}, and its processes know from then on that it came from a backup. */
+  /** As {@link #replaceDisk}, but into its own folder, and it knows that it came from a backup. */
   void restore(Disk backup, long restartAt) {
+    ErasureFolder kept = erasures;
     replaceDisk(backup, restartAt);
+    erasures = kept;
     restored = true;
   }
 
@@ -323,6 +327,7 @@ final class Server implements Durability.Replica {
 
   private void use(Disk disk) {
     disks.add(disk);
+    erasures = new ErasureFolder();
     recovering = holdsPartitions || world.scenario.moves();
     versionAtLoss = world.map.version();
   }
@@ -501,6 +506,11 @@ final class Server implements Durability.Replica {
     @Override
     public boolean isEmptinessUnexplained() {
       return recovering;
+    }
+
+    @Override
+    public ErasureCopies erasureCopies() {
+      return erasures;
     }
 
     @Override

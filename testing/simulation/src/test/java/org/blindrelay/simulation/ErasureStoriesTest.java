@@ -42,6 +42,8 @@ import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Anna writes a memo and a report in the same bundles, and the memo is erased. */
 class ErasureStoriesTest {
@@ -409,6 +411,26 @@ class ErasureStoriesTest {
     assertGoneFromServers();
     letInTheNewcomer();
     assertHasOnlyTheReport(newcomer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneNodesFolderKeepsARestoreFromUndoingIt(boolean hasBackup) {
+    quay.upToDate(anna);
+    quay.scheduler.sleep(10 * SECOND);
+    List<Server> replicas = quay.world.replicasOf(space);
+    List<Disk> backups = replicas.stream().map(server -> server.disk().backUp()).toList();
+    saveAndErase();
+    assertGoneFromServers();
+
+    replicas
+        .get(0)
+        .restore(hasBackup ? backups.get(0) : quay.world.newDisk(), quay.scheduler.now());
+    List.of(1, 2)
+        .forEach(slot -> replicas.get(slot).replaceDisk(backups.get(slot), quay.scheduler.now()));
+    quay.awaitVoting();
+
+    assertGoneFromServers();
   }
 
   @Test

@@ -47,12 +47,16 @@ final class PacedFiles {
         if (target != null) {
           target.write(chunk, at);
         }
-        if (bytesPerSecond > 0) {
-          long due = start + (long) (1e9 * (at + chunk.limit()) / bytesPerSecond);
-          LockSupport.parkNanos(due - System.nanoTime());
-        }
+        pace(start, at + chunk.limit(), bytesPerSecond);
       }
     }
     return (int) checksum.getValue();
+  }
+
+  /** Waits until so many bytes are due. */
+  static void pace(long startNanos, long bytes, long bytesPerSecond) {
+    if (bytesPerSecond > 0) {
+      LockSupport.parkNanos(startNanos + (long) (1e9 * bytes / bytesPerSecond) - System.nanoTime());
+    }
   }
 }

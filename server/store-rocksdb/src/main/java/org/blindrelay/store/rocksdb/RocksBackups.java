@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.StoreException;
 import org.rocksdb.BackupEngine;
@@ -27,6 +28,12 @@ import org.rocksdb.RocksDBException;
 public final class RocksBackups {
   /** One backup. Its size counts the files that it shares with others. */
   public record Backup(int id, Instant time, long bytes, String label) {}
+
+  private enum State {
+    WHOLE,
+    FLAWED,
+    INCOMPLETE
+  }
 
   private interface Work<T> {
     T run(BackupEngine engine) throws RocksDBException, IOException;
@@ -59,17 +66,23 @@ public final class RocksBackups {
 
   /** The backups that seem whole, oldest first. */
   public List<Backup> list() {
-    return open("read", 0, this::list);
+    return open("read", 0, engine -> list(engine, State.WHOLE));
   }
 
-  /** The ids of the others, in order: a file of their index is missing, or cannot be read. */
+  /** Those that have all their files, but in which a body was damaged when it was copied. */
+  public List<Backup> flawed() {
+    return open("read", 0, engine -> list(engine, State.FLAWED));
+  }
+
+  /** The ids of the others, in order: a file is missing, cut short or cannot be read. */
   public List<Integer> damaged() {
-    return open("read", 0, RocksBackups::damaged);
+    return open("read", 0, this::damaged);
   }
 
   /**
    * Backs up what {@link RocksEngine#checkpoint} made, and then deletes all but the newest few. The
-   * files that it shares with earlier backups are checked, and copied again if they have rotted.
+   * files that it shares with earlier backups are checked, and copied again if they have rotted. If
+   * a body is damaged it throws, and leaves a {@link #flawed} backup.
    */
   public Backup add(Path checkpoint, String label, int keep, long bytesPerSecond) {
     return open(
@@ -77,25 +90,39 @@ public final class RocksBackups {
         bytesPerSecond,
         engine -> {
           List<ColumnFamilyHandle> families = new ArrayList<>();
+          List<Family> present = Family.in(checkpoint);
+          boolean sound;
           try (RocksSettings settings = new RocksSettings();
               RocksDB db =
                   RocksDB.openReadOnly(
                       settings.database(),
                       checkpoint.toString(),
-                      settings.families(Family.in(checkpoint)),
+                      settings.families(present),
                       families)) {
             try {
               requireSound(db);
-              String list = segments.add(checkpoint.resolve(Segment.FOLDER), bytesPerSecond);
+              int addresses = present.indexOf(Family.ADDRESSES);
+              sound =
+                  addresses < 0
+                      || BodyCheck.areSound(
+                          checkpoint, db.newIterator(families.get(addresses)), bytesPerSecond);
+              String list = segments.add(checkpoint.resolve(Segment.FOLDER), sound, bytesPerSecond);
               engine.createNewBackupWithMetadata(db, label + SEPARATOR + list, false);
             } finally {
               families.forEach(ColumnFamilyHandle::close);
             }
           }
-          List<Backup> all = list(engine);
+          List<Backup> all = list(engine, sound ? State.WHOLE : State.FLAWED);
           Backup made = all.get(all.size() - 1);
           new SharedTables(dir).mend(made.id(), checkpoint, bytesPerSecond);
-          purge(engine, all, keep);
+          purge(engine, keep);
+          if (!sound) {
+            throw new BlindrelayException(
+                ("backup "
+                        + made.id()
+                        + " lacks something that is damaged on the node's own disk, and displaces no sound one;")
+                    + " check that disk. The node's scrub will mend the damage, or you can rebuild the node from its peers");
+          }
           return made;
         });
   }
@@ -116,24 +143,49 @@ public final class RocksBackups {
    * Deleting any backup also deletes the files of the damaged ones, whose missing file may come
    * back. So nothing goes until enough newer backups are whole.
    */
-  private void purge(BackupEngine engine, List<Backup> whole, int keep)
-      throws RocksDBException, IOException {
+  private void purge(BackupEngine engine, int keep) throws RocksDBException, IOException {
+    List<Backup> whole = list(engine, State.WHOLE);
+    List<Backup> flawed = list(engine, State.FLAWED);
     List<Integer> damaged = damaged(engine);
     for (int id : damaged) {
-      if (whole.stream().filter(each -> each.id() > id).count() < keep) {
+      if (newerThan(id, whole) < keep) {
         return;
       }
     }
     for (int id : damaged) {
       engine.deleteBackup(id);
     }
-    engine.purgeOldBackups(keep);
+    for (Backup each : whole) {
+      if (newerThan(each.id(), whole) >= keep) {
+        engine.deleteBackup(each.id());
+      }
+    }
+    for (Backup each : flawed) {
+      if (newerThan(each.id(), whole) + newerThan(each.id(), flawed) >= keep) {
+        engine.deleteBackup(each.id());
+      }
+    }
     segments.keepOnly(
         engine.getBackupInfo().stream().flatMap(info -> listOf(info).stream()).toList());
   }
 
-  private static List<Integer> damaged(BackupEngine engine) {
-    return Arrays.stream(engine.getCorruptedBackups()).sorted().boxed().toList();
+  private static long newerThan(int id, List<Backup> backups) {
+    return backups.stream().filter(each -> each.id() > id).count();
+  }
+
+  private List<Integer> damaged(BackupEngine engine) {
+    return Stream.concat(
+            Arrays.stream(engine.getCorruptedBackups()).boxed(),
+            list(engine, State.INCOMPLETE).stream().map(Backup::id))
+        .sorted()
+        .toList();
+  }
+
+  private State stateOf(String list) {
+    if (!segments.isComplete(list)) {
+      return State.INCOMPLETE;
+    }
+    return SegmentBackups.isFlawed(list) ? State.FLAWED : State.WHOLE;
   }
 
   /** RocksDB's binding spells such characters otherwise, and would use another folder. */
@@ -169,8 +221,9 @@ public final class RocksBackups {
         });
   }
 
-  private List<Backup> list(BackupEngine engine) {
+  private List<Backup> list(BackupEngine engine, State wanted) {
     return engine.getBackupInfo().stream()
+        .filter(info -> listOf(info).map(this::stateOf).orElse(State.WHOLE) == wanted)
         .map(
             info ->
                 new Backup(

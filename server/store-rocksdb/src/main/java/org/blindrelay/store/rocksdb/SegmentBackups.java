@@ -20,6 +20,9 @@ import java.util.stream.Stream;
  * Each backup has a list of those names, whose own name ends in its checksum likewise.
  */
 final class SegmentBackups {
+  /** Begins the name of a list whose segments were copied with a damaged body. */
+  private static final String FLAWED = "flawed-";
+
   private final Path folder;
 
   SegmentBackups(Path folder) {
@@ -30,7 +33,7 @@ final class SegmentBackups {
    * Copies the segments that are not here yet, or have rotted here, and returns the name of a list
    * of them all.
    */
-  String add(Path segments, long bytesPerSecond) throws IOException {
+  String add(Path segments, boolean sound, long bytesPerSecond) throws IOException {
     DiskFile.sync(Files.createDirectories(folder).resolve(".."));
     Map<String, String> present = new HashMap<>();
     for (String name : names()) {
@@ -48,10 +51,32 @@ final class SegmentBackups {
       list.add(name);
     }
     byte[] text = String.join("\n", list).getBytes(StandardCharsets.US_ASCII);
-    String name = UUID.randomUUID() + ".list_" + Integer.toHexString(Frame.checksum(text));
+    String name =
+        (sound ? "" : FLAWED)
+            + UUID.randomUUID()
+            + ".list_"
+            + Integer.toHexString(Frame.checksum(text));
     DiskFile.sync(Files.write(folder.resolve(name), text));
     DiskFile.sync(folder);
     return name;
+  }
+
+  static boolean isFlawed(String list) {
+    return list.startsWith(FLAWED);
+  }
+
+  /** Whether a list can be read, and each of its segments is here at its full length. */
+  boolean isComplete(String list) {
+    try {
+      for (String name : read(list)) {
+        if (!name.contains("_" + Files.size(folder.resolve(name)) + "_")) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private boolean isSound(String name, long bytesPerSecond) {

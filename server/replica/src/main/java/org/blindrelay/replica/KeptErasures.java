@@ -1,0 +1,50 @@
+package org.blindrelay.replica;
+
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.host.ErasureCopies;
+import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Batch;
+
+/**
+ * Keeps a store that goes back in time from undoing an erasure. Each is copied beside the store
+ * before it is acked, and is put back whenever the store has its space and lacks it.
+ */
+record KeptErasures(Replica replica) {
+  /** Call it before the replica answers anyone. */
+  void start() {
+    for (Hash space : copies().spaces()) {
+      if (replica.shard.seats.map().partitionNumber(space) == replica.partition) {
+        putBack(space);
+      }
+    }
+  }
+
+  void added(Item item) {
+    if (replica.verifiedStore.eraser().erasureIn(item) != null) {
+      copies().keep(item);
+    } else if (item.id().equals(item.space()) && copies().spaces().contains(item.space())) {
+      replica.after(0, () -> putBack(item.space()));
+    }
+  }
+
+  private void putBack(Hash space) {
+    VerifiedStore store = replica.verifiedStore;
+    for (byte[] encoded : copies().read(space)) {
+      try {
+        Item erasure = Item.parseStored(space, encoded);
+        if (!store.store().space(space).holds(erasure.id())
+            && store.missingNeeds(erasure).isEmpty()) {
+          store.admitTrusted(store.verifier().verify(erasure), new Batch());
+        }
+      } catch (FormatException e) {
+        replica.shard.host.events().log("the copy of an erasure is damaged: " + e.getMessage());
+      }
+    }
+  }
+
+  private ErasureCopies copies() {
+    return replica.shard.host.events().erasureCopies();
+  }
+}
