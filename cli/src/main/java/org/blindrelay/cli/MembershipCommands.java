@@ -2,6 +2,7 @@ package org.blindrelay.cli;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.blindrelay.format.BlindrelayException;
@@ -309,9 +310,17 @@ final class MembershipCommands {
         "You vouch that each node that answers has the disk that it last ran on, not an older copy, and runs only once."
       })
   static final class Vouch extends Waiting {
+    @Option(
+        names = "--stopped",
+        paramLabel = "I",
+        split = ",",
+        description =
+            "You also vouch that these nodes' processes do not run. Needed if one is one of two voters.")
+    List<Integer> stopped = new ArrayList<>();
+
     @Override
     void run(Operator operator, Administration admin) {
-      List<Integer> vouched = admin.vouch();
+      List<Integer> vouched = admin.vouch(stopped);
       Output.note(
           vouched.isEmpty()
               ? "No node waits for a silent one, so there was nothing to vouch for."

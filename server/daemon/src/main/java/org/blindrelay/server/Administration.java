@@ -12,6 +12,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.membership.AdminCommands;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.ClusterConfig.Departure;
 import org.blindrelay.membership.Endangered;
@@ -164,8 +165,30 @@ public final class Administration {
               + String.join("\n  ", risks)
               + "\nBring the nodes back, or add --accept-data-loss.");
     }
+    if (status.voters().stream()
+        .allMatch(voter -> nodes.contains(voter) || status.node(voter).standing().isGone())) {
+      reseat(nodes, status);
+    }
     requireVouchedVoters();
     operator.order(Order.newBuilder().addAllLose(nodes));
+  }
+
+  /** No voter is left to decide. The generation that names others waits for every node. */
+  private void reseat(List<Integer> lost, ClusterStatus status) {
+    List<Integer> left =
+        status.nodes().stream()
+            .filter(each -> !each.standing().isGone() && !lost.contains(each.node()))
+            .map(Member::node)
+            .toList();
+    if (left.isEmpty() || !left.stream().allMatch(node -> status.node(node).answers())) {
+      throw new BlindrelayException(
+          "no voter would be left, so every other node must run; start those that are down, or name them too");
+    }
+    if (left.stream().allMatch(operator.failureDetector()::isRestored)) {
+      throw new BlindrelayException(
+          "no voter would be left to vouch for the restored nodes; run 'blindrelay backup confirm' on one's host first");
+    }
+    operator.reseat(left);
   }
 
   /** A restored voter decides nothing until it is vouched for, so the order would only time out. */
@@ -186,8 +209,10 @@ public final class Administration {
   /**
    * Vouches for the disks of the nodes that answer now, and waits until every partition serves.
    * Returns those nodes, or none if nothing waited.
+   *
+   * @param stopped the nodes of which the operator knows that their processes do not run
    */
-  public List<Integer> vouch() {
+  public List<Integer> vouch(List<Integer> stopped) {
     ClusterStatus before = operator.status();
     List<Integer> running =
         before.nodes().stream().filter(Member::answers).map(Member::node).toList();
@@ -198,6 +223,9 @@ public final class Administration {
       return List.of();
     }
     List<Integer> vouched = operator.vouchFor(running);
+    if (vouched.equals(running) && before.voters().stream().anyMatch(vouched::contains)) {
+      before.voters().forEach(voter -> unseatIfSilent(voter, stopped, running));
+    }
     long start = System.nanoTime();
     await(
         status -> {
@@ -212,14 +240,33 @@ public final class Administration {
                   ("some partitions still wait: "
                           + trouble.reason()
                           + ". Vouching needs two running")
-                      + " replicas whose stores are not restored, new or damaged. In a cluster of"
-                      + " three, neither may be fenced; see 'cluster status'");
+                      + " replicas whose stores are not restored, new or damaged; see 'cluster status'");
             }
           }
           return status.waiting() == 0
               && (waited > VOTERS_RETURN_WITHIN.toNanos() || status.canChangeMap());
         });
     return vouched;
+  }
+
+  /** One of two voters that still ran could help an old disk of the other to vote. */
+  private void unseatIfSilent(int voter, List<Integer> stopped, List<Integer> running) {
+    if (AdminCommands.standIn(voter, operator.clusterConfig(), operator.failureDetector())
+        .isEmpty()) {
+      return;
+    }
+    if (!stopped.contains(voter)
+        && !MarkFile.isAbandoned(
+            ClusterLayout.node(operator.dir(), voter),
+            operator.clusterConfig().map().nodes().get(voter).key())) {
+      throw new BlindrelayException(
+          ("node "
+                  + voter
+                  + " is one of two voters. Make sure that its process does not run, and is not only frozen or cut off;")
+              + (" then add --stopped " + voter));
+    }
+    operator.order(Order.newBuilder().setStopped(voter));
+    operator.vouchFor(running); // Now as the new voters.
   }
 
   /** Gives one node a new key and certificate, and waits until it serves under them. */

@@ -20,6 +20,7 @@ import org.blindrelay.membership.Confirmed;
 import org.blindrelay.membership.Weights;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.transport.JsonFiles;
+import org.blindrelay.wire.control.Turn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,10 @@ final class CharterFile {
       @Nullable Map<Integer, String> confirmedStores,
       @Nullable String administrator,
       @Nullable Weights weights,
+      @Nullable List<Elector> electors,
       JsonElement map) {}
+
+  private record Elector(int node, long turn, long process) {}
 
   private CharterFile() {}
 
@@ -82,6 +86,11 @@ final class CharterFile {
         text.confirmedStores.forEach(
             (node, hex) -> stores.put(node, Long.parseUnsignedLong(hex, 16)));
       }
+      Map<Integer, Turn> electors = new TreeMap<>();
+      for (Elector each : text.electors == null ? List.<Elector>of() : numbers(text.electors)) {
+        electors.put(
+            each.node, Turn.newBuilder().setNumber(each.turn).setProcess(each.process).build());
+      }
       return new ClusterConfig(
           ClusterMapJson.parse(String.valueOf(text.map)),
           numbers(text.voters),
@@ -93,7 +102,8 @@ final class CharterFile {
               Instant.ofEpochMilli(text.confirmedAt),
               text.administrator == null ? null : PublicKey.fromHex(text.administrator),
               stores),
-          Objects.requireNonNullElse(text.weights, Weights.NONE));
+          Objects.requireNonNullElse(text.weights, Weights.NONE),
+          electors);
     } catch (JsonParseException | FormatException | NumberFormatException e) {
       throw new BlindrelayException(file + " is damaged (" + e.getMessage() + ")" + remedy, e);
     }
@@ -126,6 +136,12 @@ final class CharterFile {
             stores,
             Objects.toString(clusterConfig.confirmed().administrator(), null),
             clusterConfig.weights(),
+            clusterConfig.electors().entrySet().stream()
+                .map(
+                    one ->
+                        new Elector(
+                            one.getKey(), one.getValue().getNumber(), one.getValue().getProcess()))
+                .toList(),
             map);
     Disk.write(dir.resolve(name), GSON.toJson(text) + "\n");
   }

@@ -18,8 +18,10 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.Arrays;
 import java.util.Set;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.membership.ratis.ChamberMark;
 import org.blindrelay.reconcile.ReceiptDigests;
 import org.blindrelay.replica.FsyncWatermark;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's {@link FsyncWatermark}, as a locked and mapped file in shared memory. It holds the run,
  * the count and the leases' end, and then the node's directory, so that it can be cleared away once
- * that has gone.
+ * that has gone. After a zero byte, its voter's {@link ChamberMark} follows.
  *
  * <p>That end is a reading of {@code System.nanoTime}, which on Linux is one clock for all
  * processes until the next boot.
@@ -41,13 +43,24 @@ public final class MarkFile implements FsyncWatermark, AutoCloseable {
 
   private final FileChannel channel;
   private final ByteBuffer memory;
+  private final ChamberMark chamber;
 
   private MarkFile(FileChannel channel, NodeDirectory node) throws IOException {
     this.channel = channel;
     // Written before it is mapped, so that a full file system fails here.
     byte[] directory = node.path().toAbsolutePath().toString().getBytes(UTF_8);
-    channel.write(ByteBuffer.wrap(directory), BYTES);
-    channel.truncate(BYTES + directory.length);
+    int padded = (directory.length / Long.BYTES + 1) * Long.BYTES;
+    int chamberBytes = ChamberMark.LONGS * Long.BYTES;
+    if (channel.size() != BYTES + padded + chamberBytes) {
+      channel.truncate(BYTES);
+      channel.write(ByteBuffer.allocate(chamberBytes), BYTES + padded);
+    }
+    channel.write(ByteBuffer.wrap(Arrays.copyOf(directory, padded)), BYTES);
+    this.chamber =
+        new ChamberMark(
+            channel
+                .map(FileChannel.MapMode.READ_WRITE, BYTES + padded, chamberBytes)
+                .asLongBuffer());
     this.memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
     long left = Math.min(leaseMillisLeft(), ReceiptDigests.LEASE_CAP_MILLIS);
     memory.putLong(LEASES_END, Alarms.nowMillis() + left);
@@ -64,6 +77,15 @@ public final class MarkFile implements FsyncWatermark, AutoCloseable {
 
   private static UserPrincipal owner(NodeDirectory node) throws IOException {
     return Files.getOwner(node.lock());
+  }
+
+  /** Whether the node has run on this machine since it booted, and its process has ended. */
+  static boolean isAbandoned(NodeDirectory node, PublicKey key) {
+    try (FileChannel channel = FileChannel.open(path(node, key), WRITE)) {
+      return channel.tryLock() != null;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Returns null, and logs why, if this process can have no mark. */
@@ -115,11 +137,16 @@ public final class MarkFile implements FsyncWatermark, AutoCloseable {
     try {
       byte[] bytes = Files.readAllBytes(file);
       int start = Math.min(BYTES, bytes.length);
-      Path directory = Path.of(new String(bytes, start, bytes.length - start, UTF_8));
+      Path directory =
+          Path.of(new String(bytes, start, bytes.length - start, UTF_8).split("\0", 2)[0]);
       return directory.isAbsolute() && Files.notExists(directory);
     } catch (IOException | InvalidPathException e) {
       return false; // Another node is deleting or writing it.
     }
+  }
+
+  ChamberMark chamber() {
+    return chamber;
   }
 
   @Override

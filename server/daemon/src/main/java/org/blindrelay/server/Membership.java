@@ -18,6 +18,7 @@ import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.consensus.Voter;
 import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.ConfigStore;
+import org.blindrelay.membership.ratis.ChamberMark;
 import org.blindrelay.membership.ratis.DiskChamber;
 import org.blindrelay.membership.steward.MembershipAgent;
 import org.blindrelay.membership.steward.Watch;
@@ -46,6 +47,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   private final ConfigStore configStore;
   private final RestoreMark mark;
   private final RestoreState restore;
+  private final ChamberMark chamberMark;
   private final Hindrances hindrances = new Hindrances();
   private volatile boolean outdated;
   private volatile @Nullable Run run;
@@ -58,7 +60,9 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
       NodeConfig config,
       Dialer dialer,
       Supervisor supervisor,
-      RestoreState restore) {
+      RestoreState restore,
+      ChamberMark chamberMark) {
+    this.chamberMark = chamberMark;
     this.restore = restore;
     this.directory = directory;
     this.config = config;
@@ -289,7 +293,8 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
       int self = config.self();
       Dialer tracked = (address, pin, listener) -> dialer.dial(address, pin, links.track(listener));
       Caller calls = new Caller(loop, tracked, self, config.signer(), configStore);
-      DiskChamber consensusStorage = new DiskChamber(directory.consensus(), self, loop, calls);
+      DiskChamber consensusStorage =
+          new DiskChamber(directory.consensus(), self, loop, calls, chamberMark);
       Voter.Surroundings world =
           new Voter.Surroundings(loop, calls, consensusStorage, configStore, new SecureRandom());
       steward =

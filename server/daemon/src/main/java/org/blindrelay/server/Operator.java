@@ -3,6 +3,7 @@ package org.blindrelay.server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.membership.AdminCommands;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.FailureDetector;
+import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.Calls;
@@ -113,7 +115,10 @@ public final class Operator implements AutoCloseable {
     do {
       replies = nodes.ask(clusterConfig().voters(), request);
       replies.values().forEach(Operator::requireAccepted);
-      if (replies.values().stream().anyMatch(Note::getDone)) {
+      // The new voters may need a vouch before they can say so.
+      boolean unseated =
+          order.hasStopped() && !clusterConfig().voters().contains(order.getStopped());
+      if (unseated || replies.values().stream().anyMatch(Note::getDone)) {
         return;
       }
       if (replies.values().stream().noneMatch(Calls::isFromNode)) {
@@ -167,6 +172,17 @@ public final class Operator implements AutoCloseable {
               });
     }
     return Founding.pending(dir, count);
+  }
+
+  /**
+   * Begins a generation in which these nodes decide, which is safe whatever the lost voters had
+   * decided.
+   */
+  void reseat(List<Integer> running) {
+    Generation generation = new Generation(clusterConfig(), running.get(0), Instant.now());
+    generation.seat(running);
+    configStore.learn(generation.build());
+    status();
   }
 
   /** Shows a node the newest charter, if it can be reached. */

@@ -16,6 +16,7 @@ import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.Popularity;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.link.ConfigStore;
+import org.blindrelay.membership.ratis.ChamberMark;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.transport.Addresses;
@@ -116,7 +117,14 @@ public final class ServerMain {
               network);
       stopWithThisProcess(supervisor, stopped);
       try (Membership membership =
-          new Membership(directory, clusterConfig, config, dialer, supervisor, restore)) {
+          new Membership(
+              directory,
+              clusterConfig,
+              config,
+              dialer,
+              supervisor,
+              restore,
+              mark == null ? new ChamberMark() : mark.chamber())) {
         serve(directory, config, supervisor, membership, network);
         Log.line("stopped");
         return membership.isOutdated() || supervisor.hasLostStore();

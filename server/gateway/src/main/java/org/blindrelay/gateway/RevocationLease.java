@@ -204,9 +204,7 @@ final class RevocationLease {
           known.doubt() == Doubt.RESTORED
               || answers.values().stream()
                   .anyMatch(answer -> answer.word.getDoubt() == Doubt.RESTORED);
-      boolean unlisted =
-          known.mayHaveLostList()
-              && words.values().stream().allMatch(word -> word.getDoubt() == Doubt.UNKEPT);
+      boolean unlisted = words.values().stream().allMatch(Revocations::getUnexplained);
       if (!(restored || unlisted) || haveEveryAck(map, partition, words)) {
         known.beSure();
       } else if (restored || known.isConfirmed()) {

@@ -117,13 +117,6 @@ public final class KnownRevocations {
     environment.gateway().execute(this::beSure);
   }
 
-  /**
-   * Whether its empty list may stand for one that is lost, as it does unless the cluster is new.
-   */
-  public boolean mayHaveLostList() {
-    return environment.events().isEmptinessUnexplained();
-  }
-
   /** Whether the operator has said that the cluster goes on from this store, and so is not new. */
   public boolean isConfirmed() {
     return environment.events().confirmedGeneration() < Long.MAX_VALUE;
@@ -146,6 +139,7 @@ public final class KnownRevocations {
   public Revocations word() {
     return Revocations.newBuilder()
         .setDoubt(doubt)
+        .setUnexplained(doubt == Doubt.UNKEPT && environment.events().isEmptinessUnexplained())
         .setFresh(isCurrent() || isJustRecovered)
         .build();
   }

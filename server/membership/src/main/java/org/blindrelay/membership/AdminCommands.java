@@ -5,6 +5,7 @@ import static org.blindrelay.format.FormatException.check;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
@@ -42,6 +43,9 @@ public final class AdminCommands {
    */
   public static ClusterConfig apply(
       ClusterConfig clusterConfig, Order order, FailureDetector failureDetector) {
+    if (order.hasStopped()) {
+      return unseat(order.getStopped(), clusterConfig, failureDetector);
+    }
     ClusterMap map = clusterConfig.map();
     MapEdit edit = map.edit();
     List<Integer> absent = new ArrayList<>(clusterConfig.absent());
@@ -109,7 +113,32 @@ public final class AdminCommands {
             absent,
             departures,
             clusterConfig.confirmed(),
-            clusterConfig.weights());
+            clusterConfig.weights(),
+            clusterConfig.electors());
+  }
+
+  /** The node that could take the seat of a silent one of two voters. */
+  public static OptionalInt standIn(
+      int stopped, ClusterConfig clusterConfig, FailureDetector failureDetector) {
+    List<Integer> voters = clusterConfig.voters();
+    if (voters.size() != 2 || !voters.contains(stopped) || failureDetector.answers(stopped)) {
+      return OptionalInt.empty();
+    }
+    return IntStream.range(0, clusterConfig.map().nodes().size())
+        .filter(node -> !voters.contains(node) && failureDetector.answers(node))
+        .findFirst();
+  }
+
+  private static ClusterConfig unseat(
+      int stopped, ClusterConfig clusterConfig, FailureDetector failureDetector) {
+    OptionalInt standIn = standIn(stopped, clusterConfig, failureDetector);
+    return standIn.isEmpty()
+        ? clusterConfig
+        : clusterConfig.nextWithVoters(
+            clusterConfig.voters().stream()
+                .map(node -> node == stopped ? standIn.getAsInt() : node)
+                .sorted()
+                .toList());
   }
 
   private static void put(ClusterMap map, MapEdit edit, Order.Entry entry) {

@@ -4,15 +4,19 @@ import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.control.CharterUpdate;
+import org.blindrelay.wire.control.Turn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param absent the nodes that are draining because of their silence, and not by order
  * @param departures the draining nodes that are to be retired
  * @param confirmed changes only with the map's generation
+ * @param electors the members of the sitting that proposed the voters
  */
 public record ClusterConfig(
     ClusterMap map,
@@ -34,7 +39,8 @@ public record ClusterConfig(
     List<Integer> absent,
     List<Departure> departures,
     Confirmed confirmed,
-    Weights weights) {
+    Weights weights,
+    Map<Integer, Turn> electors) {
   /** A node that leaves once it is empty, and its successor, if it has one, has come. */
   public record Departure(int node, @Nullable Integer successor) {
     static Departure of(org.blindrelay.wire.control.Departure sent) {
@@ -77,6 +83,7 @@ public record ClusterConfig(
         "the time after which a node is replaced must be 0 or more, and a year at most");
     voters = List.copyOf(voters);
     absent = List.copyOf(absent);
+    electors = Collections.unmodifiableMap(new TreeMap<>(electors));
     departures = departures.stream().filter(each -> !map.isGone(each.node)).toList();
   }
 
@@ -95,7 +102,8 @@ public record ClusterConfig(
         absent,
         List.of(),
         Confirmed.NEVER,
-        Weights.NONE);
+        Weights.NONE,
+        Map.of());
   }
 
   /** What every node of a cluster derives from the map that the cluster was made with. */
@@ -121,7 +129,8 @@ public record ClusterConfig(
                 ? null
                 : PublicKey.fromBytes(update.getAdministrator().toByteArray()),
             update.getConfirmedStoresMap()),
-        new Weights(update.getCapacitiesList(), update.getSizesList()));
+        new Weights(update.getCapacitiesList(), update.getSizesList()),
+        update.getElectorsMap());
   }
 
   public static ClusterConfig of(CharterUpdate whole) {
@@ -140,6 +149,7 @@ public record ClusterConfig(
         .addAllVoters(voters)
         .setVotersSince(votersSince)
         .setReplaceAfterSeconds(replaceAfterSeconds)
+        .putAllElectors(electors)
         .addAllAbsent(absent)
         .addAllDepartures(departures.stream().map(Departure::toWire).toList())
         .addAllCapacities(weights.capacities())
@@ -160,7 +170,39 @@ public record ClusterConfig(
         absent,
         departures,
         confirmed,
-        measured);
+        measured,
+        electors);
+  }
+
+  /** The next version, which differs only in its voters. */
+  public ClusterConfig nextWithVoters(List<Integer> chosen) {
+    ClusterMap next = map.edit().build();
+    return new ClusterConfig(
+        next,
+        chosen,
+        next.version(),
+        replaceAfterSeconds,
+        absent,
+        departures,
+        confirmed,
+        weights,
+        Map.of());
+  }
+
+  /** As these members propose it. */
+  public ClusterConfig proposedBy(Map<Integer, Turn> members) {
+    return votersSince < version()
+        ? this
+        : new ClusterConfig(
+            map,
+            voters,
+            votersSince,
+            replaceAfterSeconds,
+            absent,
+            departures,
+            confirmed,
+            weights,
+            members);
   }
 
   public long version() {

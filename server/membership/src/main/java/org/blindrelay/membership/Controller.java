@@ -176,19 +176,7 @@ public final class Controller {
             failureDetector::answers,
             lingers,
             staysSilent);
-    if (voters.equals(clusterConfig.voters())) {
-      return null;
-    }
-    ClusterMap next = clusterConfig.map().edit().build();
-    return new ClusterConfig(
-        next,
-        voters,
-        next.version(),
-        clusterConfig.replaceAfterSeconds(),
-        clusterConfig.absent(),
-        clusterConfig.departures(),
-        clusterConfig.confirmed(),
-        clusterConfig.weights());
+    return voters.equals(clusterConfig.voters()) ? null : clusterConfig.nextWithVoters(voters);
   }
 
   /** A node first hands over its copies if it can, and goes only if the replicas need none. */
@@ -339,7 +327,8 @@ public final class Controller {
         absent,
         clusterConfig.departures(),
         clusterConfig.confirmed(),
-        clusterConfig.weights());
+        clusterConfig.weights(),
+        clusterConfig.electors());
   }
 
   /** Counts the moves that each node has a part in. */

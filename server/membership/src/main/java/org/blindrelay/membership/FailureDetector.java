@@ -57,7 +57,7 @@ public final class FailureDetector {
   }
 
   /** Whether the node answers that it came from a backup, and nobody has vouched for it yet. */
-  boolean isRestored(int node) {
+  public boolean isRestored(int node) {
     return answers(node) && restored.contains(node);
   }
 

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.ClusterMap.Node;
 import org.blindrelay.format.ClusterMap.Partition;
@@ -35,12 +37,14 @@ public final class Generation {
   private final List<ClusterConfig.Departure> departures;
   private final long version;
   private Confirmed confirmed;
+  private List<Integer> voters;
 
   /** Follows the newest charter that node {@code self} could find. */
   public Generation(ClusterConfig base, int self, Instant now) {
     long ticks = Duration.between(ORIGIN, now).dividedBy(TICK);
     check(ticks > 0 && ticks < ClusterMap.MAX_VERSION / 2, "this machine's clock is wrong; set it");
     this.base = base;
+    this.voters = base.voters();
     this.confirmed = base.confirmed();
     this.nodes = new ArrayList<>(base.map().nodes());
     this.departures = new ArrayList<>(base.departures());
@@ -96,6 +100,16 @@ public final class Generation {
     confirmed = word;
   }
 
+  /** Gives the seats to these nodes. If they are too few, former voters keep the rest. */
+  public void seat(List<Integer> running) {
+    voters =
+        Stream.concat(running.stream(), voters.stream())
+            .distinct()
+            .limit(ClusterMap.REPLICAS)
+            .sorted()
+            .toList();
+  }
+
   /** Takes a retired node back, until the replicas have read its store and it can leave again. */
   public void recall(int number) {
     nodes.set(number, nodes.get(number).stamped(State.DRAINING, version));
@@ -133,12 +147,13 @@ public final class Generation {
     old.checkVouchesFor(map);
     return new ClusterConfig(
         map,
-        base.voters(),
+        voters,
         version,
         base.replaceAfterSeconds(),
         base.absent(),
         departures,
         confirmed,
-        base.weights());
+        base.weights(),
+        Map.of());
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.replica.PartitionReport;
@@ -235,6 +236,21 @@ public record Trouble(
             // The order can be decided only if it also names the voters that are missing.
             voters.stream().filter(n -> !failureDetector.answers(n)).forEach(dead::add);
           }
+          if (!behind.isEmpty()
+              && AdminCommands.standIn(node, clusterConfig, failureDetector).isPresent()
+              && dead.size() == 1
+              && behind.stream().allMatch(this::needsOnlyAWord)) {
+            return of(
+                reason
+                    + ", without which the other voter cannot let "
+                    + name(behind)
+                    + " vote again",
+                ("start node "
+                        + node
+                        + ". Or vouch that its process does not run, and that every running node has the disk that it last had. If you cannot, it takes 'cluster ")
+                    + (lose(dead) + " --accept-data-loss'"),
+                "vouch --stopped " + node);
+          }
           if (areAll(Phase.FENCED)) {
             return of(
                 reason + ", and the voters have yet to lift the fence of " + name(behind),
@@ -279,6 +295,11 @@ public record Trouble(
       return !behind.isEmpty()
           && behind.stream()
               .allMatch(node -> failureDetector.isIn(phase, node, partition, clusterConfig.map()));
+    }
+
+    private boolean needsOnlyAWord(int node) {
+      return Stream.of(Phase.FENCED, Phase.UNVOUCHED)
+          .anyMatch(phase -> failureDetector.isIn(phase, node, partition, clusterConfig.map()));
     }
 
     private String unlessReplaced(int node, boolean outage) {

@@ -63,7 +63,7 @@ final class Outage {
     if (!await(status -> nodes.stream().allMatch(node -> status.node(node).answers()))) {
       return false;
     }
-    new Administration(operator, line -> {}, Audit.RECOVERY_LIMIT).vouch();
+    new Administration(operator, line -> {}, Audit.RECOVERY_LIMIT).vouch(List.of());
     return await(
         status ->
             nodes.stream()

@@ -104,7 +104,8 @@ final class Authority {
                   clusterConfig.absent(),
                   List.of(),
                   clusterConfig.confirmed(),
-                  clusterConfig.weights()));
+                  clusterConfig.weights(),
+                  clusterConfig.electors()));
         });
   }
 

@@ -374,6 +374,7 @@ class MoveStoriesTest {
     world.servers.forEach(Server::configure);
     founder.replaceDisk(backup, quay.scheduler.now() + 30 * SECOND);
     replicas.forEach(one -> one.replaceDisk(world.newDisk(), quay.scheduler.now()));
+    replicas.forEach(Server::confirm);
 
     quay.scheduler.sleep(20 * SECOND);
     assertThat(replicas)
@@ -383,6 +384,7 @@ class MoveStoriesTest {
 
     await(() -> founder.report() != null && founder.disk().bodies().isEmpty());
     assertThat(replicas).allMatch(one -> one.disk().bodies().size() == held);
+    assertThat(quay.upToDate(quay.admin).losses()).isEmpty();
     assertThat(quay.upToDate(quay.anna).losses()).isEmpty();
   }
 

@@ -5,9 +5,22 @@ import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.wire.control.Accepted;
 import org.blindrelay.wire.control.Pledge;
 import org.blindrelay.wire.control.Seating;
+import org.blindrelay.wire.control.Turn;
+import org.jspecify.annotations.Nullable;
 
 /** A voter's disk, and the Raft library. What it reads back may be older than what it wrote. */
 public interface ConsensusStorage {
+  /** That a voter was sure under a turn, among the voters that a version named. */
+  record Tenure(long since, Turn turn) {}
+
+  /**
+   * After {@link #load}: the last that was noted, if the disk is proved to have lost nothing since.
+   */
+  @Nullable Tenure tenure();
+
+  /** Keeps it where no copy of the disk has it. */
+  void note(Tenure tenure);
+
   /** The last pledge that was saved, or an empty one. */
   Pledge load();
 

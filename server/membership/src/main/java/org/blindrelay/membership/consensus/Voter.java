@@ -1,13 +1,19 @@
 package org.blindrelay.membership.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.consensus.ConsensusStorage.Tenure;
 import org.blindrelay.membership.link.Calls;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.reconcile.Loop;
@@ -34,6 +40,14 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>Either step can do without the nodes that the operator has declared lost, if all others reply.
+ *
+ * <p>A voter need not return if its disk is proved to have lost nothing since it was sure. It keeps
+ * its turn, as if it had been paused. That holds among new voters too if the turn is one of their
+ * electors, since it was then current before they could decide anything.
+ *
+ * <p>One of two voters may also decide alone while the other's process does not run. So a process
+ * speaks for what the other has decided only once it has <em>met</em> it. Until then the other
+ * returns by a vouch, or by asking all other nodes for their charters.
  */
 public final class Voter {
   private static final long CALL_MILLIS = 2000;
@@ -64,8 +78,11 @@ public final class Voter {
   private Turn own = Turn.getDefaultInstance();
   private Set<Integer> answered = Set.of();
   private boolean sure;
+  private boolean met;
+  private final Set<Integer> outsidersHeard = new HashSet<>();
   private boolean diskIsCurrent;
   private boolean asking;
+  private boolean mayDecideAlone;
   private boolean closed;
   private int retryMillis = FIRST_RETRY_MILLIS;
   private long quietUntil;
@@ -84,6 +101,25 @@ public final class Voter {
     this.world = world;
     this.acceptance = new Acceptance(world.consensusStorage);
     this.quietUntil = now();
+    acceptance.merge(clusterConfig.electors());
+    Tenure last = world.consensusStorage.tenure();
+    if (last != null
+        && last.turn().equals(acceptance.turn(self))
+        && (last.since() == since
+            || (last.since() < since && last.turn().equals(clusterConfig.electors().get(self))))) {
+      own = last.turn();
+      beSure();
+    }
+  }
+
+  private void beSure() {
+    sure = true;
+    world.consensusStorage.note(new Tenure(since, own));
+  }
+
+  /** Call it only while its sitting has a lead. */
+  public void propose(ClusterConfig next) {
+    requireNonNull(sitting()).propose(next.proposedBy(acceptance.seating().getMembersMap()));
   }
 
   /** Whether a charter is still for these voters to follow up. */
@@ -136,8 +172,14 @@ public final class Voter {
         announce(excused);
       } else if (business) {
         convene(excused);
+      } else if (isUnmet()) {
+        ask(0, pledges -> {});
       }
     }
+  }
+
+  private boolean isUnmet() {
+    return voters.size() == 2 && !met;
   }
 
   /** Ends this voter. Whatever it leaves on disk is for its successor to read. */
@@ -171,7 +213,14 @@ public final class Voter {
     } else if (!sure) {
       quietUntil = Math.min(quietUntil, now() + world.random.nextInt(FIRST_RETRY_MILLIS));
     }
-    return acceptance.show().setWillSit(willSit);
+    if (acceptance.seating().getMembersCount() == 1) {
+      acceptance.leave(); // It sat alone because the caller was silent.
+    }
+    return acceptance
+        .show()
+        .setWillSit(willSit)
+        .setUnsettled(!sure || mayDecideAlone || hasUnfinishedBusiness())
+        .setUnmet(isUnmet());
   }
 
   private void merge(Map<Integer, Turn> turns) {
@@ -203,13 +252,39 @@ public final class Voter {
             claimAbove(rival);
             quietUntil = now();
           } else if (acceptance.turn(self).equals(own)
+              && (diskIsCurrent
+                  || pledges.values().stream().noneMatch(Pledge::getUnmet)
+                  || hasHeardOutsiders(excused))
               && (pledges.size() >= othersToReturn()
                   || allElseExcused(pledges.keySet(), excused))) {
             pledges.values().forEach(acceptance::inherit);
-            sure = true;
+            beSure();
             retryMillis = FIRST_RETRY_MILLIS;
           }
         });
+  }
+
+  /** If not, it asks them. A reply brings any newer charter. */
+  private boolean hasHeardOutsiders(Set<Integer> excused) {
+    ClusterMap map = world.configStore.clusterConfig().map();
+    List<Integer> left =
+        IntStream.range(0, map.nodes().size())
+            .filter(node -> !map.isGone(node) && !voters.contains(node))
+            .filter(node -> !excused.contains(node) && !outsidersHeard.contains(node))
+            .boxed()
+            .toList();
+    for (int node : left) {
+      world.calls.call(
+          node,
+          Note.newBuilder().setSurvey(true),
+          CALL_MILLIS,
+          reply -> {
+            if (reply.hasCondition()) {
+              outsidersHeard.add(node);
+            }
+          });
+    }
+    return left.isEmpty();
   }
 
   private void claimAbove(Turn other) {
@@ -222,9 +297,11 @@ public final class Voter {
     long round = (Math.max(highestBallot, acceptance.promised()) >>> NODE_BITS) + 1;
     long ballot = round << NODE_BITS | self;
     acceptance.promise(ballot);
+    mayDecideAlone = !excused.isEmpty();
     ask(
         ballot,
         pledges -> {
+          mayDecideAlone = false;
           pledges.values().removeIf(pledge -> !pledge.getWillSit());
           boolean enough =
               pledges.size() + 1 >= majority() || allElseExcused(pledges.keySet(), excused);
@@ -272,6 +349,7 @@ public final class Voter {
             && own.equals(seating.getMembersMap().get(self))
             && acceptance.areCurrent(seating.getMembersMap());
     if (fits) {
+      met |= seating.getMembersCount() > 1;
       ledAt = now();
       decidedAt = now();
       decisions = 0;
@@ -324,6 +402,7 @@ public final class Voter {
         (node, reply) -> {
           if (reply.hasPledge()) {
             pledges.put(node, reply.getPledge());
+            met |= !reply.getPledge().getUnsettled();
             merge(reply.getPledge().getTurnsMap());
             highestBallot = Math.max(highestBallot, reply.getPledge().getPromised());
           }

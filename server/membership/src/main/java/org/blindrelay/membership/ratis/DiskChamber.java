@@ -23,6 +23,7 @@ import org.blindrelay.reconcile.Loop;
 import org.blindrelay.wire.control.Accepted;
 import org.blindrelay.wire.control.Pledge;
 import org.blindrelay.wire.control.Seating;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's folder: its pledge, and Ratis's log of the last sitting. Deleting it is safe while the
@@ -33,8 +34,10 @@ public final class DiskChamber implements ConsensusStorage {
   private final int self;
   private final Loop loop;
   private final Calls calls;
+  private final ChamberMark mark;
 
-  public DiskChamber(Path folder, int self, Loop loop, Calls calls) {
+  public DiskChamber(Path folder, int self, Loop loop, Calls calls, ChamberMark mark) {
+    this.mark = mark;
     this.folder = folder;
     this.self = self;
     this.loop = loop;
@@ -45,12 +48,26 @@ public final class DiskChamber implements ConsensusStorage {
   public Pledge load() {
     Path file = folder.resolve("pledge");
     try {
-      return Files.exists(file)
-          ? Pledge.parseFrom(Files.readAllBytes(file))
-          : Pledge.getDefaultInstance();
+      byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+      Pledge pledge = Pledge.parseFrom(bytes);
+      if (!mark.isLastSaved(bytes)
+          || (pledge.hasSeating() && !mark.isAllLogged(read(pledge.getSeating())))) {
+        mark.forgetTenure();
+      }
+      return pledge;
     } catch (IOException e) {
       throw failure(e);
     }
+  }
+
+  @Override
+  public @Nullable Tenure tenure() {
+    return mark.tenure();
+  }
+
+  @Override
+  public void note(Tenure tenure) {
+    mark.note(tenure);
   }
 
   @Override
@@ -62,6 +79,7 @@ public final class DiskChamber implements ConsensusStorage {
       try (FileChannel entries = FileChannel.open(folder)) {
         entries.force(true);
       }
+      mark.saved(pledge.toByteArray());
     } catch (IOException e) {
       throw failure(e);
     }
@@ -76,8 +94,9 @@ public final class DiskChamber implements ConsensusStorage {
     } catch (IOException e) {
       throw failure(e);
     }
+    mark.logged(0, 0);
     return RatisSitting.start(
-        log(seating), self, seating, new LinkRpc(loop, calls, seating), decided);
+        log(seating), self, seating, new LinkRpc(loop, calls, seating), mark, decided);
   }
 
   @Override

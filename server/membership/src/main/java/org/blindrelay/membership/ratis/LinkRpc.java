@@ -45,6 +45,9 @@ final class LinkRpc implements RaftServerRpc {
   private final AtomicLong lastCall = new AtomicLong();
   private volatile boolean closed;
 
+  /** Runs on the loop. */
+  Runnable beforeCall = () -> {};
+
   LinkRpc(Loop loop, Calls calls, Seating seating) {
     this.loop = loop;
     this.calls = calls;
@@ -94,7 +97,11 @@ final class LinkRpc implements RaftServerRpc {
       }
       int node = Integer.parseInt(to.substring(MEMBER.length()));
       Note.Builder note = Note.newBuilder().setRaft(request.setBallot(ballot));
-      loop.execute(() -> calls.call(node, note, CALL_MILLIS, reply::complete));
+      loop.execute(
+          () -> {
+            beforeCall.run();
+            calls.call(node, note, CALL_MILLIS, reply::complete);
+          });
       if (!reply.get().hasRaft()) {
         throw new IOException(reply.get().getFailure());
       }

@@ -17,6 +17,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -37,6 +38,7 @@ final class RatisSitting implements ConsensusGroup {
   private static final Logger RATIS_LOG = Logger.getLogger("org.apache.ratis");
 
   private final LinkRpc rpc;
+  private final ChamberMark mark;
   private final RaftGroup group;
   private final Consumer<ClusterConfig> decided;
   private final ExecutorService threads = Executors.newCachedThreadPool(RatisSitting::thread);
@@ -48,8 +50,14 @@ final class RatisSitting implements ConsensusGroup {
   private boolean closed;
 
   private RatisSitting(
-      Path folder, int self, Seating seating, LinkRpc rpc, Consumer<ClusterConfig> decided) {
+      Path folder,
+      int self,
+      Seating seating,
+      LinkRpc rpc,
+      ChamberMark mark,
+      Consumer<ClusterConfig> decided) {
     this.rpc = rpc;
+    this.mark = mark;
     this.group = RatisSettings.group(seating);
     this.decided = decided;
     // Loading Ratis takes a while, and the loop must go on answering meanwhile.
@@ -57,9 +65,31 @@ final class RatisSitting implements ConsensusGroup {
   }
 
   static ConsensusGroup start(
-      Path folder, int self, Seating seating, LinkRpc rpc, Consumer<ClusterConfig> decided) {
+      Path folder,
+      int self,
+      Seating seating,
+      LinkRpc rpc,
+      ChamberMark mark,
+      Consumer<ClusterConfig> decided) {
     RATIS_LOG.setLevel(Level.SEVERE);
-    return new RatisSitting(folder, self, seating, rpc, decided);
+    RatisSitting sitting = new RatisSitting(folder, self, seating, rpc, mark, decided);
+    rpc.beforeCall = sitting::markLog;
+    return sitting;
+  }
+
+  /** Call it before anything leaves that may rest on the log. */
+  private void markLog() {
+    try {
+      TermIndex end =
+          closed
+              ? null
+              : server.join().getDivision(group.getGroupId()).getRaftLog().getLastEntryTermIndex();
+      if (end != null) {
+        mark.logged(end.getTerm(), end.getIndex() + 1);
+      }
+    } catch (IOException | RuntimeException e) {
+      mark.forgetTenure();
+    }
   }
 
   private RaftServer build(Path folder, int self, Seating seating) {
@@ -132,7 +162,10 @@ final class RatisSitting implements ConsensusGroup {
         () -> {
           Note.Builder answer = answer(request);
           rpc.loop.execute(
-              () -> reply.accept(closed ? Calls.failure("the sitting is over") : answer));
+              () -> {
+                markLog();
+                reply.accept(closed ? Calls.failure("the sitting is over") : answer);
+              });
         });
   }
 
@@ -192,6 +225,7 @@ final class RatisSitting implements ConsensusGroup {
       ClusterConfig clusterConfig = configStateMachine.clusterConfig();
       rpc.loop.execute(
           () -> {
+            markLog();
             last = clusterConfig;
             decided.accept(clusterConfig);
           });

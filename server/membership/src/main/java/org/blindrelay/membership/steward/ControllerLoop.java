@@ -1,10 +1,12 @@
 package org.blindrelay.membership.steward;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.membership.AdminCommands;
 import org.blindrelay.membership.ClusterConfig;
@@ -99,7 +101,12 @@ final class ControllerLoop {
     }
     orderedUntil = loop.nowMillis() + ORDER_MILLIS;
     boolean justDied = false;
-    for (int node : order.getLoseList()) {
+    boolean unseats =
+        order.hasStopped()
+            && AdminCommands.standIn(
+                    order.getStopped(), configStore.clusterConfig(), watch.failureDetector())
+                .isPresent();
+    for (int node : unseats ? List.of(order.getStopped()) : order.getLoseList()) {
       Excuse earlier = excuses.get(node);
       long since = earlier == null ? loop.nowMillis() : earlier.since;
       excuses.put(node, new Excuse(since, orderedUntil));
@@ -119,7 +126,7 @@ final class ControllerLoop {
       if (next.version() == lead.version()) {
         reply.accept(Calls.done());
       } else {
-        sitting.propose(next);
+        voter.propose(next);
         reply.accept(Calls.failure("it has proposed the order"));
       }
     } catch (FormatException e) {
@@ -149,7 +156,7 @@ final class ControllerLoop {
     if (sitting != null && lead != null) {
       ClusterConfig next = controller.next(lead, watch.failureDetector(), now);
       if (next != null) {
-        sitting.propose(next);
+        voter.propose(next);
       }
     } else if (news || changed) {
       business = controller.next(clusterConfig, watch.failureDetector(), now) != null;
@@ -186,8 +193,9 @@ final class ControllerLoop {
 
   private Set<Integer> excused() {
     ClusterConfig clusterConfig = configStore.clusterConfig();
-    return clusterConfig.voters().stream()
-        .filter(node -> clusterConfig.map().isGone(node) || excuses.containsKey(node))
+    return Stream.concat(
+            clusterConfig.voters().stream().filter(clusterConfig.map()::isGone),
+            excuses.keySet().stream())
         .collect(Collectors.toSet());
   }
 }

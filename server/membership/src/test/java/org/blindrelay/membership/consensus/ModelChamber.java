@@ -16,6 +16,7 @@ import org.blindrelay.wire.control.Note;
 import org.blindrelay.wire.control.Pledge;
 import org.blindrelay.wire.control.Raft;
 import org.blindrelay.wire.control.Seating;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disk in memory, and one term of Raft in place of Ratis: the lowest member leads, and an entry
@@ -32,6 +33,7 @@ final class ModelChamber implements ConsensusStorage {
   private final Calls calls;
   private Pledge pledge;
   private long ballot;
+  private @Nullable Tenure tenure;
   private List<ClusterConfig> log;
 
   ModelChamber(int self, Image image, List<ClusterConfig> entries, Calls calls) {
@@ -45,6 +47,16 @@ final class ModelChamber implements ConsensusStorage {
 
   Image image(ClusterConfig known) {
     return new Image(pledge, ballot, List.copyOf(log), known);
+  }
+
+  @Override
+  public @Nullable Tenure tenure() {
+    return tenure;
+  }
+
+  @Override
+  public void note(Tenure next) {
+    tenure = next;
   }
 
   @Override
@@ -115,6 +127,7 @@ final class ModelChamber implements ConsensusStorage {
       seating.getMembersMap().keySet().stream()
           .filter(node -> node != self)
           .forEach(node -> send(node, append, length));
+      commitIfLogged(length);
     }
 
     private void send(int node, Raft.Builder append, int length) {
@@ -130,12 +143,16 @@ final class ModelChamber implements ConsensusStorage {
               return;
             }
             logged.put(node, length);
-            if (logged.values().stream().filter(n -> n == length).count() >= seating.getQuorum()) {
-              committed = length;
-              last = minutes(seating, log).clusterConfig();
-              decided.accept(last);
-            }
+            commitIfLogged(length);
           });
+    }
+
+    private void commitIfLogged(int length) {
+      if (logged.values().stream().filter(n -> n == length).count() >= seating.getQuorum()) {
+        committed = length;
+        last = minutes(seating, log).clusterConfig();
+        decided.accept(last);
+      }
     }
 
     @Override

@@ -19,6 +19,7 @@ import org.blindrelay.membership.TestLoop;
 import org.blindrelay.membership.consensus.ModelChamber.Image;
 import org.blindrelay.membership.link.Calls;
 import org.blindrelay.membership.link.ConfigStore;
+import org.blindrelay.wire.control.Condition;
 import org.blindrelay.wire.control.Note;
 import org.blindrelay.wire.control.Pledge;
 
@@ -36,6 +37,9 @@ final class Parliament {
   double loss;
   double voterChanges;
   boolean business = true;
+
+  /** How many voters a change names, unless it names five. */
+  int seats = 3;
 
   private final ClusterConfig founding;
   private final List<ClusterConfig> entries = new ArrayList<>();
@@ -72,6 +76,18 @@ final class Parliament {
   /** A process that was running goes on as a zombie, which can call but not be called. */
   void start(int node, Image disk) {
     members.put(node, new Member(node, disk));
+  }
+
+  /** Kills a process, and returns what starts the next on the same disk, with its memory. */
+  Runnable interrupt(int node) {
+    ConsensusStorage.Tenure tenure = members.get(node).consensusStorage.tenure();
+    kill(node);
+    return () -> {
+      start(node, disk(node));
+      if (tenure != null) {
+        members.get(node).consensusStorage.note(tenure);
+      }
+    };
   }
 
   long version() {
@@ -129,7 +145,7 @@ final class Parliament {
         voter.tick(business, excused);
         ClusterConfig lead = voter.sitting() == null ? null : voter.sitting().lead();
         if (lead != null && business && random.nextInt(4) == 0) {
-          voter.sitting().propose(successor(lead));
+          voter.propose(successor(lead));
         }
       }
       if (random.nextInt(100) == 0) {
@@ -150,7 +166,7 @@ final class Parliament {
       nodes.removeAll(members.keySet());
       nodes.addAll(members.keySet());
       Collections.shuffle(nodes, random);
-      int size = nodes.size() >= 5 && random.nextBoolean() ? 5 : 3;
+      int size = nodes.size() >= 5 && random.nextBoolean() ? 5 : seats;
       return new ClusterConfig(map, nodes.subList(0, size), map.version(), mark, List.of());
     }
 
@@ -193,7 +209,9 @@ final class Parliament {
     }
 
     private void serve(Note request, Consumer<Note.Builder> reply) {
-      if (voter() == null) {
+      if (request.hasSurvey()) {
+        reply.accept(Note.newBuilder().setCondition(Condition.getDefaultInstance()));
+      } else if (voter() == null) {
         reply.accept(Calls.failure("no voter"));
       } else {
         voter.serve(request, reply);

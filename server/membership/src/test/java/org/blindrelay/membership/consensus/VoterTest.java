@@ -25,12 +25,83 @@ class VoterTest {
     LongStream.range(0, SEEDS)
         .forEach(
             seed ->
-                assertThatCode(() -> storm(seed)).as("seed %d", seed).doesNotThrowAnyException());
+                assertThatCode(() -> storm(seed, false))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException());
+  }
+
+  @Test
+  void norIfVotersResumeAndTwoMayBeAll() {
+    LongStream.range(0, SEEDS)
+        .forEach(
+            seed ->
+                assertThatCode(() -> storm(seed, true))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException());
+  }
+
+  @Test
+  void aVoterWhoseDiskIsProvedResumesBesideADeadOne() {
+    Parliament house = new Parliament(1, CLUSTERS.get(0));
+    house.loop.run(5000);
+    house.kill(0);
+    house.interrupt(1).run();
+    assertThat(decidesAgain(house)).isTrue();
+  }
+
+  @Test
+  void twoVotersGoOnThoughTheThirdIsDeadWhenTheySeatIt() {
+    Parliament house = ofTwo();
+    house.kill(2);
+    house.voterChanges = 1;
+    assertThat(decidesAgain(house)).isTrue();
+    assertThat(decidesAgain(house)).isTrue();
+  }
+
+  @Test
+  void whatOneOfTwoDecidedWhileTheOtherWasStoppedOutlivesItsDisk() {
+    Parliament house = ofTwo();
+    Runnable resume = house.interrupt(1);
+    Image old = house.disk(0);
+    house.excused.add(1);
+    assertThat(decidesAgain(house)).isTrue();
+    house.loop.run(RECOVERY_MILLIS);
+    house.excused.clear();
+    house.kill(0);
+    house.members.get(2).configStore.learn(house.decided.lastEntry().getValue());
+    house.kill(2);
+
+    house.start(0, old);
+    resume.run();
+    assertThat(decidesAgain(house)).isFalse();
+
+    house.start(2, house.disk(2));
+    assertThat(decidesAgain(house)).isTrue();
+  }
+
+  @Test
+  void oneOfTwoReturnsEmptyFromTheOtherThoughThatHasRestartedEarlier() {
+    Parliament house = ofTwo();
+    house.business = false;
+    house.kill(2);
+    house.interrupt(1).run();
+    house.loop.run(1000);
+    house.kill(0);
+    house.start(0, house.emptyDisk());
+    house.business = true;
+    assertThat(decidesAgain(house)).isTrue();
+  }
+
+  private static Parliament ofTwo() {
+    Parliament house =
+        new Parliament(1, new ClusterConfig(CLUSTERS.get(0).map(), List.of(0, 1), 1, 0, List.of()));
+    house.loop.run(5000);
+    return house;
   }
 
   @Test
   void votersThatGaveOneTurnToTwoProcessesStillSit() {
-    storm(21791);
+    storm(21791, false);
   }
 
   @Test
@@ -70,7 +141,7 @@ class VoterTest {
     return house.version() > before;
   }
 
-  private static void storm(long seed) {
+  private static void storm(long seed, boolean resumes) {
     ClusterConfig founding = CLUSTERS.get((int) (seed % CLUSTERS.size()));
     int nodes = founding.map().nodes().size();
     Parliament house = new Parliament(seed * 0x9e3779b97f4a7c15L, founding);
@@ -88,6 +159,13 @@ class VoterTest {
       boolean whole = zombies.isEmpty() && healing != null && healing.hasRecovered(damagedAt);
       damaged = whole ? -1 : damaged;
       int node = random.nextInt(nodes);
+      if (resumes) {
+        house.seats = 2 + random.nextInt(2);
+        int other = random.nextInt(nodes);
+        if (house.members.containsKey(other) && random.nextBoolean()) {
+          house.interrupt(other).run();
+        }
+      }
       switch (random.nextInt(9)) {
         case 0 -> house.kill(node);
         case 1 -> backups.put(node, house.disk(node));
