@@ -9,6 +9,8 @@ two dead nodes were two voters of three.
 
 **Fix.** A voter that drains keeps its seat while it answers and is still a replica of anything. In a cluster of three, any two old replicas are then a majority of the voters, and call the move off after 3 s.
 
+**A second fix.** The script's case was a dead stayer, and a restart of the other stayer's process, which left too few voters ready. That voter now [resumes](ledger-27-no-fence-after-a-voters-restart.md), also from the middle of a sitting, and the move is called off.
+
 **What is left.** The leaver and one stayer cannot ack by themselves. They cannot tell the other two being dead from the move having finished without them, with the newcomer and the other stayer acking in the next epoch. Only the voters can say which. Copying
 before the joint epoch would shorten it to the 4 s of the leases, but some moment must remain in which old quorums have ended and the map has not yet said so.
 

@@ -34,8 +34,11 @@ A node answers "I have nothing" from its disk, not from its shards' lists: a fra
 move, the newcomer lists each larger space once more, from the leaver. A leaver keeps its copy while a replica still runs 0.2.0, and a node that was
 declared lost keeps it for good.
 
-**Left.** If the first nodes were *removed* in the newer map, the others refuse them, and need a `backup confirm` of their own. That makes two clusters,
-which the manual warns of. The copies are kept, and the writer uploads again at its next sync.
+**If the first nodes were removed in the newer map,** the others refuse them, and need a `backup confirm` of their own. That made two clusters, and on real nodes a reader of the second was
+"up to date" without the edit. The command now also calls every retired node. A refusal brings that node's later generation, and the two are joined as for any node that starts late.
+The test is `ConfirmationTest.removedNodesThatWereConfirmedFirstBecomeOneClusterWithTheirSuccessors`. It also showed that the command crashed if it came upon such a node while searching for the cluster.
+
+**Left.** If all the first nodes are down or out of reach during the second confirmation, nothing tells of them. The manual warns of that. The writer uploads again at its next sync.
 
 **Tests.** `MoveStoriesTest.aLeaverKeepsItsCopyUntilTheReplicasHoldAllOfIt` and
 `emptyReplicasVoteOnlyOnceTheyHaveTakenInWhatAFormerReplicaWasRestoredWith`. The second failed twice for faults of its own: the emptied nodes had

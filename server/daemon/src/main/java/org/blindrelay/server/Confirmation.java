@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -134,6 +135,7 @@ public final class Confirmation {
       throw new BlindrelayException(
           "this node's backup is from before its keys were rotated; give --operator-key FILE");
     }
+    meetRetired(newest.map());
     begin(configStore.clusterConfig(), key, watch);
     return key == null ? Outcome.UNSIGNED : Outcome.SIGNED;
   }
@@ -148,6 +150,23 @@ public final class Confirmation {
             && Polling.until(
                 PEERS_MEET_WITHIN,
                 () -> survey(self, node.signer()).failureDetector().hasUnconfirmed()));
+  }
+
+  /**
+   * They may have been restored from older backups and confirmed first, and have acked since. A
+   * refusal brings their charter.
+   */
+  private void meetRetired(ClusterMap map) {
+    List<Integer> retired =
+        IntStream.range(0, map.nodes().size())
+            .filter(number -> map.nodes().get(number).state() == ClusterMap.State.RETIRED)
+            .boxed()
+            .toList();
+    if (!retired.isEmpty()) {
+      try (Enquiries others = new Enquiries(self, node.signer(), configStore)) {
+        others.ask(retired, Note.newBuilder().setSurvey(true));
+      }
+    }
   }
 
   private Watch survey(int caller, Signer signer) {

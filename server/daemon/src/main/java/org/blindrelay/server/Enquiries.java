@@ -24,6 +24,7 @@ final class Enquiries implements AutoCloseable {
   private static final long CALL_MILLIS = 3000;
   private static final int SCOUT_EVERY_MILLIS = 10;
 
+  private final int self;
   private final ConfigStore configStore;
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
   private final Loops loops = new Loops(failed::completeExceptionally);
@@ -32,6 +33,7 @@ final class Enquiries implements AutoCloseable {
   private final Caller calls;
 
   Enquiries(int self, Signer signer, ConfigStore configStore) {
+    this.self = self;
     this.configStore = configStore;
     this.calls = new Caller(loop, dialer, self, signer, configStore);
   }
@@ -95,7 +97,12 @@ final class Enquiries implements AutoCloseable {
           @Override
           public void found(ClusterMap map, int node) {
             if (map.version() > configStore.clusterConfig().version()) {
-              configStore.learn(map);
+              // A node that is not in it must keep its own, for the two to meet.
+              if (self < map.nodes().size()) {
+                configStore.learn(map);
+              } else {
+                configStore.sight(map);
+              }
               found.complete(List.of(node));
             }
           }

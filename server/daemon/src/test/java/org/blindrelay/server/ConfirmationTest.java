@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.MapEdit;
+import org.blindrelay.format.Signer;
 import org.blindrelay.membership.ClusterConfig;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,44 @@ class ConfirmationTest extends WithRestorableCluster {
     await(dir, now -> now.serving() == 0 && hasTrouble(now, "start node 3, from its backup"));
     cluster.start(3);
     await(dir, now -> now.serving() == 3 && now.node(3).standing() == ClusterMap.State.RETIRED);
+  }
+
+  @Test
+  void removedNodesThatWereConfirmedFirstBecomeOneClusterWithTheirSuccessors() {
+    cluster.down();
+    ClusterMap founded = cluster.map();
+    MapEdit edit = founded.edit();
+    Signer operator = Operator.readKey(dir.resolve(ClusterLayout.OPERATOR_KEY_FILE));
+    List<Integer> successors = List.of(3, 4, 5);
+    List<ClusterLayout.Host> hosts = cluster.spareHosts(3);
+    for (int number : successors) {
+      edit.putNode(
+          number,
+          ClusterLayout.node(elsewhere, number)
+              .create(hosts.get(number - 3))
+              .endorsed(operator, number, 1));
+    }
+    List<ClusterMap.Node> nodes = new ArrayList<>(edit.build().nodes());
+    FOUNDERS.forEach(n -> nodes.set(n, nodes.get(n).stamped(ClusterMap.State.RETIRED, 9)));
+    ClusterMap moved =
+        new ClusterMap(
+            founded.cluster(),
+            9,
+            nodes,
+            Collections.nCopies(
+                founded.partitions().size(), new ClusterMap.Partition(9, successors)),
+            List.of());
+    NodeDirectory successor = ClusterLayout.node(elsewhere, 3);
+    CharterFile.publish(successor.path(), new ClusterConfig(moved, successors, 9, 0, List.of()));
+    confirm();
+    cluster.start(0);
+    await(dir, now -> now.node(0).answers());
+
+    new Confirmation(successor).give(dir.resolve(ClusterLayout.OPERATOR_KEY_FILE));
+
+    assertThat(CharterFile.read(successor.path()).map().nodes())
+        .hasSize(6)
+        .noneMatch(node -> node.state().isGone());
   }
 
   private void confirm() {

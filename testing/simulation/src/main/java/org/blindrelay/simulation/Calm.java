@@ -21,6 +21,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.simulation.check.Edits;
@@ -68,6 +69,7 @@ final class Calm {
     }
     noteLostNotices();
     await(() -> world.servers.stream().allMatch(Server::isVoting), () -> "a replica never votes");
+    bringBackRevocations();
     world.tablets.forEach(this::awaitBackgroundSync);
     await(
         () -> world.tablets.stream().noneMatch(tablet -> tablet.run().syncing),
@@ -85,6 +87,26 @@ final class Calm {
     onEveryTablet(this::admitAll);
     demandThreeCopies(hasAdmitted ? converge() : survivors);
     onEveryTablet(ProofClaims::checkAll);
+  }
+
+  /** The manual's last step, if a confirmed partition had lost all three of its lists. */
+  private void bringBackRevocations() {
+    if (world.servers.stream().filter(one -> one.isConfirmed() && one.awaitsAdministrator()).count()
+        >= ClusterMap.REPLICAS) {
+      Consumer<Tablet.Run> syncIfIdle =
+          run -> {
+            if (!run.syncing && run.background == null) {
+              Uplink.sync(
+                  run, SyncOptions.defaults().withTimeout(Duration.ofSeconds(30)), result -> {});
+            }
+          };
+      await(
+          () -> {
+            world.tablets.get(0).run().act(syncIfIdle);
+            return world.servers.stream().noneMatch(Server::awaitsAdministrator);
+          },
+          () -> "the named administrator does not open the cluster");
+    }
   }
 
   /** Brings what was done since the calm began to every member and replica. */

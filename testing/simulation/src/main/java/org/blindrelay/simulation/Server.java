@@ -51,6 +51,7 @@ final class Server implements Durability.Replica {
   private Memory memory;
   private ErasureFolder erasures = new ErasureFolder();
   private boolean recovering;
+  private boolean beganEmpty;
   private boolean dead;
   private boolean restored;
   private boolean hasVoted;
@@ -129,6 +130,10 @@ final class Server implements Durability.Replica {
 
   boolean isCaughtUp() {
     return current.program.isAlive() && current.node.isCaughtUp();
+  }
+
+  boolean awaitsAdministrator() {
+    return current.program.isAlive() && current.node.awaitsAdministrator();
   }
 
   boolean hasLostDisk() {
@@ -327,6 +332,7 @@ final class Server implements Durability.Replica {
 
   private void use(Disk disk) {
     disks.add(disk);
+    beganEmpty = disk.bodies().isEmpty();
     erasures = new ErasureFolder();
     recovering = holdsPartitions || world.scenario.moves();
     versionAtLoss = world.map.version();
@@ -505,7 +511,7 @@ final class Server implements Durability.Replica {
 
     @Override
     public boolean isEmptinessUnexplained() {
-      return recovering;
+      return recovering && beganEmpty;
     }
 
     @Override

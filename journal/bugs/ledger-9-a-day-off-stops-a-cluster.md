@@ -1,0 +1,10 @@
+# ledger-9: wrong clocks, or a day switched off, stop a whole cluster
+
+Status: open. It is a wait, and loses nothing.
+
+**Found by** the tester of the project's own record, who also wrote the script. All nodes reboot with clocks 25 hours ahead, and every partition waits.
+
+**Cause.** It is the guard against [K4](k4-former-replicas-vouch.md). Three disks that were off for a day see just what three old disks of replaced nodes see, and a clock that jumped looks like a day.
+Whatever lets the first vote unasked lets the second say a false "up to date". So the wait stays.
+
+**Changed.** The status asked the operator to accept a loss. It now names `cluster vouch`, which ends this wait with no loss and no new generation. The manual no longer says that nodes which all come back need no help.
