@@ -18,6 +18,8 @@ import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Undos beside held work, across snapshots, and beside each other. */
 class UndoBesideOtherWorkTest {
@@ -223,5 +225,53 @@ class UndoBesideOtherWorkTest {
         .isInstanceOfSatisfying(
             UndoRefusedException.class,
             refusal -> assertThat(refusal.reason()).isEqualTo(UndoRefusedException.Reason.HELD));
+  }
+
+  // ledger-7
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "12 | 'op':'add','path':'/v','value':9 | 'op':'add','path':'/v','value':11",
+        "12 | 'op':'add','path':'/v','value':9 | 'op':'remove','path':'/v'",
+        "12 | 'op':'remove','path':'/v' | 'op':'add','path':'/v','value':11",
+        "12 | 'op':'increment','path':'/v','by':1 | 'op':'add','path':'/v','value':11",
+        "{'mm':1} | 'op':'add','path':'/v/mm','value':9 | 'op':'remove','path':'/v'",
+        "[{'mm':1}] | 'op':'add','path':'/v/0/mm','value':9 | 'op':'remove','path':'/v/0'",
+        "'Fit.' | 'op':'splice','path':'/v','at':0,'delete':0,'insert':'Not ' | 'op':'splice','path':'/v','at':0,'delete':4,'insert':''"
+      })
+  void whatAnUndoBroughtBackIsDisputedOnceItIsHeld(String saved, String held, String slip) {
+    start("{'v':" + saved + "}");
+    patch(cy, held);
+    ada.pullFrom(cy);
+    for (int slips = 0; slips < 2; slips++) {
+      patch(ada, slip);
+      ada.report().undo();
+    }
+    assertThat(offered(ada)).isEmpty();
+    office.admin.remove(office.space, "cy");
+    meet();
+    assertThat(offered(bo)).hasSize(2).endsWith(saved).isEqualTo(offered(ada));
+    bo.report().resolve(bo.report().conflicts().get(0).id(), 1);
+    assertBothShow("{'v':" + saved + "}");
+  }
+
+  @Test
+  void anUndoThatWasRedoneOrIsElsewhereDisputesNothing() {
+    start("{'mm':12,'port':'Oslo'}");
+    cy.report().edit(edit -> edit.set("/mm", 9));
+    ada.pullFrom(cy);
+    ada.report().edit(edit -> edit.set("/port", "Bergen"));
+    ada.report().undo();
+    ada.report().edit(edit -> edit.set("/mm", 11));
+    ada.report().undo();
+    ada.report().redo();
+    office.admin.remove(office.space, "cy");
+    assertBothShow("{'mm':11,'port':'Oslo'}");
+  }
+
+  private static void patch(Tablet tablet, String step) {
+    tablet.report().edit(edit -> edit.patch(Json.parse("[{" + step.replace('\'', '"') + "}]")));
   }
 }

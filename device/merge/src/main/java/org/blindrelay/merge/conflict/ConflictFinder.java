@@ -193,6 +193,9 @@ public final class ConflictFinder {
       sites.forEach(place -> unseen.at(place, recall, veils).forEach(this::examine));
     }
     found = known == null ? found : known.with(found, suspects);
+    if (past != null && state.hasHeld && state.hasUndos) {
+      RestoredHeldWork.find(history, past).forEach(dispute -> examine(dispute, state));
+    }
     Attachments.contested(state).forEach(this::examine);
     if (past != null) {
       List<Finding> files = new ArrayList<>();
@@ -307,6 +310,18 @@ public final class ConflictFinder {
       values.add(outcomes.value(work.slot().toJson(), work.editor()));
       unseen.offered(site.path(), work.slot());
       offer(site, cover.node(), values);
+    }
+  }
+
+  private void examine(RestoredHeldWork.Dispute dispute, State state) {
+    Site site = Site.of(dispute.place(), state.value);
+    JsonElement rightful = dispute.rightful();
+    int undo = dispute.undo();
+    if (site.path().equals(dispute.place()) && within.test(site.path())) {
+      offer(
+          site,
+          undo,
+          List.of(rightful == null ? outcomes.removal(undo) : outcomes.value(rightful, undo)));
     }
   }
 

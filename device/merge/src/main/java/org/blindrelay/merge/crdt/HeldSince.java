@@ -3,8 +3,10 @@ package org.blindrelay.merge.crdt;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Past;
@@ -21,7 +23,7 @@ public final class HeldSince {
       EnumSet.of(Kind.SET, Kind.REMOVE, Kind.ERASE, Kind.ERASE_ONE, Kind.ATTACH, Kind.DETACH);
 
   /** A file and a member may have one name. */
-  private record Target(Path path, boolean isFile) {
+  public record Target(Path path, boolean isFile) {
     Target(Step step, int length) {
       this(step.target().prefix(length), step.operation().kind().writesFile());
     }
@@ -30,7 +32,9 @@ public final class HeldSince {
   private final int node;
   private final List<HeldRun> heldThen;
   private final Set<Target> replaced = new HashSet<>();
-  private final Set<Target> enclosing = new HashSet<>();
+
+  /** For each place around those, the ones inside it. */
+  private final Map<Target, List<Target>> enclosing = new HashMap<>();
 
   private HeldSince(List<Step> change) {
     node = change.get(0).node();
@@ -40,7 +44,9 @@ public final class HeldSince {
       if (REPLACING.contains(step.operation().kind()) && !step.operation().isMark()) {
         replaced.add(new Target(step, step.target().length));
         for (int length = 1; length < step.target().length; length++) {
-          enclosing.add(new Target(step, length));
+          enclosing
+              .computeIfAbsent(new Target(step, length), unused -> new ArrayList<>())
+              .add(new Target(step, step.target().length));
         }
       }
     }
@@ -48,38 +54,48 @@ public final class HeldSince {
 
   /** Whether such work lies at, in or around a place that these applied changes replaced. */
   public static boolean isBeneath(Collection<Change> edit, History history, Past past) {
+    return !beneath(Steps.of(edit::forEach, history), history, Steps.of(past, history)).isEmpty();
+  }
+
+  /** Those places, by the node of the change that replaced them. */
+  public static Map<Integer, Set<Target>> beneath(Steps edits, History history, Steps past) {
     List<HeldSince> changes = new ArrayList<>();
-    Steps.of(edit::forEach, history)
-        .forEach(
-            operation -> REPLACING.contains(operation.kind()),
-            change -> changes.add(new HeldSince(change)));
-    boolean[] found = {false};
+    edits.forEach(
+        operation -> REPLACING.contains(operation.kind()),
+        change -> changes.add(new HeldSince(change)));
+    Map<Integer, Set<Target>> found = new HashMap<>();
     if (!changes.isEmpty()) {
-      Steps.of(past, history)
-          .forEach(
-              operation -> !found[0],
-              work ->
-                  found[0] =
-                      work.get(0).held()
-                          && changes.stream().anyMatch(change -> change.replaced(work, history)));
+      past.forEach(
+          operation -> true,
+          work -> {
+            if (work.get(0).held()) {
+              changes.forEach(change -> change.noteReplaced(work, history, found));
+            }
+          });
     }
-    return found[0];
+    return found;
   }
 
-  private boolean replaced(List<Step> held, History history) {
+  private void noteReplaced(List<Step> held, History history, Map<Integer, Set<Target>> found) {
     int work = held.get(0).node();
-    return history.saw(node, work)
-        && !HeldRun.anyHas(heldThen, work, history)
-        && held.stream().anyMatch(step -> !step.operation().isMark() && overlaps(step));
+    if (history.saw(node, work) && !HeldRun.anyHas(heldThen, work, history)) {
+      held.stream()
+          .filter(step -> !step.operation().isMark())
+          .flatMap(step -> overlapping(step).stream())
+          .forEach(target -> found.computeIfAbsent(node, unused -> new HashSet<>()).add(target));
+    }
   }
 
-  private boolean overlaps(Step step) {
+  private List<Target> overlapping(Step step) {
+    List<Target> targets = new ArrayList<>();
     int depth = step.target().length;
     for (int length = 1; length <= depth; length++) {
-      if (replaced.contains(new Target(step, length))) {
-        return true;
-      }
+      targets.add(new Target(step, length));
     }
-    return step.operation().kind() != Kind.MOVE && enclosing.contains(new Target(step, depth));
+    targets.retainAll(replaced);
+    if (step.operation().kind() != Kind.MOVE) {
+      targets.addAll(enclosing.getOrDefault(new Target(step, depth), List.of()));
+    }
+    return targets;
   }
 }

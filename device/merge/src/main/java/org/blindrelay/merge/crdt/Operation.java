@@ -91,6 +91,7 @@ public record Operation(Kind kind, Path path, Place place, long subject, Value v
   public boolean isMark() {
     return UndoMark.is(this)
         || SeenMark.is(this)
+        || TakeBackMark.is(this)
         || RetiredMark.isAny(this)
         || BeneathMark.placeOf(this) != null
         || GuessMark.is(this)

@@ -22,12 +22,16 @@ public final class State {
   private static final int HAS_HELD = 8;
   private static final int HAS_VEILED = 16;
   private static final int MAY_BE_SIGNED = 64;
+  private static final int HAS_UNDOS = 128;
 
   public final SharedMap value;
   final SharedMap attachments;
   public final BlindEdits blind = new BlindEdits();
   public boolean hasHeld;
   public boolean mayBeSigned;
+
+  /** Whether any change has a {@link TakeBackMark}. */
+  public boolean hasUndos;
 
   /** The places that {@link BeneathMark}s name. */
   public final MarkedPlaces veiled = new MarkedPlaces();
@@ -61,12 +65,19 @@ public final class State {
     this.isName = isName;
     int flags =
         in.root.varint(
-            EXISTS | HAS_BLIND_EDITS | HAS_REOPENED | HAS_HELD | HAS_VEILED | MAY_BE_SIGNED);
+            EXISTS
+                | HAS_BLIND_EDITS
+                | HAS_REOPENED
+                | HAS_HELD
+                | HAS_VEILED
+                | MAY_BE_SIGNED
+                | HAS_UNDOS);
     this.exists = (flags & EXISTS) != 0;
     if ((flags & HAS_BLIND_EDITS) != 0) {
       blind.decode(in.root.string());
     }
     hasHeld = (flags & HAS_HELD) != 0;
+    hasUndos = (flags & HAS_UNDOS) != 0;
     mayBeSigned = (flags & MAY_BE_SIGNED) != 0;
     if ((flags & HAS_VEILED) != 0) {
       veiled.readFrom(in);
@@ -87,6 +98,7 @@ public final class State {
             | (blind.isEmpty() ? 0 : HAS_BLIND_EDITS)
             | (reopened.isEmpty() ? 0 : HAS_REOPENED)
             | (hasHeld ? HAS_HELD : 0)
+            | (hasUndos ? HAS_UNDOS : 0)
             | (mayBeSigned ? MAY_BE_SIGNED : 0)
             | (veiled.isEmpty() ? 0 : HAS_VEILED));
     if (!blind.isEmpty()) {
@@ -107,6 +119,10 @@ public final class State {
   public void apply(Operation operation, Context context) {
     if (TextMark.isAny(operation)) {
       mayBeSigned |= TextMark.SIGN_OFF.is(operation) && !context.isTrial();
+      return;
+    }
+    if (TakeBackMark.is(operation)) {
+      hasUndos |= !context.isTrial();
       return;
     }
     exists |= !context.held && !context.isTrial();

@@ -3,6 +3,7 @@ package org.blindrelay.merge.undo;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Slot;
 import org.blindrelay.merge.crdt.Steps;
+import org.blindrelay.merge.crdt.TakeBackMark;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.graph.PendingChanges;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +150,12 @@ final class UndoPlanner {
     }
     if (wroteAt(ConflictedPlaces.inside(chosenRows))) {
       throw new UndoRefusedException(Reason.CHANGED);
+    }
+    for (int from = 0; from < edit.size(); from += TakeBackMark.MAX_CHANGES) {
+      List<Hash> ids = new ArrayList<>();
+      edit.subList(from, Math.min(from + TakeBackMark.MAX_CHANGES, edit.size()))
+          .forEach(change -> ids.add(change.id()));
+      root.steps().addSmall(undo -> TakeBackMark.add(undo, ids));
     }
     return new Undo(root.steps(), copy.history, isPresent, author, result.value());
   }

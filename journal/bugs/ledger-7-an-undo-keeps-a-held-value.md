@@ -1,0 +1,17 @@
+# ledger-7: an undo kept a removed device's value in effect
+
+**Found** by the tester of the project's record; the find is not ours. A removed tablet changes `detain` to `FIT TO SAIL`, and hands that to a shipmate who has not heard.
+The shipmate overwrites it by mistake, and undoes that. The office read `FIT TO SAIL`, with no conflict.
+
+**Cause.** An undo writes the old value as its author's own, and nothing told it from typing. The refusal `HELD` covers only work that is already held.
+
+**Fix.** An undo names the changes that it takes back. `RestoredHeldWork` asks later the question that `HELD` asks at once, by the same code.
+Where the undo left something other than the place would have held without it and its edit, a conflict offers that. An overwrite settles it, unless that is undone too.
+
+**What we rejected.** Letting the undo lapse would show the slip. Letting both lapse needs to look ahead in the history, and would change a value by itself.
+
+**Test.** `UndoBesideOtherWorkTest.whatAnUndoBroughtBackIsDisputedOnceItIsHeld` has fields, counters, objects, rows and texts. It replaces the test that 3d5b5da5 deleted.
+
+**Cost.** An undo is about 20 bytes longer. A document with both held work and undos reads its history to list conflicts.
+
+**Still open.** An attachment that an undo brought back is not questioned. Nor is an undo that 0.4.0 made, which has no mark.
