@@ -83,6 +83,10 @@ abstract class OpenSurvey {
     eventually(() -> assertThat(stored("/notes")).endsWith("!"));
   }
 
+  void leaveField() {
+    browser.driver.executeScript("document.activeElement.blur()");
+  }
+
   String stored(String pointer) {
     return ship.ours(SURVEY).get(pointer).orElseThrow().getAsString();
   }

@@ -115,6 +115,15 @@ class OwnFormsTest extends OpenSurvey {
   }
 
   @Test
+  void aNumberThatMayHaveAThousandsSeparatorIsKeptAsTypedAndMarked() throws IOException {
+    use("safety-checklist", "'briefed': true");
+    String typed = (String) browser.driver.executeScript("return (12000).toLocaleString()");
+    browser.field("/persons").sendKeys(typed);
+    browser.awaitText(".details", "must be a whole number");
+    assertThat(stored("/persons")).isEqualTo(typed);
+  }
+
+  @Test
   void aTypedDateIsStoredOnce() {
     // However slowly keys come, they are no pause.
     browser.driver.executeScript(

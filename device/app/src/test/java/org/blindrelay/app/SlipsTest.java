@@ -144,6 +144,8 @@ class SlipsTest extends OpenSurvey {
     ship.theirs(SURVEY).edit(edit -> edit.set("/notes", "A fourth text."));
     ship.meet();
     browser.find(".disputed");
+    assertThat(value(browser.field("/notes"))).startsWith(other);
+    leaveField();
     eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo(stored("/notes")));
   }
 
@@ -293,10 +295,13 @@ class SlipsTest extends OpenSurvey {
       type("Frame");
       eventually(() -> assertThat(stored("/notes")).isEqualTo(start + "Frame"));
       ship.meet();
-      eventually(() -> assertThat(value(notes)).hasSize(start.length() + 14));
+      eventually(() -> assertThat(stored("/notes")).hasSize(start.length() + 14));
+      browser.awaitText(".form", "Meanwhile: ");
+      assertThat(value(notes)).isEqualTo(start + "Frame");
       type(" 47.");
       eventually(() -> assertThat(stored("/notes")).hasSize(start.length() + 18));
       assertThat(stored("/notes")).isIn(start + "Frame 12.Frame 47.", start + "Frame 47.Frame 12.");
+      leaveField();
       ship.meet();
     }
   }

@@ -76,6 +76,8 @@ class UndoPageTest extends OpenSurvey {
     ship.meet();
     theirs().edit(edit -> edit.splice("/notes", 6, 2, "9"));
     ship.meet();
+    browser.awaitText(".form", "Meanwhile: Plate 9 mm.");
+    leaveField();
     awaitNotes("Plate 9 mm.");
     browser.press("Undo");
     browser.awaitText(".unsent-list", "has been changed since");

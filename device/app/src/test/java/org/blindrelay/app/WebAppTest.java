@@ -109,6 +109,7 @@ class WebAppTest extends OpenSurvey {
     int edits = shipmate.join();
     String merged =
         "< ".repeat(edits) + "🚢Bow sound. " + typed + "Stern dry." + " >".repeat(edits);
+    leaveField();
     eventually(() -> assertThat(value(notes)).isEqualTo(merged));
     eventually(() -> assertThat(stored("/notes")).isEqualTo(merged));
   }
