@@ -124,6 +124,16 @@ class OwnFormsTest extends OpenSurvey {
   }
 
   @Test
+  void aDateThatIsNotWholeLeavesTheStoredOneAndSaysSo() {
+    browser.field("/date").sendKeys(Keys.BACK_SPACE);
+    leaveField();
+    browser.awaitText(".unsent-list", "that was no date");
+    assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05");
+    typeAndAwait();
+    assertThat(stored("/date")).isEqualTo("2027-01-05");
+  }
+
+  @Test
   void aTypedDateIsStoredOnce() {
     // However slowly keys come, they are no pause.
     browser.driver.executeScript(

@@ -38,6 +38,19 @@ class TypingTogetherTest extends OpenSurvey {
     awaitOffered("\"Bergen\"", "\"Oslo\"");
   }
 
+  @Test
+  void aSignOffThatArrivesLocksTheFormOnlyOnceTheFieldIsLeft() {
+    select("/notes", 21, 21);
+    ship.theirs(SURVEY).signOffs().sign(ship.theirs(SURVEY).heads(), "");
+    ship.meet();
+    browser.awaitText(".sign-off", "Signed off");
+    type(" Weld cracked.");
+    eventually(() -> assertThat(stored("/notes")).endsWith("dry. Weld cracked."));
+    browser.awaitText(".sign-off", "Amended since");
+    leaveField();
+    eventually(() -> assertThat(browser.field("/notes").isEnabled()).isFalse());
+  }
+
   private void select(String pointer, int from, int to) {
     browser.field(pointer).click();
     browser.driver.executeScript(

@@ -60,13 +60,20 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     h('div.scroll', {}, h('div.page', {}, page)),
   );
 
+  // A sign-off that arrives locks the form only once the field is left, or keys would be lost.
+  const isTyping = () =>
+    !form.element.disabled &&
+    form.element.contains(document.activeElement) &&
+    document.activeElement.matches('textarea, input:not([type]), [type=date]');
+  form.element.addEventListener('focusout', () => editor.isSigned && queueMicrotask(update));
+
   function update() {
     const { absence } = editor;
     const status = statusOf(editor.name) ?? editor.status;
     const shown = editor.loaded && !absence;
     redraw(state, [shown, status], () => [shown && badge(status)]);
     form.element.hidden = printer.hidden = !shown;
-    form.element.disabled = !canWrite() || editor.isLocked || editor.isSigned;
+    form.element.disabled = !canWrite() || editor.isLocked || (editor.isSigned && !isTyping());
     undo.disabled = form.element.disabled || editor.steps.undo.length === 0;
     redo.disabled = form.element.disabled || editor.steps.redo.length === 0;
     remove.hidden = !shown || !canWrite() || editor.isSigned;
