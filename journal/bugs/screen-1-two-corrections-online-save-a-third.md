@@ -10,12 +10,13 @@ half-typed word, and the merge could not tell that from a deliberate correction.
 **Fix.** Nothing that arrives changes the sentence or the one-line field with the caret. The user stays on their own version until
 they leave the field, and a line under it shows the other. No format or merge result changes.
 
-**Test.** `TypingTogetherTest`. Four older tests expected an arrival at the caret to show at once. They now leave the field first.
+**Test.** `TypingTogetherTest`. Three older tests expected an arrival in the caret's sentence to show at once. In two, the shipmate
+now writes in other sentences, which must show at once. The third, of a refused undo, leaves the field first.
 
 **Not taken.** Ending the hold at a pause brings the fault back for whoever stops to read a gauge. Making a disputed sentence read
 as one author's changed a user's own edit in 222 of the tester's 5,000 stories.
 
-**Cost.** A held field shows no arrivals until it is left, and a held text refuses Undo. A caret left for hours can give a needless card.
+**Cost.** A held field shows no arrivals until it is left, and refuses Undo. A caret left for hours can give a needless card.
 
-**Left.** Someone who taps the end of a half-typed sentence builds on it. Date fields are held only from their first stored date.
+**Left.** Someone who taps the end of a half-typed sentence builds on it.
 Older pages, and programs that take new heads for each key, can still mix texts.

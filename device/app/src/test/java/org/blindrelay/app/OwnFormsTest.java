@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
+import com.google.gson.JsonObject;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -131,6 +132,46 @@ class OwnFormsTest extends OpenSurvey {
     assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05");
     typeAndAwait();
     assertThat(stored("/date")).isEqualTo("2027-01-05");
+  }
+
+  @Test
+  void anImpossibleDateTakesBackThoseThatWereStoredOnTheWay() {
+    browser.field("/date").sendKeys("04");
+    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-04-05"));
+    new Actions(browser.driver).sendKeys("31").perform();
+    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-01-05"));
+    leaveField();
+    browser.awaitText(".unsent-list", "Date is unchanged");
+    assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05");
+  }
+
+  @Test
+  void anUndoShowsInTheDateThatHasTheCaret() {
+    browser.field("/date").sendKeys("06");
+    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-06-05"));
+    new Actions(browser.driver).keyDown(Keys.CONTROL).sendKeys("z").keyUp(Keys.CONTROL).perform();
+    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-01-05"));
+    eventually(() -> assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05"));
+  }
+
+  @Test
+  void aDecimalCommaIsNoShipmatesEntry() throws IOException {
+    use("thickness", "'readings': []");
+    browser.field("/gauge/block").sendKeys("11,5");
+    eventually(() -> assertThat(ship.ours(SURVEY).read().toString()).contains("11.5"));
+    assertThat(browser.find(".form").getText()).doesNotContain("Meanwhile");
+  }
+
+  @Test
+  void anEntryInASectionThatOnlyAShipmateHasMadeIsOffered() throws IOException {
+    use("thickness", "'readings': []");
+    browser.field("/gauge/serial").click();
+    ship.theirs(SURVEY).edit(edit -> edit.set("/gauge", new JsonObject()));
+    ship.theirs(SURVEY).edit(edit -> edit.set("/gauge/serial", "A-17"));
+    ship.meet();
+    browser.awaitText(".form", "Meanwhile: A-17");
+    new Actions(browser.driver).sendKeys("B-20").perform();
+    eventually(() -> assertThat(ship.ours(SURVEY).conflicts().toString()).contains("A-17", "B-20"));
   }
 
   @Test

@@ -144,8 +144,6 @@ class SlipsTest extends OpenSurvey {
     ship.theirs(SURVEY).edit(edit -> edit.set("/notes", "A fourth text."));
     ship.meet();
     browser.find(".disputed");
-    assertThat(value(browser.field("/notes"))).startsWith(other);
-    leaveField();
     eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo(stored("/notes")));
   }
 
@@ -285,23 +283,23 @@ class SlipsTest extends OpenSurvey {
     WebElement notes = browser.field("/notes");
     // The order of two letters typed at one place is by chance, so it is tried several times.
     for (int round = 0; round < 8; round++) {
-      String start = stored("/notes") + "|";
-      ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", start.length() - 1, 0, "|"));
+      String start = stored("/notes") + "\n|";
+      ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", start.length() - 2, 0, "\n|"));
       ship.meet();
       eventually(() -> assertThat(value(notes)).isEqualTo(start));
       browser.driver.executeScript(
           "arguments[0].focus(); arguments[0].selectionStart = 1e6", notes);
-      ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", start.length(), 0, "Frame 12."));
-      type("Frame");
-      eventually(() -> assertThat(stored("/notes")).isEqualTo(start + "Frame"));
+      // Each has a line of their own, so the shipmate's shows at once.
+      String theirs = "\nFrame 12.\n";
+      ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", start.length(), 0, theirs));
+      type("\nFrame");
+      eventually(() -> assertThat(stored("/notes")).isEqualTo(start + "\nFrame"));
       ship.meet();
-      eventually(() -> assertThat(stored("/notes")).hasSize(start.length() + 14));
-      browser.awaitText(".form", "Meanwhile: ");
-      assertThat(value(notes)).isEqualTo(start + "Frame");
+      eventually(() -> assertThat(value(notes)).hasSize(start.length() + 17));
       type(" 47.");
-      eventually(() -> assertThat(stored("/notes")).hasSize(start.length() + 18));
-      assertThat(stored("/notes")).isIn(start + "Frame 12.Frame 47.", start + "Frame 47.Frame 12.");
-      leaveField();
+      eventually(() -> assertThat(stored("/notes")).hasSize(start.length() + 21));
+      assertThat(stored("/notes"))
+          .isIn(start + theirs + "\nFrame 47.", start + "\nFrame 47." + theirs);
       ship.meet();
     }
   }

@@ -3,8 +3,12 @@ package org.blindrelay.app;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
+import com.google.gson.JsonNull;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
 
 /** A shipmate's keys arrive between the user's own. */
@@ -49,6 +53,97 @@ class TypingTogetherTest extends OpenSurvey {
     browser.awaitText(".sign-off", "Amended since");
     leaveField();
     eventually(() -> assertThat(browser.field("/notes").isEnabled()).isFalse());
+  }
+
+  @Test
+  void equalLettersThatArriveAtTheCaretAreNotTypedInto() {
+    select("/notes", 21, 21);
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 21, 0, " Frame 12."));
+    type(" Frame");
+    eventually(() -> assertThat(stored("/notes")).endsWith("dry. Frame"));
+    ship.meet();
+    browser.awaitText("[name='/notes'] + small", "Frame 12.");
+    assertThat(value(browser.field("/notes"))).endsWith("dry. Frame");
+    type(" 47.");
+    eventually(() -> assertThat(stored("/notes")).contains(" Frame 12.", " Frame 47.").hasSize(41));
+  }
+
+  @Test
+  void whatAFieldHeldBackIsNotSignedUntilItHasShown() {
+    ship.shipmate.space(Ship.SPACE).appointApprover("tablet-1");
+    select("/notes", 21, 21);
+    arrive(0, 21, "", "Meanwhile: (erased)");
+    browser.press("Sign off");
+    browser.awaitText("dialog", "A shipmate changed the field");
+    browser.press("Close");
+    eventually(() -> assertThat(value(browser.field("/notes"))).isEmpty());
+    browser.press("Sign off");
+    browser.press("Sign this version");
+    browser.awaitText(".sign-off", "Signed off");
+  }
+
+  @Test
+  void notesThatAreSetToNullMeanwhileAreOfferedWhole() {
+    select("/notes", 21, 21);
+    type(" Crack at frame");
+    eventually(() -> assertThat(stored("/notes")).endsWith("frame"));
+    ship.theirs(SURVEY).edit(edit -> edit.set("/notes", JsonNull.INSTANCE));
+    ship.meet();
+    browser.find(".disputed");
+    type(" 7.");
+    awaitOffered("Bow sound. Stern dry. Crack at frame 7.");
+  }
+
+  @Test
+  void notesThatTheReportLacksAreNotTypedIntoAShipmates() {
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/notes"));
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/notes"))).isEmpty());
+    select("/notes", 0, 0);
+    overwrite("/notes", "Ste");
+    type("Bow");
+    assertThat(value(browser.field("/notes"))).isEqualTo("Bow");
+    awaitOffered("\"Ste\"", "\"Bow\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/port", "/title"})
+  void theTapThatLeavesAHeldFieldLandsWhereItWasAimed(String pointer) {
+    // However slowly the press goes, it is a short one.
+    browser.driver.executeScript(
+        "const real = setTimeout; setTimeout = (task, ms) => real(task, ms === 1000 ? 60000 : ms)");
+    select(pointer, 0, 0);
+    overwrite(pointer, "Bergen, floating dock number 2. ".repeat(8));
+    new Actions(browser.driver).click(browser.find(".choice label.defect")).perform();
+    eventually(() -> assertThat(ship.ours(SURVEY).get("/hull/plating")).isPresent());
+    assertThat(stored("/hull/plating")).isEqualTo("defect");
+    eventually(() -> assertThat(value(browser.field(pointer))).startsWith("Bergen"));
+  }
+
+  @Test
+  void anUndoDoesNotPutAShipmatesLineUnderTheCaret() {
+    select("/port", 0, 0);
+    type("Osl");
+    eventually(() -> assertThat(ship.ours(SURVEY).read().toString()).contains("Osl"));
+    overwrite("/port", "Bergen");
+    browser.field("/port").sendKeys(Keys.chord(Keys.CONTROL, "z"));
+    browser.awaitText(".unsent-list", "Nothing was undone");
+    type("o");
+    awaitOffered("\"Bergen\"", "\"Oslo\"");
+  }
+
+  @Test
+  void aDateThatArrivesBeforeTheFirstKeyIsNotTypedInto() {
+    browser.driver.executeScript("arguments[0].focus()", browser.field("/date"));
+    overwrite("/date", "2027-06-21");
+    type("03");
+    awaitOffered("2027-06-21", "2027-03-05");
+  }
+
+  private void overwrite(String pointer, String value) {
+    ship.theirs(SURVEY).edit(edit -> edit.set(pointer, value));
+    ship.meet();
+    browser.awaitText(".form", "Meanwhile: " + value.substring(0, 3));
   }
 
   private void select(String pointer, int from, int to) {

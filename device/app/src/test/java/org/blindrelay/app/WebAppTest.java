@@ -92,11 +92,12 @@ class WebAppTest extends OpenSurvey {
 
   @Test
   void typingWhileAShipmateTypesOnBothSidesOfTheCaretLosesNothing() {
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 21, 0, " Keel fair."));
     ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "🚢"));
     ship.meet();
     WebElement notes = browser.field("/notes");
     eventually(() -> assertThat(value(notes)).startsWith("🚢"));
-    notes.sendKeys(Keys.ARROW_LEFT.toString().repeat("Stern dry.".length()));
+    notes.sendKeys(Keys.ARROW_LEFT.toString().repeat("Stern dry. Keel fair.".length()));
 
     AtomicBoolean typing = new AtomicBoolean(true);
     CompletableFuture<Integer> shipmate = CompletableFuture.supplyAsync(() -> typeAround(typing));
@@ -108,8 +109,7 @@ class WebAppTest extends OpenSurvey {
     }
     int edits = shipmate.join();
     String merged =
-        "< ".repeat(edits) + "🚢Bow sound. " + typed + "Stern dry." + " >".repeat(edits);
-    leaveField();
+        "< ".repeat(edits) + "🚢Bow sound. " + typed + "Stern dry. Keel fair." + " >".repeat(edits);
     eventually(() -> assertThat(value(notes)).isEqualTo(merged));
     eventually(() -> assertThat(stored("/notes")).isEqualTo(merged));
   }

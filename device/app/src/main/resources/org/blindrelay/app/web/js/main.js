@@ -16,7 +16,7 @@ import { newName } from './search.js';
 import { acceptLink } from './session.js';
 import { isUnsaved, syncStatus } from './status.js';
 import { lastPlace, rememberPlace, unlockStorage } from './storage.js';
-import { ignoreSecondTaps } from './taps.js';
+import { guardTaps } from './taps.js';
 import { spaceGone, unsentReports, unsentStatus, unsentWarnings } from './unsent.js';
 
 const RECONNECT_MS = 500;
@@ -280,7 +280,7 @@ setInterval(recheck, RECHECK_MS);
 setInterval(readForms, RECHECK_MS);
 setInterval(unsent.checkOtherTabs, RECHECK_MS);
 setInterval(() => editors.forEach((editor) => editor.checkDraft()), RECHECK_MS);
-ignoreSecondTaps();
+guardTaps();
 printReportsAsText();
 acceptLink();
 follow();

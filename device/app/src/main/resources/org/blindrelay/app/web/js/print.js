@@ -11,6 +11,8 @@ export function printReportsAsText() {
   addEventListener('afterprint', clear);
   addEventListener('beforeprint', () => {
     clear();
+    // A field with the caret may be holding back a shipmate's edit.
+    document.querySelector('.field:has(.meanwhile:not(:empty)) > :is(input, textarea)')?.blur();
     const past = document.querySelector('dialog[open] .form')?.closest('dialog');
     const report = past ?? document.querySelector('.report');
     if (report) document.body.prepend(printout(report));

@@ -6,6 +6,7 @@ import { captionOf, fieldAt, labelOf, rowLabel, titleOf, wordsOf } from './layou
 import { parentOf } from './patch.js';
 
 const LISTED = 200;
+const UNREAD = 'A shipmate changed the field that you were in. Read it as it shows now, and then sign.';
 const TITLES = {
   signed: 'Signed off',
   amended: 'Amended since it was signed off',
@@ -16,7 +17,14 @@ const TITLES = {
 /** The notice above a signed report, and the `button` that signs one. */
 export function signOffSection(editor, canWrite) {
   const element = h('section.sign-off', { role: 'status' });
-  const signer = button('primary', 'Sign off', () => showSigning(editor), 'check');
+  // The press takes the caret from its field, which only then shows what it has held back.
+  let wasAside = false;
+  const sign = () => {
+    showSigning(editor, wasAside || editor.isTypingAside());
+    wasAside = false;
+  };
+  const signer = button('primary', 'Sign off', sign, 'check');
+  signer.addEventListener('pointerdown', () => (wasAside = editor.isTypingAside()));
   const amend = () => editor.amend();
   const item = (signOff) => {
     const stands = !signOff.replaced && !signOff.withdrawn;
@@ -106,9 +114,10 @@ async function showSigned(editor, signOff) {
 }
 
 /** It signs the version that shows when it opens. The device refuses if another has come since. */
-async function showSigning(editor) {
+async function showSigning(editor, isUnread) {
   const body = h('div', {}, h('p.muted', {}, 'Checking the report…'));
   const dialog = sheet('Sign off this report', body);
+  if (isUnread) return fill(body, list('It cannot be signed yet:', [UNREAD]));
   const seen = editor.versionShown;
   if (!seen) return fill(body, h('p.note', {}, 'Your edits are still being stored. Try again.'));
   const standing = editor.signOffs.filter((each) => !each.replaced && !each.withdrawn);
