@@ -31,16 +31,35 @@ final class SignOffCommands {
 
   /** Which sign-off a command is about. */
   static final class Choice {
-    @Option(names = "--sign-off", paramLabel = "ID", description = "Default: the one that stands.")
+    @Option(
+        names = "--sign-off",
+        paramLabel = "ID",
+        description =
+            "From 'doc review', or the seal in an issued file. Default: the first that stands.")
     @Nullable String id;
 
     Hash in(Document document) {
       if (document.signOffs().state() == SignOff.State.AMENDED) {
         Output.warn("it has amendments that are not signed, and are left out; see 'doc review'");
       }
-      return id == null
-          ? document.signOffs().current().id()
-          : DocPastCommands.resolve(document, List.of(id)).get(0);
+      List<SignOff> all = document.signOffs().list();
+      if (id != null
+          && id.matches("[0-9a-f]{64}")
+          && all.stream().noneMatch(each -> each.id().toString().equals(id))) {
+        return Hash.fromHex(id);
+      }
+      Hash chosen =
+          id == null
+              ? document.signOffs().current().id()
+              : DocPastCommands.resolve(document, List.of(id)).get(0);
+      if (all.stream().anyMatch(each -> each.id().equals(chosen) && each.replaced())) {
+        Output.warn("a later sign-off has replaced that one; see 'doc review'");
+      } else if (id == null
+          && all.stream().filter(each -> !each.replaced() && !each.withdrawn()).count() > 1) {
+        Output.warn(
+            "this version has several sign-offs; 'doc review' lists them, and --sign-off chooses one");
+      }
+      return chosen;
     }
   }
 

@@ -28,7 +28,10 @@ public interface SignOffs {
   /** All but the held ones, each after any that it replaces. */
   List<SignOff> list();
 
-  /** The one that stands. Throws if there is none, or if different versions were signed apart. */
+  /**
+   * The one that stands, or the earliest of several. Throws if there is none, or if different
+   * versions were signed apart.
+   */
   SignOff current();
 
   /**
@@ -52,7 +55,8 @@ public interface SignOffs {
 
   /**
    * Writes the signed version as one HTML file, with its attachments and its signature, for {@link
-   * IssuedReport#verify}. It does not close the stream.
+   * IssuedReport#verify}. It does not close the stream. Here and above, an {@link
+   * IssuedReport#seal} names its sign-off too.
    */
   void issue(Hash signOff, OutputStream out);
 }

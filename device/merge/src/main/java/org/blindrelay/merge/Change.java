@@ -46,6 +46,10 @@ public record Change(
     return of(id, author, dependencies, new byte[0]);
   }
 
+  public Change withHeld(boolean isHeld) {
+    return new Change(id, author, dependencies, plaintext, isHeld);
+  }
+
   /** About its bytes in memory, with its entries in a map or two. */
   public long footprint() {
     return 280 + 80L * dependencies.size() + plaintext.length;

@@ -5,15 +5,14 @@ import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
-import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.EpochKeys;
@@ -24,8 +23,6 @@ import org.blindrelay.client.auth.quarantine.Quarantine;
 import org.blindrelay.client.issue.Appointment;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.Bundle;
-import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -41,17 +38,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Who may sign reports off: a space's admins, and the writers whom they appoint in sealed notes. An
- * appointment ends with a withdrawal or a removal that it does not follow. Needs the lock.
+ * appointment ends with a withdrawal or a removal that it does not follow. A withdrawal that does
+ * not count voids nothing, but may have been honest, so the approver signs no more until an admin
+ * decides. Needs the lock.
  */
 public final class Approvals {
   private static final int MAX_CACHED = 256;
+
+  /** Whether a sign-off counts, from the worst answer to the best. */
+  public enum Standing {
+    WITHDRAWN,
+    /** It takes bundles that are not here to tell whether a withdrawal keeps it. */
+    UNKNOWN,
+    COUNTS
+  }
 
   private record Noted(Hash id, Appointment appointment) {}
 
   private record Opened(Object stamp, List<Noted> notes) {}
 
   private final Map<Hash, Opened> opened = new LruMap<>(MAX_CACHED);
-  private final Map<Hash, Set<Hash>> keptByWithdrawal = new LruMap<>(MAX_CACHED);
+
   private final VerifiedStore verifiedStore;
   private final EpochKeys keys;
   private final Quarantine quarantine;
@@ -71,7 +78,13 @@ public final class Approvals {
     if (device == null || (appointed && Recorder.grantOf(access, device, Role.WRITER) == null)) {
       throw new BlindrelayException("'" + name + "' is no writer in that space. Add it first.");
     }
-    if (keyring.approvals().appointed(space).contains(device) == appointed) {
+    Approvals approvals = keyring.approvals();
+    boolean isSo =
+        appointed
+            ? approvals.usable(access, device).stream()
+                .anyMatch(note -> isNamedAsNow(keyring, space, note))
+            : approvals.unwithdrawn(access, device, false).isEmpty();
+    if (isSo) {
       return;
     }
     String behind = appointed ? null : keyring.whyBehind(space);
@@ -79,8 +92,35 @@ public final class Approvals {
       throw new BlindrelayException(
           "A withdrawal keeps only the sign-offs that are here, and the space " + behind);
     }
+    record(auth, space, epoch, device, appointed);
+  }
+
+  /** An appointment has the signer's name, so an approver whose name has changed gets another. */
+  static void rename(AuthContext auth, Hash space, PublicKey device) {
+    SpaceAccess access = auth.verifiedStore.access(space);
+    List<Noted> usable = auth.keyring.approvals().usable(access, device);
+    if (usable.stream().noneMatch(note -> isNamedAsNow(auth.keyring, space, note))
+        && usable.stream().anyMatch(note -> isBeyondDoubt(auth, access, note))) {
+      record(auth, space, auth.recorder.epochsToHandOn(access).get(0), device, true);
+    }
+  }
+
+  private static boolean isBeyondDoubt(AuthContext auth, SpaceAccess access, Noted note) {
+    return access.lineOf(note.id).stream()
+        .allMatch(each -> each.founds() || !auth.holds.hasOpenCase(access, each.author()));
+  }
+
+  private static boolean isNamedAsNow(Keyring keyring, Hash space, Noted note) {
+    return note.appointment.name().equals(signatory(keyring, space, note.appointment.device()));
+  }
+
+  private static void record(
+      AuthContext auth, Hash space, Hash epoch, PublicKey device, boolean appointed) {
+    DeviceKeyring keyring = auth.keyring;
     List<Hash> kept =
-        appointed ? List.of() : new KeptBundles(auth, space).headsOf(device, bundle -> true);
+        appointed
+            ? List.of()
+            : requireNonNull(new KeptBundles(auth, space).of(List.of(device)).get(device));
     byte[] salt = new byte[Hash.BYTES];
     auth.random.nextBytes(salt);
     Appointment appointment =
@@ -101,32 +141,72 @@ public final class Approvals {
     return person == null ? name : person + " (" + name + ")";
   }
 
-  /** The devices whose appointments have not ended. */
+  /** The writers who may sign now by an appointment. */
   public Set<PublicKey> appointed(Hash space) {
     SpaceAccess access = verifiedStore.access(space);
-    Set<PublicKey> devices = new TreeSet<>();
-    standing(access).forEach(note -> devices.add(note.appointment.device()));
+    Set<PublicKey> devices = noted(access);
+    devices.removeIf(device -> usable(access, device).isEmpty());
+    return devices;
+  }
+
+  /** The members who would be appointed, but for a withdrawal that does not count. */
+  public Set<PublicKey> suspended(Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    Set<PublicKey> devices = noted(access);
     devices.removeIf(
         device ->
-            access.rights().currentGrants(device).stream()
-                .allMatch(grant -> appointments(access, device, grant.id(), null).isEmpty()));
+            !usable(access, device).isEmpty()
+                || current(access, device, unwithdrawn(access, device, false)).isEmpty());
+    return devices;
+  }
+
+  private Set<PublicKey> noted(SpaceAccess access) {
+    Set<PublicKey> devices = new TreeSet<>();
+    open(access).forEach(note -> devices.add(note.appointment.device()));
     return devices;
   }
 
   /**
-   * The records by right of which a change may sign a report off: its own grant if that makes an
-   * admin, and its author's appointments.
+   * The record by right of which a new change may sign: its own grant if that makes an admin, or
+   * else an appointment, in that name if there is one. Null if there is none.
+   */
+  public @Nullable Hash authority(ChangeContext context, String name) {
+    SpaceAccess access = verifiedStore.access(context.space());
+    if (access.record(context.grant()).gives(context.author(), Role.ADMIN)) {
+      return context.grant();
+    }
+    return usable(access, context.author()).stream()
+        .min(Comparator.comparing(note -> !note.appointment.name().equals(name)))
+        .map(Noted::id)
+        .orElse(null);
+  }
+
+  /**
+   * How a seal in a change stands, for each record that it could cite. With any other it is
+   * withdrawn.
    *
    * @param bundle null if the change is in none yet
    */
-  public SortedSet<Hash> rightsOf(ChangeContext context, @Nullable Hash bundle) {
+  public Map<Hash, Standing> rightsOf(ChangeContext context, @Nullable Hash bundle) {
     SpaceAccess access = verifiedStore.access(context.space());
-    SortedSet<Hash> rights = new TreeSet<>();
-    if (access.has(context.grant())) {
-      rights.addAll(appointments(access, context.author(), context.grant(), bundle));
-      if (access.record(context.grant()).gives(context.author(), Role.ADMIN)) {
-        rights.add(context.grant());
+    Map<Hash, Standing> rights = new HashMap<>();
+    if (!access.has(context.grant())) {
+      return rights;
+    }
+    List<Noted> notes = counting(access, context.author());
+    for (Noted note : notes) {
+      if (!note.appointment.withdrawn() && holdsUnder(access, note, context.grant())) {
+        rights.put(
+            note.id,
+            notes.stream()
+                .filter(other -> withdraws(access, other, note))
+                .map(withdrawal -> after(access.space(), withdrawal, bundle))
+                .min(Comparator.naturalOrder())
+                .orElse(Standing.COUNTS));
       }
+    }
+    if (access.record(context.grant()).gives(context.author(), Role.ADMIN)) {
+      rights.put(context.grant(), Standing.COUNTS);
     }
     return rights;
   }
@@ -145,73 +225,99 @@ public final class Approvals {
    */
   public Hash version(Hash space) {
     SpaceAccess access = verifiedStore.access(space);
-    List<Noted> notes = standing(access);
+    List<Noted> notes = open(access);
     if (notes.isEmpty()) {
       return Hash.ZERO;
     }
     Encoder all = new Encoder().bytes(quarantine.version(space));
-    notes.forEach(note -> all.id(note.id).varint(keptBy(space, note).size()));
+    SpaceStore store = verifiedStore.store().space(space);
+    for (Noted note : notes) {
+      if (counts(access, note)) {
+        all.id(note.id);
+        untraced(store, note).forEach(head -> all.id(head).u8(store.knows(head) ? 1 : 0));
+      }
+    }
     return all.hash();
   }
 
-  private List<Hash> appointments(
-      SpaceAccess access, PublicKey device, Hash grant, @Nullable Hash bundle) {
-    List<Hash> appointments = new ArrayList<>();
-    List<Hash> ends = new ArrayList<>();
-    for (Noted note : standing(access)) {
-      if (!note.appointment.device().equals(device)) {
-        continue;
-      }
-      if (!note.appointment.withdrawn()) {
-        appointments.add(note.id);
-      } else if (!keptBy(access.space(), note).contains(bundle)) {
-        ends.add(note.id);
-      }
-    }
-    if (!appointments.isEmpty()) {
-      access.rights().allGrants(device).stream()
-          .flatMap(earlier -> access.rights().endings(device, earlier.id()).stream())
-          .filter(removal -> access.follows(grant, removal.id()))
-          .forEach(removal -> ends.add(removal.id()));
-    }
-    appointments.removeIf(note -> !ends.stream().allMatch(end -> access.follows(note, end)));
-    return appointments;
+  /** The appointments under which a device may sign now. */
+  private List<Noted> usable(SpaceAccess access, PublicKey device) {
+    return current(access, device, unwithdrawn(access, device, true));
   }
 
-  /** The heads that a withdrawal names and the bundles before them, as far as they are here. */
-  private Set<Hash> keptBy(Hash space, Noted note) {
-    Set<Hash> kept = keptByWithdrawal.get(note.id);
-    if (kept != null) {
-      return kept;
+  /** Those of some appointments that hold under the grant which the device's next edit cites. */
+  private static List<Noted> current(SpaceAccess access, PublicKey device, List<Noted> notes) {
+    Hash grant = Recorder.grantOf(access, device, Role.WRITER);
+    return notes.stream()
+        .filter(note -> grant != null && holdsUnder(access, note, grant))
+        .collect(toList());
+  }
+
+  private List<Noted> unwithdrawn(SpaceAccess access, PublicKey device, boolean evenInVain) {
+    List<Noted> notes = counting(access, device);
+    notes.removeIf(
+        note ->
+            note.appointment.withdrawn()
+                || open(access).stream()
+                    .anyMatch(
+                        other ->
+                            withdraws(access, other, note)
+                                && (evenInVain || counts(access, other))));
+    return notes;
+  }
+
+  private static boolean withdraws(SpaceAccess access, Noted other, Noted note) {
+    return other.appointment.withdrawn()
+        && other.appointment.device().equals(note.appointment.device())
+        && !access.follows(note.id, other.id);
+  }
+
+  /** Whether an appointment follows each removal of its device that a grant follows. */
+  private static boolean holdsUnder(SpaceAccess access, Noted note, Hash grant) {
+    PublicKey device = note.appointment.device();
+    return access.rights().allGrants(device).stream()
+        .flatMap(earlier -> access.rights().endings(device, earlier.id()).stream())
+        .allMatch(
+            removal ->
+                !access.follows(grant, removal.id()) || access.follows(note.id, removal.id()));
+  }
+
+  /** A withdrawal keeps what a removal with the same list would. */
+  private Standing after(Hash space, Noted withdrawal, @Nullable Hash bundle) {
+    if (bundle == null || withdrawal.appointment.kept().isEmpty()) {
+      return Standing.WITHDRAWN;
     }
-    kept = new HashSet<>();
     SpaceStore store = verifiedStore.store().space(space);
-    boolean isWhole = true;
-    for (Hash head : note.appointment.kept()) {
-      for (Hash id = head; id != null && !kept.contains(id); ) {
-        byte[] body = store.body(id);
-        if (body == null || !Bundle.isBundle(body)) {
-          isWhole = false;
-          break;
-        }
-        kept.add(id);
-        id = BundleHeader.ofStored(space, body).previous();
-      }
+    List<Hash> untraced =
+        quarantine.kept.keeps(space, withdrawal.id, bundle)
+            ? List.of()
+            : untraced(store, withdrawal);
+    if (quarantine.kept.keeps(space, withdrawal.id, bundle)) {
+      return Standing.COUNTS;
     }
-    if (isWhole) {
-      keptByWithdrawal.put(note.id, kept);
-    }
-    return kept;
+    return untraced.stream().anyMatch(store::knows)
+            || withdrawal.appointment.kept().stream().noneMatch(store::knows)
+        ? Standing.UNKNOWN
+        : Standing.WITHDRAWN;
   }
 
-  /** Leaves out the notes that their authors may have made after losing the right to. */
-  private List<Noted> standing(SpaceAccess access) {
-    List<Noted> notes = open(access);
-    if (notes.isEmpty()) {
-      return notes;
-    }
-    Rights rights = quarantine.cases(access).rights();
-    return notes.stream().filter(note -> rights.stands(note.id)).collect(toList());
+  /**
+   * Marks what a withdrawal keeps, and returns the bundles that it names and that cannot be traced.
+   */
+  private List<Hash> untraced(SpaceStore store, Noted note) {
+    List<Hash> heads = new ArrayList<>(note.appointment.kept());
+    heads.removeIf(head -> quarantine.kept.trace(store, note.id, head));
+    return heads;
+  }
+
+  private List<Noted> counting(SpaceAccess access, PublicKey device) {
+    List<Noted> notes = new ArrayList<>(open(access));
+    notes.removeIf(note -> !note.appointment.device().equals(device) || !counts(access, note));
+    return notes;
+  }
+
+  private boolean counts(SpaceAccess access, Noted note) {
+    return quarantine.cases(access).counts(access.record(note.id));
   }
 
   private List<Noted> open(SpaceAccess access) {

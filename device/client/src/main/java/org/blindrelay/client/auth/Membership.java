@@ -139,15 +139,8 @@ public final class Membership {
       return grantAgain(due);
     }
     List<Grantee> demoted = Grantee.sorted(Demotions.lowered(auth, access(), due));
-    Map<PublicKey, Function<List<Hash>, Action.Remove>> closings = new TreeMap<>();
-    Quarantine.Doubts doubts = auth.holds.doubts(access(), null);
-    for (Grantee each : demoted) {
-      PublicKey device = each.keys().id();
-      closings.put(device, closer(device, access().rights().openDemotions(device).get(0), doubts));
-    }
-    closeCarriedOver(due, KeptBundles::of);
-    recordRemovals(
-        closings.keySet(), (device, kept) -> requireNonNull(closings.get(device)).apply(kept));
+    requireRemovable(due);
+    close(due, Role.READER, KeptBundles::of);
     recordGrants(demoted);
     grantAgain(due);
     auth.recorder.rotate(space);
@@ -163,13 +156,21 @@ public final class Membership {
   /**
    * Goes before any other removal of these devices, which would keep their held bundles along with
    * those that follow them under a later grant. Each turn closes one demotion of every device.
+   *
+   * @param left besides those that were carried over, it closes an open demotion that leaves at
+   *     least this role
    */
-  private void closeCarriedOver(
+  private void close(
       Collection<PublicKey> devices,
+      Role left,
       BiFunction<KeptBundles, Set<PublicKey>, Map<PublicKey, List<Hash>>> kept) {
     List<Map<PublicKey, AccessRecord>> turns = new ArrayList<>();
     for (PublicKey device : devices) {
       List<AccessRecord> grants = DemotionNotes.carriedOver(access(), access().rights(), device);
+      access().rights().openDemotions(device).stream()
+          .limit(1)
+          .filter(grant -> grant.gives(device, left))
+          .forEach(grants::add);
       for (int turn = 0; turn < grants.size(); turn++) {
         if (turn == turns.size()) {
           turns.add(new TreeMap<>());
@@ -195,7 +196,7 @@ public final class Membership {
       closings.forEach(
           (device, closing) -> {
             // An earlier one may have closed it too, or have revived a removal of this very device.
-            if (access().rights().supersededDemotions(device).contains(turn.get(device))
+            if (access().rights().unclosedDemotions(device).contains(turn.get(device))
                 && access().rights().role(auth.identity.id()) == Role.ADMIN) {
               recordRemoval(closing);
             }
@@ -309,7 +310,7 @@ public final class Membership {
     if (!devices.isEmpty()) {
       auth.recorder.epochsToHandOn(access());
       requireRemovable(devices);
-      closeCarriedOver(devices, KeptBundles::of);
+      close(devices, Role.WRITER, KeptBundles::of);
       recordRemovals(
           devices,
           (device, kept) -> {
@@ -345,8 +346,9 @@ public final class Membership {
    */
   void removeRevoked(
       Hash authority, PublicKey device, Collection<Hash> late, Collection<Hash> replicasHeads) {
-    closeCarriedOver(
+    close(
         List.of(device),
+        Role.WRITER,
         (bundles, one) -> Map.of(device, bundles.before(device, late, replicasHeads)));
     List<Hash> kept = new KeptBundles(auth, space).before(device, late, replicasHeads);
     Set<Hash> overruled = new LinkedHashSet<>(late);

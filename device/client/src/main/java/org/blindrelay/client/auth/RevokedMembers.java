@@ -31,6 +31,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
 import org.blindrelay.store.Batch;
 import org.blindrelay.sync.PrivateRow;
 import org.blindrelay.sync.Removals;
@@ -203,7 +204,6 @@ public final class RevokedMembers implements Removals {
     cases.addAll(OpenCase.in(access, access.rightsWithout(late)));
     return cases.stream()
         .filter(open -> open.record() != null && open.device().equals(revoked.device()))
-        .filter(open -> open.concernsBundles(access))
         .map(open -> new Due(revoked.space(), open.device(), open.record()))
         .collect(toList());
   }
@@ -347,7 +347,12 @@ public final class RevokedMembers implements Removals {
   @Override
   public boolean carriedIn(Item item) {
     if (!(item instanceof Bundle bundle)) {
-      return false;
+      // A withdrawal of an approver acts with no bundle after it.
+      return item instanceof Statement record
+          && record.isAccessRecord()
+          && auth.trust.isRevokedOther(record.author())
+          && new AccessRecord(record).action() instanceof Action.Note
+          && doubt(item.space(), record.author(), item.id());
     }
     SpaceAccess access = auth.verifiedStore.access(item.space());
     boolean recorded = doubt(item.space(), bundle.context().author(), item.id());

@@ -264,6 +264,7 @@ public final class Staffing {
       granted.removeIf(
           device -> auth.verifiedStore.access(space).rights().allGrants(device).isEmpty());
       name(space, granted);
+      granted.forEach(device -> Approvals.rename(auth, space, device));
     }
   }
 

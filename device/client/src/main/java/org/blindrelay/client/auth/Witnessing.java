@@ -13,6 +13,8 @@ import org.blindrelay.client.auth.quarantine.Attestation;
 import org.blindrelay.client.auth.quarantine.LateBundles.Belief;
 import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.client.auth.quarantine.OpenCases;
+import org.blindrelay.client.auth.quarantine.StoredBundles;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.CutoffProof;
@@ -42,12 +44,17 @@ final class Witnessing {
     }
     Attestation attestation = cases().verdict(open);
     boolean anyLate =
-        auth.holds.late.of(space, open).late().stream()
-            .anyMatch(id -> access.has(id) || open.concernsBundles(access));
+        auth.holds.late.of(space, open).late().stream().anyMatch(id -> isAtStake(open, id));
     return (anyLate || attestation.hasMembersWord() || auth.holds.late.hasUnproved(space, open))
         && !attestation.isDated()
         && !attestation.hasProofBy(self)
         && !(attestation.hasProof() && auth.coverage.isBehind(space));
+  }
+
+  /** An item that cannot be read here may be. */
+  private boolean isAtStake(OpenCase open, Hash item) {
+    ChangeContext bundle = StoredBundles.contextOf(auth.verifiedStore.store().space(space), item);
+    return bundle == null || open.reaches(access(), bundle.grant());
   }
 
   /** Call it once the replicas have answered. An admin's closing will itself name the work. */
@@ -56,7 +63,6 @@ final class Witnessing {
         open.kind() == OpenCase.Kind.DEMOTED && access().rights().role(self) == Role.ADMIN;
     if (!closes
         && cases().all().contains(open)
-        && open.concernsBundles(access())
         && !cases().verdict(open).hasProof()
         && !auth.holds.late.hasUnproved(space, open)
         && !new Proving(auth, space).canProveAllEarlyWork(open)) {

@@ -6,14 +6,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.documents.changes.DocumentKeys;
 import org.blindrelay.client.documents.changes.DocumentNames;
 import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.format.Change;
@@ -46,7 +47,7 @@ final class ShortDocument {
   private final Hash space;
 
   /** For each change, the records by right of which it may sign the document off. */
-  private final List<Set<Hash>> rights = new ArrayList<>();
+  private final List<Map<Hash, Approvals.Standing>> rights = new ArrayList<>();
 
   private final List<Change> changes = new ArrayList<>();
 
@@ -81,7 +82,7 @@ final class ShortDocument {
       }
       document.epochKeys.put(slice.epoch(), key);
       document.changes.addAll(slice.changes());
-      Set<Hash> rights =
+      Map<Hash, Approvals.Standing> rights =
           source.shared.keyring().approvals().rightsOf(slice.header().context(), slice.bundle());
       document.rights.addAll(Collections.nCopies(slice.changes().size(), rights));
       if (document.bytes() > MAX_BYTES) {
@@ -118,6 +119,6 @@ final class ShortDocument {
   private Seals seals(List<org.blindrelay.merge.Change> opened, Predicate<String> isName) {
     Seals seals = new Seals(space, isName);
     IntStream.range(0, opened.size()).forEach(i -> seals.offer(opened.get(i), () -> rights.get(i)));
-    return seals;
+    return seals.settled(() -> History.of(opened));
   }
 }

@@ -58,15 +58,15 @@ public final class StoredForms implements Forms {
 
   @Override
   public List<Form> list() {
-    return documents.locked(host, () -> read(source()));
+    return documents.locked(host, () -> read(source(), false));
   }
 
-  private static List<Form> read(DocumentSource source) {
+  private static List<Form> read(DocumentSource source, boolean evenHeld) {
     Map<Hash, Form> published = new HashMap<>();
     new StoredPast(source, false)
         .visit(
             (change, context, bundle) -> {
-              if (!change.held() && source.gives(context, Role.ADMIN)) {
+              if ((evenHeld || !change.held()) && source.gives(context, Role.ADMIN)) {
                 formIn(change).ifPresent(form -> published.put(change.id(), form));
               }
             });
@@ -100,7 +100,10 @@ public final class StoredForms implements Forms {
         .reduce((earlier, later) -> later);
   }
 
-  /** The version that a report names, if it names one. Throws if that is not here. */
+  /**
+   * The version that a report names, if it names one, even if that is held. Throws if that is not
+   * here.
+   */
   public Optional<Form> of(JsonObject report) {
     JsonElement named = report.get(Form.KEY);
     if (named == null) {
@@ -108,7 +111,22 @@ public final class StoredForms implements Forms {
     }
     String id = named.isJsonPrimitive() ? named.getAsString() : named.toString();
     return Optional.of(
-        find(id).filter(form -> form.id().equals(id)).orElseThrow(() -> missing(id)));
+        documents.locked(host, () -> read(source(), true)).stream()
+            .filter(form -> form.id().equals(id))
+            .findAny()
+            .orElseThrow(() -> missing(id)));
+  }
+
+  void requireInEffect(JsonObject report) {
+    of(report)
+        .filter(form -> find(form.id()).isEmpty())
+        .ifPresent(
+            form -> {
+              throw new BlindrelayException(
+                  "the form '"
+                      + form.id()
+                      + "' is held, so nothing was signed; an admin can publish it again, or see 'space held'");
+            });
   }
 
   private BlindrelayException missing(String wanted) {

@@ -6,15 +6,13 @@ import static java.util.stream.Collectors.toList;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.function.Supplier;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Difference;
@@ -45,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 /** The public handle. It does not hold the device's lock while it reads attachments. */
 final class StoredSignOffs implements SignOffs {
   private static final int MAX_NAMED_PROBLEMS = 5;
+  private static final String UNDECIDED =
+      "has a sign-off that a withdrawal may have kept; sync until its signer's work is all here";
 
   private final StoredDocument document;
   private final Documents documents;
@@ -101,13 +101,30 @@ final class StoredSignOffs implements SignOffs {
   public SignOff current() {
     Seals seals = seals();
     List<Seals.Entry> standing = seals.standing();
+    if (seals.isUndecided()) {
+      throw refusal(UNDECIDED);
+    }
     if (standing.isEmpty()) {
       throw refusal("is not signed off; have an approver sign it first");
     }
-    if (standing.stream().map(each -> each.seal().version()).distinct().count() > 1) {
+    if (Seals.areOfDifferentVersions(standing)) {
       throw refusal("has sign-offs of different versions; name one, or sign it off again");
     }
-    return locked(() -> describe(standing.get(standing.size() - 1), seals));
+    return locked(() -> describe(earliest(standing), seals));
+  }
+
+  /** So that a second signature does not change what is issued. */
+  private Seals.Entry earliest(List<Seals.Entry> standing) {
+    List<Seals.Entry> first = new ArrayList<>(standing);
+    if (standing.size() > 1) {
+      History history = History.of(document.withHistory());
+      first.removeIf(
+          entry -> {
+            Set<Hash> past = history.pastOf(List.of(entry.change()));
+            return standing.stream().filter(each -> past.contains(each.change())).count() > 1;
+          });
+    }
+    return first.get(first.size() - 1);
   }
 
   @Override
@@ -116,6 +133,7 @@ final class StoredSignOffs implements SignOffs {
       throw new BlindrelayException("a reason may have " + MAX_REASON_CHARACTERS + " characters");
     }
     FixedVersion version = locked(() -> toSign(seen));
+    new StoredForms(documents, host, space).requireInEffect(version.value());
     List<Form.Problem> problems = version.problems();
     if (!problems.isEmpty()) {
       throw refusal(
@@ -158,12 +176,16 @@ final class StoredSignOffs implements SignOffs {
   /** The record by right of which this device signs. Throws if there is none. */
   private Hash authority() {
     ChangeContext context = documents.shared.keyring().writeContext(space, signingRole());
-    SortedSet<Hash> rights = documents.shared.keyring().approvals().rightsOf(context, null);
-    if (rights.isEmpty()) {
+    Hash authority = documents.shared.keyring().approvals().authority(context, signatory());
+    if (authority == null) {
       throw refusal(
           "can be signed only by an admin or an approver; ask an admin to appoint this device");
     }
-    return rights.contains(context.grant()) ? context.grant() : rights.first();
+    return authority;
+  }
+
+  private String signatory() {
+    return Approvals.signatory(documents.shared.keyring(), space, host.signer().publicKey());
   }
 
   private FixedVersion toSign(List<Hash> seen) {
@@ -216,22 +238,19 @@ final class StoredSignOffs implements SignOffs {
     PublicKey self = host.signer().publicKey();
     Appointment appointment =
         documents.shared.keyring().approvals().appointmentIn(space, authority());
+    List<Hash> heads = document.viewWhole(merged -> merged.heads());
+    Set<Hash> held = documents.cache.with(address, loaded -> Set.copyOf(loaded.held()));
     Seal seal =
         new Seal(
             space,
             document.spelling(),
             self,
             authority(),
-            appointment == null
-                ? Approvals.signatory(documents.shared.keyring(), space, self)
-                : appointment.name(),
+            appointment == null ? signatory() : appointment.name(),
             Objects.requireNonNullElse(documents.clock.now(), Instant.EPOCH),
             reason,
-            document.viewWhole(merged -> merged.heads()),
-            documents.cache.with(
-                address,
-                loaded ->
-                    loaded.held().stream().map(StoredSignOffs::startOf).sorted().collect(toList())),
+            heads,
+            HeldThen.list(held, () -> upTo(heads)),
             version,
             content,
             replaces);
@@ -266,7 +285,9 @@ final class StoredSignOffs implements SignOffs {
   public void issue(Hash signOff, OutputStream out) {
     Seals.Entry entry = find(signOff);
     Seal seal = entry.seal();
-    if (!entry.counts()) {
+    if (entry.standing() == Approvals.Standing.UNKNOWN) {
+      throw refusal(UNDECIDED);
+    } else if (!entry.counts()) {
       throw refusal("was signed by a device whose right was withdrawn; have it signed again");
     }
     String name = Names.base(nameOf(seal.device()));
@@ -281,16 +302,12 @@ final class StoredSignOffs implements SignOffs {
     }
   }
 
-  /** Merges the changes that the signer had, each held or not as it was then. */
+  private List<Change> upTo(List<Hash> heads) {
+    return locked(() -> History.of(document.withHistory())).upTo(heads);
+  }
+
   private FixedVersion rebuild(Seal seal) {
-    Set<Long> held = new HashSet<>(seal.held());
-    Document merged = new Document();
-    for (Change change : locked(() -> History.of(document.withHistory())).upTo(seal.heads())) {
-      boolean wasHeld = held.contains(startOf(change.id()));
-      merged.apply(
-          new Change(
-              change.id(), change.author(), change.dependencies(), change.plaintext(), wasHeld));
-    }
+    Document merged = HeldThen.merge(seal, upTo(seal.heads()));
     FixedVersion version = fixed(merged.value(), merged.attachments());
     if (!version.digest().equals(seal.version())) {
       throw refusal("has a sign-off that its history does not bear out; have it signed again");
@@ -302,13 +319,9 @@ final class StoredSignOffs implements SignOffs {
     return new FixedVersion(value, files, documents, host, space);
   }
 
-  private static long startOf(Hash change) {
-    return ByteBuffer.wrap(change.toBytes()).getLong();
-  }
-
   private Seals.Entry find(Hash signOff) {
     return seals().all().stream()
-        .filter(each -> each.change().equals(signOff))
+        .filter(each -> each.change().equals(signOff) || each.seal().id().equals(signOff))
         .findFirst()
         .orElseThrow(
             () -> refusal("has no sign-off " + signOff.brief() + " here; list them, or sync"));

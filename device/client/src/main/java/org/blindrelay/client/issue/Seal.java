@@ -18,7 +18,7 @@ import org.blindrelay.merge.crdt.Timestamp;
  * opens the change that carries it.
  *
  * @param authority the signer's grant as an admin, or the note that appointed it
- * @param held the first eight bytes of the id of each change that had no effect in that version
+ * @param held names the changes that had no effect in that version, by the starts of ids
  * @param version a digest of the value and the attachments' references, which members can compare
  * @param content the {@link Content#digest}, which anyone can check
  * @param replaces the sign-offs of other versions that the signer knew of

@@ -176,6 +176,17 @@ public final class StatusReporter {
       reportDisputes(space, rights, notices);
       SuspensionNotices.add(workspace, space, notices);
     }
+    for (PublicKey approver : workspace.keyring.approvals().suspended(space.id())) {
+      if (administers || approver.equals(self)) {
+        notices.add(
+            ("In "
+                    + space.label()
+                    + ", the approver "
+                    + workspace.keyring.deviceName(space.id(), approver))
+                + " was withdrawn by an admin who may have lost the right to, and signs nothing more."
+                + " An admin settles it with 'approver remove' or 'approver add'.");
+      }
+    }
     long held = 0;
     for (HeldEdits edits : workspace.membership(space.id()).held()) {
       held += space.role() != null || edits.authorId().equals(self) ? edits.changes() : 0;

@@ -60,12 +60,12 @@ public final class Office {
     return device;
   }
 
-  static List<String> revoke(Core by, String name) {
+  public static List<String> revoke(Core by, String name) {
     return by.with(parts -> parts.revoker().revoke(name, Erase.NO));
   }
 
   /** Passes on the revocation list, with which every sync and every file begins. */
-  static void inform(Core from, Core to) {
+  public static void inform(Core from, Core to) {
     List<RevocationEntry> entries = from.with(parts -> parts.revocations.list().entries());
     to.run(() -> to.revocations().take(entries));
     to.afterDownload();

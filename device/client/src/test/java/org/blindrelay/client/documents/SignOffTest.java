@@ -8,26 +8,39 @@ import static org.blindrelay.client.SignOff.State.UNSIGNED;
 import static org.blindrelay.client.SignOff.State.WITHDRAWN;
 
 import com.google.gson.JsonPrimitive;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.IssuedReport;
+import org.blindrelay.client.Roster;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.auth.Staffing;
+import org.blindrelay.client.auth.keys.Sealed;
+import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.client.documents.changes.Seals;
+import org.blindrelay.client.issue.Appointment;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.merge.crdt.TextMark;
+import org.blindrelay.store.Batch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SignOffTest {
   private static final String APPROVED = "{\"mm\":11.5}";
@@ -293,5 +306,220 @@ class SignOffTest {
 
   private void settle() {
     office.settle(office.admin, rita, ben);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDemotedAdminsSignOffThatTheReplicasCallLateStaysHeld(boolean isRemoved) {
+    Core admin = office.admin;
+    admin.grant(office.space, Map.of("ben", Role.ADMIN));
+    settle();
+    admin.grant(office.space, Map.of("ben", Role.WRITER));
+    sign(ben, "");
+    Hash late = last(ben).id();
+    office.carry(admin, ben);
+    other(ben).put("{\"n\":1}");
+    settle();
+    admin.run(
+        () ->
+            admin
+                .removals()
+                .due()
+                .forEach(due -> admin.removals().complete(due, List.of(late), List.of())));
+    if (isRemoved) {
+      admin.remove(office.space, "ben");
+    } else {
+      admin.caughtUp(office.space);
+    }
+    settle();
+
+    assertThat(of(rita).state()).isEqualTo(UNSIGNED);
+    assertThat(other(rita).json()).isEqualTo("{\"n\":1}");
+  }
+
+  @Test
+  void aRevokedAdminNeitherAppointsNorWithdrawsWhereThatIsKnown() {
+    Core chief = office.member("chief", Role.ADMIN);
+    sign(rita, "");
+    settle();
+    Office.revoke(office.admin, "chief");
+    Office.inform(office.admin, rita);
+    appoint(chief, "ben", true);
+    appoint(chief, "rita", false);
+    office.carry(chief, ben);
+    other(ben).put("{}");
+    other(ben).signOffs().sign(other(ben).heads(), "");
+    office.carry(ben, rita);
+
+    assertThat(of(rita).state()).isEqualTo(SIGNED);
+    assertThat(other(rita).signOffs().state()).isEqualTo(WITHDRAWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWithdrawalThatFailsVoidsNothingButStopsSigningUntilAnAdminDecides(boolean appointed) {
+    Core chief = office.member("chief", Role.ADMIN);
+    sign(rita, "");
+    appoint(chief, "rita", false);
+    office.admin.remove(office.space, "chief");
+    office.carry(chief, office.admin);
+    settle();
+
+    assertThat(of(ben).state()).isEqualTo(SIGNED);
+    assertThat(of(rita).maySign()).isFalse();
+    assertThat(office.admin.status().notices()).anyMatch(each -> each.contains("rita"));
+
+    appoint(office.admin, "rita", appointed);
+    settle();
+    assertThat(of(ben).state()).isEqualTo(SIGNED);
+    assertThat(of(rita).maySign()).isEqualTo(appointed);
+    assertThat(office.admin.status().notices()).isEmpty();
+  }
+
+  @Test
+  void aWithdrawalKeepsASignOffWhereItsApproversLaterWorkHasNotCome() {
+    sign(rita, "");
+    settle();
+    other(rita).put("{}");
+    office.carry(rita, office.admin);
+    appoint(office.admin, "rita", false);
+    Office.deliver(office.admin, List.of(last(office.admin)), ben);
+
+    assertThat(of(ben).state()).isEqualTo(SIGNED);
+  }
+
+  @Test
+  void itIsUnknownWhileAWithdrawalByTheLastReleaseCannotBeTraced() {
+    sign(rita, "");
+    settle();
+    other(rita).put("{}");
+    Appointment withdrawal =
+        new Appointment(Hash.ZERO, rita.identity().id(), "rita", true, List.of(last(rita).id()));
+    office.admin.with(
+        parts -> {
+          byte[] sealed =
+              Sealed.APPOINTMENT.seal(
+                  parts.keys.key(office.space, office.space), withdrawal.padded(), office.random);
+          Action note =
+              new Action.Note(
+                  List.of(office.space),
+                  new Encoder().id(withdrawal.commitment()).raw(sealed).toBytes());
+          return parts.recorder.record(office.space, note, Wrapping.NONE, new Batch());
+        });
+    office.carry(office.admin, ben);
+    assertThat(of(ben).state()).isEqualTo(SignOff.State.UNKNOWN);
+    assertThatThrownBy(of(ben)::current).hasMessageContaining("sync");
+
+    settle();
+    assertThat(of(ben).state()).isEqualTo(SIGNED);
+  }
+
+  @Test
+  void anApproverWhoWasAReaderForAWhileCanBeAppointedAgain() {
+    office.admin.grant(office.space, Map.of("rita", Role.READER));
+    office.admin.caughtUp(office.space);
+    office.admin.grant(office.space, Map.of("rita", Role.WRITER));
+    settle();
+    assertThat(of(rita).maySign()).isFalse();
+
+    appoint(office.admin, "rita", true);
+    settle();
+    assertThat(sign(rita, "").withdrawn()).isFalse();
+  }
+
+  @Test
+  void aReportIsIssuedUnderTheCorrectedName() {
+    Roster roster =
+        new Roster(
+            List.of(
+                Roster.device("Smyth", "ben"), Roster.personRole("Smyth", "aurora", Role.WRITER)));
+    office.admin.with(parts -> parts.staffing.apply(roster, parts.staffing.plan(roster).code()));
+    appoint(office.admin, "ben", true);
+    for (String name : List.of("Smith", "Smithe", "Smythe")) {
+      office.admin.run(
+          () -> {
+            Staffing staffing = office.admin.workspace().staffing;
+            staffing.rename(staffing.people().get(0).name(), name);
+          });
+      settle();
+      office.report(ben).put("{\"by\":\"" + name + "\"}");
+      assertThat(issued(ben, sign(ben, "Renamed").id()).signer()).isEqualTo(name + " (ben)");
+    }
+  }
+
+  @Test
+  void aSealReplacesTheOtherVersionsInItsPastThoughItListsNone() {
+    office.report(rita).put("{\"mm\":9}");
+    SignOff first = sign(rita, "");
+    office.report(rita).put(APPROVED);
+    settle();
+    forge(office.admin, "report");
+    office.report(office.admin).put("{\"mm\":9}");
+    settle();
+
+    assertThat(of(ben).state()).isEqualTo(AMENDED);
+    assertThat(of(ben).current().id()).isNotEqualTo(first.id());
+  }
+
+  @Test
+  void theFirstSignatureOfAVersionIsIssuedAndASealNamesItsSignOff() {
+    for (int mm = 0; mm < 8; mm++) {
+      office.report(rita).put("{\"mm\":" + mm + "}");
+      SignOff first = sign(rita, "Measured");
+      settle();
+      IssuedReport second = issued(office.admin, sign(office.admin, "").id());
+      settle();
+
+      assertThat(of(ben).current()).isEqualTo(first);
+      assertThat(issued(ben, second.seal()).device()).isEqualTo(second.device());
+    }
+  }
+
+  @Test
+  void aVersionWithVeryManyHeldEditsIsSignedAndStaysAsItWas() {
+    for (int i = 0; i < 19_000; i++) {
+      office.report(ben).edit(edit -> edit.increment("/mm", 1));
+    }
+    office.carry(ben, rita);
+    office.report(rita).edit(edit -> edit.increment("/mm", 1));
+    office.admin.remove(office.space, "ben");
+    office.settle(office.admin, rita);
+    SignOff signed = sign(office.admin, "");
+    office.admitAll(office.admin);
+
+    assertThat(of(office.admin).read(signed.id()).value()).hasToString("{\"mm\":12.5}");
+  }
+
+  @Test
+  void aSignedReportKeepsAFormThatIsHeldLaterButNoOtherIsSignedUnderIt() {
+    Core chief = office.member("chief", Role.ADMIN);
+    Form form =
+        Form.parse(
+            "{\"$id\":\"gauge\",\"title\":\"Gauge\",\"type\":\"object\",\"properties\":{\"mm\":{\"type\":\"number\"}}}");
+    new StoredForms(chief.documents(), chief, office.space).publish(form);
+    office.carry(chief, rita);
+    office.report(rita).put("{\"$form\":\"" + form.id() + "\",\"mm\":7.9}");
+    SignOff signed = sign(rita, "");
+    office.admin.remove(office.space, "chief");
+    settle();
+
+    assertThat(office.report(ben).problems()).isEmpty();
+    assertThat(issued(ben, signed.id()).value()).isEqualTo(office.report(ben).read());
+    assertThatThrownBy(() -> sign(office.admin, "")).hasMessageContaining("space held");
+  }
+
+  private IssuedReport issued(Core device, Hash signOff) {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    of(device).issue(signOff, file);
+    return IssuedReport.verify(new ByteArrayInputStream(file.toByteArray()));
+  }
+
+  private Document other(Core device) {
+    return device.documents().document(device, office.space, "other");
+  }
+
+  private Item last(Core device) {
+    List<Item> items = Office.items(device, office.space);
+    return items.get(items.size() - 1);
   }
 }

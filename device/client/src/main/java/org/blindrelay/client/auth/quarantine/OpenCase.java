@@ -79,16 +79,16 @@ public record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
     return record != null ? record : list.term(device);
   }
 
-  /** Whether it can take the effect from the device's bundles, and not only from its records. */
-  public boolean concernsBundles(SpaceAccess access) {
+  /**
+   * Whether it bears on what the device did under a grant. A demotion spares all but the earlier,
+   * higher ones.
+   */
+  public boolean reaches(SpaceAccess access, Hash grant) {
     return kind != Kind.DEMOTED
         || record == null
-        || !access.record(record).gives(device, Role.WRITER);
-  }
-
-  /** Whether it bears on what the device did under a grant. A demotion spares the later ones. */
-  public boolean reaches(SpaceAccess access, Hash grant) {
-    return kind != Kind.DEMOTED || record == null || !access.follows(grant, record);
+        || (!access.follows(grant, record)
+            && (access.record(grant).gives(device, Role.ADMIN)
+                || !access.record(record).gives(device, Role.WRITER)));
   }
 
   /** The bundles that the decision's author had seen, which are never late. */

@@ -107,6 +107,11 @@ public final class OpenCases<V extends Verdict> {
     return discounted;
   }
 
+  /** Whether an admin's record stands, and is not in doubt as one that may have come too late. */
+  public boolean counts(AccessRecord record) {
+    return rights.stands(record.id()) && !mayBeLate(record);
+  }
+
   /** Of a record that needs an admin. */
   boolean mayBeLate(AccessRecord record) {
     return of(record.author()).stream().anyMatch(open -> mayBeLate(open, record));

@@ -131,7 +131,10 @@ public final class Quarantine {
   public SortedMap<Topic, SortedSet<Hash>> requestedErasures(SpaceAccess access) {
     return access
         .erasures()
-        .requested(id -> KeptRequests.stands(access, cases(access).rights(), id));
+        .requested(
+            id ->
+                !cases(access).mayBeLate(access.record(id))
+                    && KeptRequests.stands(access, cases(access).rights(), id));
   }
 
   public boolean isHeld(Hash bundle, BundleHeader header) {
@@ -175,8 +178,7 @@ public final class Quarantine {
   /** Whether a case against its author would hold a bundle that came late. */
   public boolean concerns(SpaceAccess access, OpenCase open, Hash bundle, ChangeContext context) {
     Hash record = open.record();
-    return open.concernsBundles(access)
-        && open.reaches(access, context.grant())
+    return open.reaches(access, context.grant())
         && !(record != null && kept.keeps(access.space(), record, bundle));
   }
 
@@ -415,9 +417,7 @@ public final class Quarantine {
           awaited.add(record.id());
           digests.compute(record.id(), (id, none) -> KeptDigest.of(access, record));
         }
-      } else if (record.action() instanceof Action.Admit admit
-          && rights.stands(record.id())
-          && !cases.mayBeLate(record)) {
+      } else if (record.action() instanceof Action.Admit admit && cases.counts(record)) {
         inEffect.add(record.id());
         admitted.addAll(admit.bundles());
       }

@@ -37,6 +37,12 @@ public final class History {
     return after(new SnapshotNote(0, null, Map.of()), source);
   }
 
+  public static History of(List<Change> changes) {
+    History history = new History();
+    history.add(changes);
+    return history;
+  }
+
   /** The changes that a snapshot does not cover, and perhaps some that it does. */
   public static History after(SnapshotNote snapshot, DocumentSource source) {
     History history = new History();

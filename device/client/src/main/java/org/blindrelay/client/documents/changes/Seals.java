@@ -10,14 +10,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.SignOff;
+import org.blindrelay.client.auth.Approvals.Standing;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
+import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.edit.Document;
 
@@ -25,7 +28,11 @@ import org.blindrelay.merge.edit.Document;
 public final class Seals {
   /** {@code depth} is one more than that of any that it replaces. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Entry(Hash change, Seal seal, byte[] signed, int depth, boolean counts) {}
+  public record Entry(Hash change, Seal seal, byte[] signed, int depth, Standing standing) {
+    public boolean counts() {
+      return standing == Standing.COUNTS;
+    }
+  }
 
   private final Map<Hash, Entry> entries = new HashMap<>();
   private final Set<Hash> replaced = new HashSet<>();
@@ -38,13 +45,13 @@ public final class Seals {
   }
 
   /** Takes a change, with the records by right of which it may sign. */
-  public void offer(Change change, Supplier<Set<Hash>> rights) {
+  public void offer(Change change, Supplier<Map<Hash, Standing>> rights) {
     if (!change.held()) {
       TextMark.SIGN_OFF.read(change).ifPresent(text -> add(change, text, rights.get()));
     }
   }
 
-  private void add(Change change, String text, Set<Hash> rights) {
+  private void add(Change change, String text, Map<Hash, Standing> rights) {
     byte[] signed;
     Seal seal;
     try {
@@ -62,13 +69,49 @@ public final class Seals {
         depth = Math.max(depth, known == null ? 0 : known.depth + 1);
       }
       // A restored device can bundle a change again. It counts if any copy does.
-      Entry copy = entries.get(change.id());
-      boolean counts = rights.contains(seal.authority()) || (copy != null && copy.counts);
-      entries.put(change.id(), new Entry(change.id(), seal, signed, depth, counts));
-      if (counts) {
+      Entry entry =
+          new Entry(
+              change.id(),
+              seal,
+              signed,
+              depth,
+              rights.getOrDefault(seal.authority(), Standing.WITHDRAWN));
+      entries.merge(
+          change.id(), entry, BinaryOperator.maxBy(Comparator.comparing(Entry::standing)));
+      if (entry.counts()) {
         replaced.addAll(seal.replaces());
       }
     }
+  }
+
+  /**
+   * Call it after the last change. A seal replaces every other version in its past, but one by
+   * 0.4.0 may not list them all. The history is asked for only if that can matter.
+   */
+  public Seals settled(Supplier<History> read) {
+    List<Entry> standing = standing();
+    if (areOfDifferentVersions(standing)) {
+      History history = read.get();
+      for (Entry later : standing) {
+        Set<Hash> past = history.pastOf(List.of(later.change));
+        standing.stream()
+            .filter(
+                each ->
+                    past.contains(each.change) && !each.seal.version().equals(later.seal.version()))
+            .forEach(each -> replaced.add(each.change));
+      }
+    }
+    return this;
+  }
+
+  public static boolean areOfDifferentVersions(List<Entry> some) {
+    return some.stream().map(each -> each.seal.version()).distinct().count() > 1;
+  }
+
+  /** Whether one more may prove to stand, once more of the space is here. */
+  public boolean isUndecided() {
+    return entries.values().stream()
+        .anyMatch(each -> each.standing == Standing.UNKNOWN && !isReplaced(each));
   }
 
   /** What {@link Seal#version} is for a document whose value prints as this. */
@@ -87,7 +130,10 @@ public final class Seals {
     Seals seals;
     try {
       seals = read.get();
-    } catch (StoredPast.Unavailable e) {
+    } catch (StoredPast.Unavailable | TooLargeException e) {
+      return SignOff.State.UNKNOWN;
+    }
+    if (seals.isUndecided()) {
       return SignOff.State.UNKNOWN;
     }
     List<Entry> standing = seals.standing();
@@ -109,7 +155,7 @@ public final class Seals {
   }
 
   public List<Entry> standing() {
-    return all().stream().filter(each -> each.counts && !isReplaced(each)).collect(toList());
+    return all().stream().filter(each -> each.counts() && !isReplaced(each)).collect(toList());
   }
 
   public boolean isReplaced(Entry entry) {

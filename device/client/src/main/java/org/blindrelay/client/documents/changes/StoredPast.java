@@ -36,7 +36,7 @@ public record StoredPast(DocumentSource source, boolean isPreview) implements Pa
     visit(
         (change, context, bundle) ->
             seals.offer(change, () -> approvals.rightsOf(context, bundle)));
-    return seals;
+    return seals.settled(() -> History.of(source));
   }
 
   public void visit(Visitor visitor) {

@@ -84,9 +84,7 @@ public final class SeenVersion {
       if (wasHeld) {
         held.add(change.id());
       }
-      merged.apply(
-          new Change(
-              change.id(), change.author(), change.dependencies(), change.plaintext(), wasHeld));
+      merged.apply(change.withHeld(wasHeld));
     }
     if ((heldThen == null && base.held != null && !base.held.equals(VersionNames.tokenOf(held)))
         || endsBlindly(base)) {
