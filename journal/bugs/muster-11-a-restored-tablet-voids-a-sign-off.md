@@ -5,4 +5,4 @@
 **Cause.** The restored tablet put the same change in a second bundle, which the withdrawal did not keep. In `Seals.add` the copy that came last decided.
 
 **Fix.** A seal counts if any copy of its change does, so order no longer matters. No format changes, and a device on 0.4.0 keeps the fault.
-`SignOffTest.aKeptSignOffCountsThoughARestoredTabletBundlesItAgain` failed before. No random test covers it yet.
+`SignOffTest.aKeptSignOffCountsThoughARestoredTabletBundlesItAgain` failed before. `StandingModelTest` now compares every device with a model, while two admins act apart and the tablet is restored.

@@ -4,8 +4,9 @@
 
 **Cause.** A seal named only the sign-offs that stood when it was made, so the chain broke with any link.
 
-**Fix.** A seal names every sign-off of another version that its signer knows of. That costs 32 bytes for each.
-Having readers follow the chain was not chosen: it would miss a held link, and devices on 0.4.0 would disagree.
-`SignOffTest.aReplacedSignOffStaysReplacedWhenTheOneAfterItIsWithdrawn` failed before.
+**First fix.** A seal named every sign-off of another version that its signer knew of. That left the seals of 0.4.0 as they were, and caused [quill-8](quill-8-a-file-claims-an-earlier-version.md).
 
-**Left.** Seals that 0.4.0 made keep their short lists, so their chains can still break until the report is signed again.
+**Fix.** Readers decide: a seal that stands replaces every other version in its causal past, whatever it lists (`Seals.settled`). Following the lists would miss a held link.
+`SignOffTest.aReplacedSignOffStaysReplacedWhenTheOneAfterItIsWithdrawn` and `aSealReplacesTheOtherVersionsInItsPastThoughItListsNone` failed before.
+
+**Cost.** Where the lists leave two versions standing, the state takes the whole history in memory, and is `unknown` if that does not fit.

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.blindrelay.access.Organization;
 import org.blindrelay.client.Document;
@@ -15,6 +16,7 @@ import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -139,7 +141,16 @@ final class DocPastCommands {
     }
 
     private int show(IssuedReport issued) throws IOException {
-      checkOrganization(issued.organization());
+      List<PublicKey> revoked = issued.revokedIn(checkOrganization(issued.organization()));
+      if (!revoked.isEmpty()) {
+        throw new BlindrelayException(
+            ("the report is unaltered, but the organization has revoked "
+                    + (revoked.contains(issued.device())
+                        ? "the device that signed it"
+                        : "an admin's device on which its signer's right rests"))
+                + ", and the file cannot show that it was made before. Ask them to issue it again: the files must be equal. Its seal is "
+                + issued.seal());
+      }
       JsonObject outcome = Report.toTree(issued);
       outcome.addProperty("organization", issued.organization().name());
       outcome.addProperty("organization_checked", organizationFile != null);
@@ -158,15 +169,19 @@ final class DocPastCommands {
       return Exit.OK;
     }
 
-    private void checkOrganization(Organization named) throws IOException {
+    /** Returns the organization's file. */
+    private String checkOrganization(Organization named) throws IOException {
       if (organizationFile == null) {
         Output.warn("anyone can found an organization of that name; pass --org to check it");
-      } else if (!Input.parse(organizationFile, Organization::fromJson)
-          .toJson()
-          .equals(named.toJson())) {
+        return named.toJson();
+      }
+      var given =
+          Input.parse(organizationFile, json -> Map.entry(json, Organization.fromJson(json)));
+      if (!given.getValue().toJson().equals(named.toJson())) {
         throw new BlindrelayException(
             "the file belongs to another organization than " + organizationFile + " describes");
       }
+      return given.getKey();
     }
   }
 

@@ -3,10 +3,13 @@ package org.blindrelay.cli;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.SignOff;
+import org.blindrelay.client.SignOffs;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -38,7 +41,23 @@ final class SignOffCommands {
             "From 'doc review', or the seal in an issued file. Default: the first that stands.")
     @Nullable String id;
 
-    Hash in(Document document) {
+    @Option(names = "--fetch", description = "First download its attachments that are not here.")
+    boolean fetch;
+
+    void use(DocCommand parent, DocCommand.Target target, BiConsumer<SignOffs, Hash> action) {
+      parent.home.run(
+          device -> {
+            Document document = target.in(device);
+            Hash signOff = in(document);
+            if (fetch) {
+              device.fetchSigned(target.space, target.name, signOff, SyncOptions.defaults());
+            }
+            action.accept(document.signOffs(), signOff);
+            document.warnings().forEach(Output::warn);
+          });
+    }
+
+    private Hash in(Document document) {
       if (document.signOffs().state() == SignOff.State.AMENDED) {
         Output.warn("it has amendments that are not signed, and are left out; see 'doc review'");
       }
@@ -186,11 +205,9 @@ final class SignOffCommands {
     public void run() {
       String name = attachment;
       if (name == null) {
-        Output.print(
-            Json.print(parent.read(target, each -> each.signOffs().read(choice.in(each)).value())));
+        choice.use(parent, target, (all, id) -> Output.print(Json.print(all.read(id).value())));
       } else {
-        parent.read(
-            target, each -> each.signOffs().attachment(choice.in(each), name, Output.RESULTS));
+        choice.use(parent, target, (all, id) -> all.attachment(id, name, Output.RESULTS));
       }
     }
   }
@@ -205,12 +222,7 @@ final class SignOffCommands {
 
     @Override
     public void run() {
-      parent.read(
-          target,
-          document -> {
-            document.signOffs().issue(choice.in(document), Output.RESULTS);
-            return true;
-          });
+      choice.use(parent, target, (all, id) -> all.issue(id, Output.RESULTS));
     }
   }
 }

@@ -29,6 +29,7 @@ import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -231,6 +232,23 @@ class StorageControlTest extends WithPort {
     space.remove(leaver.name());
     assertThat(space.held()).isEmpty();
     assertThat(space.document("log").json()).isEqualTo("{\"n\":1}");
+  }
+
+  @Test
+  void aSignedPhotoIsFetchedThoughItWasReplaced() {
+    Device tablet = port.writer("signed");
+    Document report = port.admin.space("signed").document("log");
+    report.attach("photo", PHOTO);
+    Hash signOff = report.signOffs().sign(report.heads(), "").id();
+    report.attach("photo", FILM);
+    sync(port.admin);
+    tablet.setMetered(true);
+    sync(tablet);
+
+    tablet.fetchSigned("signed", "log", signOff, SYNC);
+    ByteArrayOutputStream photo = new ByteArrayOutputStream();
+    tablet.space("signed").document("log").signOffs().attachment(signOff, "photo", photo);
+    assertThat(photo.toByteArray()).isEqualTo(PHOTO);
   }
 
   @Test

@@ -1,6 +1,9 @@
 package org.blindrelay.access;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -48,11 +51,29 @@ public final class Organization {
   }
 
   public String toJson() {
-    return JsonForm.of(KIND)
-        .with("name", name)
-        .with("root", recovery.encode(new Encoder()).toBytes())
-        .with("directory", directory.toBytes())
-        .print();
+    return toJson(List.of());
+  }
+
+  /** The same with the devices that are revoked, for those who verify its reports. */
+  public String toJson(Collection<PublicKey> revoked) {
+    JsonForm form =
+        JsonForm.of(KIND)
+            .with("name", name)
+            .with("root", recovery.encode(new Encoder()).toBytes())
+            .with("directory", directory.toBytes());
+    Encoder ids = new Encoder();
+    revoked.forEach(ids::id);
+    return (revoked.isEmpty() ? form : form.with("revoked", ids.toBytes())).print();
+  }
+
+  public static List<PublicKey> revokedIn(String json) {
+    JsonForm form = JsonForm.parse(KIND, json);
+    List<PublicKey> revoked = new ArrayList<>();
+    Decoder in = new Decoder(form.has("revoked") ? form.bytes("revoked") : new byte[0]);
+    while (in.remaining() > 0) {
+      revoked.add(in.publicKey());
+    }
+    return revoked;
   }
 
   public static Organization decode(Decoder in) {

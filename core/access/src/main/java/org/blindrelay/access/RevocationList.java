@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.RevocationEntry.Reinstate;
 import org.blindrelay.access.RevocationEntry.Revoke;
@@ -136,6 +137,11 @@ public final class RevocationList {
 
   private boolean isLate(RevocationEntry entry) {
     return lateHere.getOrDefault(entry.id(), entry.isLate());
+  }
+
+  /** In order of id. */
+  public Set<PublicKey> revoked() {
+    return new TreeSet<>(inForce.keySet());
   }
 
   /** Whether this list has the entry, and with another mark. */

@@ -230,9 +230,12 @@ public final class Device implements AutoCloseable {
     return new OrganizationView(core);
   }
 
-  /** The organization's public file, which its host needs. */
+  /**
+   * The organization's public file, which its host needs. It names the devices known here to be
+   * revoked.
+   */
   public String organizationJson() {
-    return core.organization().toJson();
+    return core.with(parts -> parts.organization.toJson(parts.revocations.list().revoked()));
   }
 
   /** Pins the cluster that this file describes. Later invites carry it. */
@@ -296,6 +299,16 @@ public final class Device implements AutoCloseable {
     TimeLimit limit = new TimeLimit(syncOptions.timeout());
     Hash space = core.spaceId(spaceName);
     List<Hash> roots = core.documents().attachmentRoots(core, space, documentName, attachmentName);
+    fetchParts(spaceName, documentName, attachmentName, roots, limit);
+  }
+
+  private void fetchParts(
+      String spaceName,
+      String documentName,
+      String attachmentName,
+      List<Hash> roots,
+      TimeLimit limit) {
+    Hash space = core.spaceId(spaceName);
     Topic document = core.documents().topicOf(core, space, documentName);
     try {
       new Attachments(core, this::syncer, limit).fetch(space, roots);
@@ -313,6 +326,17 @@ public final class Device implements AutoCloseable {
       core.run(() -> core.workspace().afterFetch(space, document, roots));
     }
     core.run(() -> core.outbox().cache().fetched(space, document, roots));
+  }
+
+  /**
+   * Downloads the attachments of a signed version that are not here, even if they were replaced.
+   */
+  public void fetchSigned(
+      String spaceName, String documentName, Hash signOff, SyncOptions syncOptions) {
+    TimeLimit limit = new TimeLimit(syncOptions.timeout());
+    core.documents()
+        .signedRoots(core, core.spaceId(spaceName), documentName, signOff)
+        .forEach((name, roots) -> fetchParts(spaceName, documentName, name, roots, limit));
   }
 
   /** How many attachments are still to be sent or fetched, and how much room they take. */

@@ -20,6 +20,7 @@ import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Spreadsheets;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.Hash;
 
 /** Forms, sign-offs, issued files and spreadsheets. Files are served as bytes, never as pages. */
@@ -56,6 +57,7 @@ final class ReportRoutes {
     routes.addStream(
         "GET", SIGN_OFF + "/issue", call -> signOffs(call).issue(id(call), call.download()));
     routes.addStream("GET", SIGN_OFF + "/attachments/{attachment}", this::attachment);
+    all.with(Load.FILE).addBare(SIGN_OFF + "/fetch", this::fetch);
     routes.add("POST", SPACE + "/csv", this::importDocuments);
     routes.add("POST", DOCUMENT + "/csv", this::importTable);
     routes.addStream("GET", DOCUMENT + "/csv", this::exportTable);
@@ -81,6 +83,14 @@ final class ReportRoutes {
     body.required("seen");
     List<Hash> seen = Targets.changes(body.texts("seen").orElseThrow());
     return targets.existing(call).signOffs().sign(seen, body.text("reason").orElse(""));
+  }
+
+  private Object fetch(Call call) {
+    targets
+        .device()
+        .fetchSigned(
+            call.name("space"), targets.document(call).name(), id(call), SyncOptions.defaults());
+    return Map.of();
   }
 
   private void attachment(Call call) throws IOException {

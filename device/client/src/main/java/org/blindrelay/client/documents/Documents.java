@@ -105,6 +105,13 @@ public final class Documents {
     return new StoredDocument(this, host, space, document).rootsOf(name);
   }
 
+  /** The same for each attachment of a signed version, by name. */
+  public Map<String, List<Hash>> signedRoots(
+      SyncHost host, Hash space, String document, Hash signOff) {
+    return new StoredSignOffs(new StoredDocument(this, host, space, document), this, host, space)
+        .roots(signOff);
+  }
+
   /** A document's id. It takes the host's lock. */
   public Topic topicOf(SyncHost host, Hash space, String document) {
     return locked(

@@ -94,7 +94,7 @@ record FixedVersion(
             attachment(file.name(), base64);
           }
         };
-    new IssuedPage(out, embedder).draw(evidence);
+    IssuedPage.draw(evidence, out, embedder);
     out.flush();
   }
 

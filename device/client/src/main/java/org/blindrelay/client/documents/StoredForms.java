@@ -119,7 +119,7 @@ public final class StoredForms implements Forms {
 
   void requireInEffect(JsonObject report) {
     of(report)
-        .filter(form -> find(form.id()).isEmpty())
+        .filter(form -> !find(form.id()).isPresent())
         .ifPresent(
             form -> {
               throw new BlindrelayException(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Difference;
@@ -21,6 +22,7 @@ import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.Version;
 import org.blindrelay.client.auth.Approvals;
+import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.client.documents.changes.Seals;
@@ -219,13 +221,13 @@ final class StoredSignOffs implements SignOffs {
   private Hash commit(Hash version, Hash content, String reason) {
     Seals known = seals();
     List<Seals.Entry> standing = known.standing();
-    boolean amends = standing.stream().anyMatch(each -> !each.seal().version().equals(version));
-    // Those that are replaced already too, since what replaced them may yet be withdrawn or held.
+
     List<Hash> replaces =
-        known.all().stream()
+        known.unreplaced().stream()
             .filter(each -> !each.seal().version().equals(version))
             .map(Seals.Entry::change)
             .collect(toList());
+    boolean amends = !replaces.isEmpty();
     for (Seals.Entry each : standing) {
       if (!amends && isOwn(each, version)) {
         return each.change();
@@ -268,6 +270,15 @@ final class StoredSignOffs implements SignOffs {
   @Override
   public long attachment(Hash signOff, String name, OutputStream out) {
     return rebuild(find(signOff).seal()).attachment(name, out);
+  }
+
+  Map<String, List<Hash>> roots(Hash signOff) {
+    Map<String, List<Hash>> roots = new TreeMap<>();
+    rebuild(find(signOff).seal())
+        .files()
+        .forEach(
+            (name, reference) -> roots.put(name, Attachment.decode(reference).content().roots()));
+    return roots;
   }
 
   @Override

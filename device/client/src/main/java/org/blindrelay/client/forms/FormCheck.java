@@ -6,6 +6,7 @@ import com.google.gson.JsonNull;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import dev.harrel.jsonschema.Error;
+import dev.harrel.jsonschema.EvaluatorFactory;
 import dev.harrel.jsonschema.FormatEvaluatorFactory;
 import dev.harrel.jsonschema.InvalidSchemaException;
 import dev.harrel.jsonschema.JsonSchemaException;
@@ -94,12 +95,19 @@ public final class FormCheck {
     filled.remove(Form.KEY);
     JsonObject schema = Json.parseObject(form.schema());
     Validator.Result result =
-        validators().withDisabledSchemaValidation(true).validate(schema, filled);
-    for (Error error : result.getErrors()) {
-      if (problems.size() < Form.MAX_PROBLEMS
-          && !GROUPS.contains(String.valueOf(error.getKeyword()))
-          && !IN_BRANCH.matcher(error.getEvaluationPath()).find()) {
-        explain(error, at(schema, error.getEvaluationPath()), filled);
+        validators()
+            .withEvaluatorFactory(
+                EvaluatorFactory.compose(Required.KEYWORDS, new FormatEvaluatorFactory()))
+            .withDisabledSchemaValidation(true)
+            .validate(schema, filled);
+    List<Error> errors = new ArrayList<>(result.getErrors());
+    errors.removeIf(
+        error ->
+            GROUPS.contains(String.valueOf(error.getKeyword()))
+                || IN_BRANCH.matcher(error.getEvaluationPath()).find());
+    for (Error error : errors) {
+      if (problems.size() < Form.MAX_PROBLEMS) {
+        explain(error, at(schema, error.getEvaluationPath()), filled, errors);
       }
     }
     if (!result.isValid() && problems.isEmpty()) {
@@ -108,7 +116,7 @@ public final class FormCheck {
     return new ArrayList<>(problems);
   }
 
-  private void explain(Error error, JsonElement rule, JsonObject report) {
+  private void explain(Error error, JsonElement rule, JsonObject report, List<Error> all) {
     String pointer = error.getInstanceLocation();
     String keyword = String.valueOf(error.getKeyword());
     if (keyword.equals("required")
@@ -116,8 +124,18 @@ public final class FormCheck {
         && at(report, pointer) instanceof JsonObject object) {
       keys.asList().stream()
           .map(JsonElement::getAsString)
-          .filter(key -> !object.has(key))
-          .forEach(key -> add(Pointer.child(pointer, key), "is required"));
+          .filter(
+              key ->
+                  !object.has(key)
+                      || !Required.isGiven(new GsonNode.Factory().wrap(object.get(key))))
+          .map(key -> Pointer.child(pointer, key))
+          // An empty section or table that breaks its own rules is better described by those.
+          .filter(
+              place ->
+                  all.stream()
+                      .noneMatch(
+                          other -> (other.getInstanceLocation() + "/").startsWith(place + "/")))
+          .forEach(place -> add(place, "is required"));
       return;
     }
     add(

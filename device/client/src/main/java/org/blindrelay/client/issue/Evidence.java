@@ -1,5 +1,6 @@
 package org.blindrelay.client.issue;
 
+import static java.util.stream.Collectors.toList;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
@@ -10,6 +11,9 @@ import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.format.Verifier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +53,14 @@ public record Evidence(
         last != null && last.id().equals(seal.authority()) && entitles(last, seal),
         "its signer was no approver");
     return seal;
+  }
+
+  /** Call it once it is verified. */
+  List<PublicKey> grantors(Hash space) {
+    return grants.stream()
+        .map(encoded -> ((Statement) Item.parseStored(space, encoded)).author())
+        .distinct()
+        .collect(toList());
   }
 
   private boolean entitles(AccessRecord authority, Seal seal) {

@@ -1,6 +1,7 @@
 package org.blindrelay.client.issue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toList;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
@@ -23,13 +25,20 @@ import org.blindrelay.merge.crdt.Attachments;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws an issued file. It shows every value but the ids of a form's rows, also one that the form
- * has no place for.
+ * Draws an issued file. It shows every value, also one that the form has no place for, but for the
+ * ids that the app or an import gave to a form's rows.
+ *
+ * <p>Version 1 hides all such rows' ids. It is still written wherever that makes no difference, so
+ * that a report is issued again as 0.4.0 issued it.
  */
 public final class IssuedPage {
   static final String START =
       "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\">"
-          + "<meta name=\"blindrelay-report-1\" content=\"";
+          + "<meta name=\"blindrelay-report-";
+  static final String AFTER_VERSION = "\" content=\"";
+
+  private static final Pattern MADE_ID = Pattern.compile("[0-9a-f]{8}-?[0-9a-f]{4}");
+  private static final Pattern NUMBER = Pattern.compile("[0-9-]+");
 
   private static final String HEAD =
       """
@@ -75,18 +84,39 @@ public final class IssuedPage {
   private final OutputStream out;
   private final Embedder embedder;
   private final Map<String, Content.Attached> unshown = new LinkedHashMap<>();
+  private final int version;
   private boolean showsBlanks;
+  private boolean hasOwnIds;
 
-  public IssuedPage(OutputStream out, Embedder embedder) {
+  IssuedPage(OutputStream out, Embedder embedder, int version) {
+    this.version = version;
     this.out = out;
     this.embedder = embedder;
   }
 
   /** Verifies the evidence, and then draws it. */
-  public void draw(Evidence evidence) throws IOException {
+  public static void draw(Evidence evidence, OutputStream out, Embedder embedder)
+      throws IOException {
     Seal seal = evidence.verify();
-    put(START + Base64.getEncoder().encodeToString(evidence.encode()) + '"');
-    drawAfterEvidence(seal, evidence.content());
+    OutputStream nowhere =
+        new OutputStream() {
+          @Override
+          public void write(int next) {}
+
+          @Override
+          public void write(byte[] bytes, int offset, int length) {}
+        };
+    IssuedPage trial = new IssuedPage(nowhere, file -> {}, 1);
+    trial.drawAfterEvidence(seal, evidence.content());
+    IssuedPage page = new IssuedPage(out, embedder, trial.hasOwnIds ? 2 : 1);
+    page.put(START + page.version + AFTER_VERSION);
+    page.put(Base64.getEncoder().encodeToString(evidence.encode()) + '"');
+    page.drawAfterEvidence(seal, evidence.content());
+  }
+
+  /** Whether what was drawn has rows whose ids only version 2 shows. */
+  boolean hasOwnIds() {
+    return hasOwnIds;
   }
 
   void drawAfterEvidence(Seal seal, Content content) throws IOException {
@@ -157,7 +187,11 @@ public final class IssuedPage {
 
   private void table(Field list, List<JsonElement> rows) throws IOException {
     List<Field> columns = withOthers(list.fields(), rows);
-    columns.removeIf(column -> column.key().equals("id") && !list.fields().isEmpty());
+    if (!list.fields().isEmpty()) {
+      boolean areOwn = areNumberedByHand(rows);
+      hasOwnIds |= areOwn;
+      columns.removeIf(column -> column.key().equals("id") && (version == 1 || !areOwn));
+    }
     put("<section class=\"rows\"><h2>" + text(list.title()) + "</h2><table><thead><tr>");
     for (Field column : columns) {
       String unit = column.unit().isEmpty() ? "" : " (" + column.unit() + ")";
@@ -174,6 +208,21 @@ public final class IssuedPage {
       put("</tr>\n");
     }
     put("</table></section>\n");
+  }
+
+  /**
+   * Ids with no letter among them may be a date and a count, though they look as if they were made.
+   */
+  private static boolean areNumberedByHand(List<JsonElement> rows) {
+    List<String> ids =
+        rows.stream()
+            .map(row -> row.getAsJsonObject().get("id"))
+            .filter(id -> !isBlank(id))
+            .map(id -> id.isJsonPrimitive() ? id.getAsString() : id.toString())
+            .collect(toList());
+    return !ids.isEmpty()
+        && (!ids.stream().allMatch(id -> MADE_ID.matcher(id).matches())
+            || ids.stream().allMatch(id -> NUMBER.matcher(id).matches()));
   }
 
   /** The form's fields, and then one for each other key in these objects. */

@@ -48,18 +48,19 @@ public final class IssuedReader {
 
   private IssuedReport verify() throws IOException {
     ByteArrayOutputStream start = new ByteArrayOutputStream();
-    byte[] expected = IssuedPage.START.getBytes(UTF_8);
-    check(
-        Arrays.equals(next(expected.length), expected), "it does not start as an issued one does");
+    expect(IssuedPage.START);
+    int version = in.readUnsignedByte() - '0';
+    check(version == 1 || version == 2, "it was changed, or is of a later release");
+    expect(IssuedPage.AFTER_VERSION);
     for (int next = in.readUnsignedByte(); next != '"'; next = in.readUnsignedByte()) {
       check(start.size() < Footprint.LIMIT, "its value is too large for this heap");
       start.write(next);
     }
     Evidence evidence = Evidence.decode(decode(start.toByteArray()));
     Seal seal = evidence.verify();
-    new IssuedPage(new Comparison(), this::checkAttachment)
-        .drawAfterEvidence(seal, evidence.content());
-    check(in.read() < 0, ALTERED);
+    IssuedPage page = new IssuedPage(new Comparison(), this::checkAttachment, version);
+    page.drawAfterEvidence(seal, evidence.content());
+    check(in.read() < 0 && (version == 1 || page.hasOwnIds()), ALTERED);
     Content content = evidence.content();
     return new IssuedReport(
         content.organization(),
@@ -68,10 +69,17 @@ public final class IssuedReader {
         seal.id(),
         seal.signer(),
         seal.device(),
+        evidence.grantors(seal.space()),
         seal.signedAt(),
         seal.reason(),
         Json.parsePrinted(content.json()),
         content.attachments().stream().map(Content.Attached::name).collect(toList()));
+  }
+
+  private void expect(String start) throws IOException {
+    byte[] expected = start.getBytes(UTF_8);
+    check(
+        Arrays.equals(next(expected.length), expected), "it does not start as an issued one does");
   }
 
   private void checkAttachment(Content.Attached file) throws IOException {

@@ -21,7 +21,7 @@ import org.blindrelay.merge.crdt.Timestamp;
  * @param held names the changes that had no effect in that version, by the starts of ids
  * @param version a digest of the value and the attachments' references, which members can compare
  * @param content the {@link Content#digest}, which anyone can check
- * @param replaces the sign-offs of other versions that the signer knew of
+ * @param replaces the sign-offs of other versions that stood for the signer
  */
 public record Seal(
     Hash space,

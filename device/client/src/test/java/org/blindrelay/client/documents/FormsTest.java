@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
@@ -20,6 +21,7 @@ import org.blindrelay.merge.crdt.TextMark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 public class FormsTest {
   private final Office office = new Office(1);
@@ -126,5 +128,25 @@ public class FormsTest {
 
   private Forms formsOf(Core device) {
     return new StoredForms(device.documents(), device, office.space);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'a':'x'}", "{'a':'x','rows':[],'part':{'name':' '}}"})
+  void anEmptyTableOrSectionCountsAsLeftOut(String report) {
+    Function<String, List<Form.Problem>> under =
+        rule -> {
+          String part = "{'type':'object','properties':{'name':{'type':'string'}}}";
+          String schema =
+              "{'$id':'f',%s,'properties':{'a':{'type':'string'},'b':{'type':'string'},'part':%s,'rows':{'type':'array','items':%s}}}"
+                  .formatted(rule, part, part);
+          return Form.parse(schema.replace('\'', '"'))
+              .check(Json.parseObject(report.replace('\'', '"')), List.of());
+        };
+    assertThat(under.apply("'required':['rows','part']"))
+        .map(Form.Problem::pointer)
+        .containsExactly("/rows", "/part");
+    assertThat(under.apply("'if':{'required':['a']},'then':{'required':['rows']}")).hasSize(1);
+    assertThat(under.apply("'dependentRequired':{'a':['part']}")).hasSize(1);
+    assertThat(under.apply("'if':{'required':['rows']},'then':{'required':['b']}")).isEmpty();
   }
 }

@@ -11,6 +11,8 @@ import java.io.InputStream;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
+import java.util.function.Function;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
@@ -19,8 +21,11 @@ import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IssuedReportTest {
   private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
@@ -88,6 +93,54 @@ class IssuedReportTest {
     try (InputStream in = getClass().getResourceAsStream("/issued-by-0.4.0.html")) {
       assertThat(IssuedReport.verify(in).reason()).isEqualTo("Seen on board");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NC-2027-015,true",
+    "20270105-0015,true",
+    "3f2a9c1e-77b0,false",
+    "3f2a9c1e77b0,false"
+  })
+  void itShowsARowsIdUnlessAProgramMadeIt(String id, boolean shows) {
+    Office office = new Office(1);
+    Document report = office.report(office.admin);
+    report.put("{\"findings\":[{\"id\":\"" + id + "\",\"text\":\"Rust\"}]}");
+    byte[] issued = signAndIssue(report);
+
+    assertThat(verify(issued).value()).isEqualTo(report.read());
+    assertThat(new String(issued, UTF_8).contains(id)).isEqualTo(shows);
+    assertThat(new String(issued, UTF_8)).contains("blindrelay-report-" + (shows ? 2 : 1));
+  }
+
+  @Test
+  void theOrganizationsFileNamesARevokedSignerOrGrantor() {
+    Office office = new Office(1);
+    Core chief = office.member("chief", Role.ADMIN);
+    Core rita = office.member("rita", Role.WRITER);
+    office.member("ben", Role.WRITER);
+    office.carry(office.admin, chief);
+    chief.run(() -> Approvals.set(chief.workspace(), office.space, "rita", true));
+    office.carry(chief, rita);
+    office.report(rita).put("{}");
+    IssuedReport issued = verify(signAndIssue(office.report(rita)));
+    Function<String, List<PublicKey>> afterRevoking =
+        name -> {
+          Office.revoke(office.admin, name);
+          return issued.revokedIn(
+              office.admin.with(
+                  parts -> parts.organization.toJson(parts.revocations.list().revoked())));
+        };
+
+    assertThat(afterRevoking.apply("ben")).isEmpty();
+    assertThat(afterRevoking.apply("chief")).containsExactly(chief.identity().id());
+    assertThat(afterRevoking.apply("rita")).contains(rita.identity().id());
+  }
+
+  private static byte[] signAndIssue(Document report) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    report.signOffs().issue(report.signOffs().sign(report.heads(), "").id(), out);
+    return out.toByteArray();
   }
 
   private static IssuedReport verify(byte[] bytes) {

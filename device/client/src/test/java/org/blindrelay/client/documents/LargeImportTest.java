@@ -14,8 +14,10 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
+import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.lines.Importer;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;
 import org.blindrelay.merge.Json;
@@ -215,5 +217,42 @@ class LargeImportTest {
           var topic = tablet.core.keyring().topic(office.space, "report");
           return reader.read(topic, reader.view()).shown().get().json();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withItsEndHeldNoneOfItShowsAnywhere(boolean isFollowed) {
+    Core admin = office.admin;
+    laptop.report().put("{\"title\": \"old\"}");
+    load(laptop, report(300, "x".repeat(1000)));
+    deliverAllButTheLast();
+    office.carry(tablet.core, admin);
+    admin.remove(office.space, "laptop");
+    tablet.pullFrom(laptop);
+    if (isFollowed) {
+      tablet.report().edit(edit -> edit.set("/note", "seen"));
+    }
+    office.settle(admin, tablet.core);
+
+    JsonObject shown = office.report(admin).read();
+    assertThat(shown.keySet()).contains("title").doesNotContain("rows");
+    assertThat(office.report(admin).conflicts()).isEmpty();
+    assertThat(listed()).isEqualTo(Json.print(shown));
+    ByteArrayOutputStream history = new ByteArrayOutputStream();
+    tablet.report().exportHistory(history);
+    assertThat(VerifiedHistory.read(new ByteArrayInputStream(history.toByteArray())).value())
+        .isEqualTo(shown);
+    var signOffs = office.report(admin).signOffs();
+    assertThat(signOffs.read(signOffs.sign(office.report(admin).heads(), "").id()).value())
+        .isEqualTo(shown);
+    for (int i = 0; i < 1100; i++) {
+      tablet.report().edit(edit -> edit.set("/by", "tablet"));
+    }
+    tablet.restart();
+    assertThat(tablet.report().read().keySet()).contains("title").doesNotContain("rows");
+
+    office.admitAll(admin);
+    office.settle(admin, tablet.core);
+    assertThat(tablet.report().read().getAsJsonArray("rows")).hasSize(300);
   }
 }

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.client.SignOff.State.AMENDED;
@@ -506,6 +507,18 @@ class SignOffTest {
     assertThat(office.report(ben).problems()).isEmpty();
     assertThat(issued(ben, signed.id()).value()).isEqualTo(office.report(ben).read());
     assertThatThrownBy(() -> sign(office.admin, "")).hasMessageContaining("space held");
+  }
+
+  @Test
+  void aFileDoesNotClaimToReplaceASignOffThatNeverCounted() {
+    appoint(office.admin, "rita", false);
+    sign(rita, "");
+    settle();
+    office.report(office.admin).put("{}");
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    of(office.admin).issue(sign(office.admin, "").id(), file);
+
+    assertThat(file.toString(UTF_8)).doesNotContain("signed before");
   }
 
   private IssuedReport issued(Core device, Hash signOff) {

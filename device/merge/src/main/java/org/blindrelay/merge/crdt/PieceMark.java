@@ -44,7 +44,10 @@ public final class PieceMark {
         && ChangeSummary.operations(plaintext).stream().anyMatch(PieceMark::is);
   }
 
-  /** These changes in their order, without the pieces of edits whose end is not among them. */
+  /**
+   * These changes in their order, without the pieces of edits whose end is not among them. Those
+   * whose end is held are held.
+   */
   public static List<Change> finished(List<Change> changes) {
     Map<Hash, Change> unfinished = new HashMap<>();
     changes.stream().filter(PieceMark::isIn).forEach(piece -> unfinished.put(piece.id(), piece));
@@ -63,6 +66,6 @@ public final class PieceMark {
     }
     List<Change> finished = new ArrayList<>(changes);
     finished.removeIf(change -> unfinished.containsKey(change.id()));
-    return finished;
+    return StrandedPieces.held(finished);
   }
 }

@@ -2,10 +2,13 @@ package org.blindrelay.client.documents.changes;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.Keyring;
@@ -16,6 +19,7 @@ import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.StrandedPieces;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.ContentKey;
@@ -146,6 +150,40 @@ public final class DocumentSource {
 
   public boolean isHeld(Slice slice) {
     return shared.keyring().isHeld(slice.bundle(), slice.header());
+  }
+
+  /** The changes in bundles that have effect, which are held with the end of their edit. */
+  public Set<Hash> strandedPieces() {
+    StrandedPieces search = new StrandedPieces();
+    Set<PublicKey> authors = new HashSet<>();
+    if (accessVersion().length > 0) {
+      forEachSlice(
+          slice -> {
+            if (isHeld(slice)) {
+              authors.add(slice.header().context().author());
+            }
+          });
+    }
+    if (!authors.isEmpty()) {
+      forEachSlice(
+          slice -> {
+            if (authors.contains(slice.header().context().author())) {
+              keys.decryptKnown(slice.changes(), isHeld(slice)).forEach(search::add);
+            }
+          });
+    }
+    return search.ids();
+  }
+
+  private void forEachSlice(Consumer<Slice> action) {
+    visit(
+        0,
+        (bundle, slice) -> {
+          if (slice != null) {
+            action.accept(slice);
+          }
+          return true;
+        });
   }
 
   /** Whatever is merged while a record is damaged gets a version of its own, and is redone. */

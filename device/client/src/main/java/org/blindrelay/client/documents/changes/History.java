@@ -15,6 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.crdt.StrandedPieces;
 import org.blindrelay.merge.edit.Document;
 
 /**
@@ -90,7 +91,7 @@ public final class History {
     for (Change next = order.next(); next != null; next = order.next()) {
       ordered.add(next);
     }
-    return ordered;
+    return StrandedPieces.held(ordered);
   }
 
   /** These changes and all before them, as far as the first on each path that is not here. */

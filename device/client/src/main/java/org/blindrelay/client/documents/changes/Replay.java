@@ -133,7 +133,7 @@ public final class Replay {
   public void apply(org.blindrelay.merge.Change change) {
     if (leavesOutTips) {
       for (org.blindrelay.merge.Change due : tips.offer(change, merged.isOutline())) {
-        merge(due);
+        merge(due.held() && neverHeld.contains(due.id()) ? due.withHeld(false) : due);
         tips.merged(due, merged.hasWaiting());
       }
     } else {

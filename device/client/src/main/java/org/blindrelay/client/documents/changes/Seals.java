@@ -85,16 +85,16 @@ public final class Seals {
   }
 
   /**
-   * Call it after the last change. A seal replaces every other version in its past, but one by
-   * 0.4.0 may not list them all. The history is asked for only if that can matter.
+   * Call it after the last change. A seal replaces every other version in its past, but lists only
+   * those that stood for its signer. The history is asked for only if that can matter.
    */
   public Seals settled(Supplier<History> read) {
-    List<Entry> standing = standing();
-    if (areOfDifferentVersions(standing)) {
+    List<Entry> open = unreplaced();
+    if (areOfDifferentVersions(open)) {
       History history = read.get();
-      for (Entry later : standing) {
+      for (Entry later : standing()) {
         Set<Hash> past = history.pastOf(List.of(later.change));
-        standing.stream()
+        open.stream()
             .filter(
                 each ->
                     past.contains(each.change) && !each.seal.version().equals(later.seal.version()))
@@ -110,8 +110,14 @@ public final class Seals {
 
   /** Whether one more may prove to stand, once more of the space is here. */
   public boolean isUndecided() {
-    return entries.values().stream()
-        .anyMatch(each -> each.standing == Standing.UNKNOWN && !isReplaced(each));
+    return unreplaced().stream().anyMatch(each -> !each.counts());
+  }
+
+  /** Those that stand, or may prove to. */
+  public List<Entry> unreplaced() {
+    return all().stream()
+        .filter(each -> each.standing != Standing.WITHDRAWN && !isReplaced(each))
+        .collect(toList());
   }
 
   /** What {@link Seal#version} is for a document whose value prints as this. */

@@ -7,6 +7,7 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Past;
+import org.blindrelay.merge.crdt.StrandedPieces;
 import org.jspecify.annotations.Nullable;
 
 /** A document's history, read from the store one bundle at a time. It needs the lock. */
@@ -43,12 +44,14 @@ public record StoredPast(DocumentSource source, boolean isPreview) implements Pa
     if (isPreview) {
       throw new Unavailable("that needs the document's history; sync to get it");
     }
+    var withEnds = StrandedPieces.holding(source.strandedPieces());
     source.visit(
         0,
         (bundle, slice) -> {
           if (slice != null) {
             source.keys.decryptKnown(slice.changes(), source.isHeld(slice)).stream()
                 .map(source.keys.marksOf(slice))
+                .map(withEnds)
                 .forEach(change -> visitor.visit(change, slice.header().context(), bundle));
           } else if (!source.store().holds(bundle)) {
             throw new Unavailable(

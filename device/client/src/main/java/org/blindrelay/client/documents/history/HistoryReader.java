@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.documents.changes.CausalOrder;
 import org.blindrelay.client.documents.changes.DocumentSource;
@@ -14,6 +15,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.crdt.StrandedPieces;
 
 /**
  * Reads a document's changes in order, some at a time, as they were when it was made. Its memory
@@ -28,12 +30,14 @@ public final class HistoryReader implements AutoCloseable {
 
   private final Map<Hash, Instant> storedBy = new HashMap<>();
   private final Revisions revisions;
+  private final Set<Hash> stranded;
 
   public record Entry(Change change, Revision revision) {}
 
   public HistoryReader(DocumentSource source) {
     this.source = source;
     this.revisions = new Revisions(source);
+    this.stranded = source.strandedPieces();
     try {
       addAll();
     } catch (RuntimeException e) {
@@ -70,6 +74,7 @@ public final class HistoryReader implements AutoCloseable {
       if (change == null) {
         break;
       }
+      change = StrandedPieces.holding(stranded).apply(change);
       changes.add(new Entry(change, revisions.next(change, storedBy.get(order.lastBundle()))));
       bytes += change.footprint();
     }

@@ -1,0 +1,49 @@
+package org.blindrelay.client.forms;
+
+import dev.harrel.jsonschema.Evaluator;
+import dev.harrel.jsonschema.EvaluatorFactory;
+import dev.harrel.jsonschema.JsonNode;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keywords that ask whether a field is there. A report is checked with every section and list
+ * in it, so for these an empty one counts as left out.
+ */
+final class Required {
+  static final EvaluatorFactory KEYWORDS =
+      new EvaluatorFactory.Builder()
+          .withKeyword("required", (JsonNode keys) -> onObjects(object -> hasAll(object, keys)))
+          .withKeyword(
+              "dependentRequired",
+              (JsonNode rules) ->
+                  onObjects(
+                      object ->
+                          rules.asObject().entrySet().stream()
+                              .allMatch(
+                                  rule ->
+                                      !isGiven(object.get(rule.getKey()))
+                                          || hasAll(object, rule.getValue()))))
+          .build();
+
+  private Required() {}
+
+  private static Evaluator onObjects(Predicate<Map<String, JsonNode>> fits) {
+    return (context, node) ->
+        !node.isObject() || fits.test(node.asObject())
+            ? Evaluator.Result.success()
+            : Evaluator.Result.failure("a required field is missing");
+  }
+
+  private static boolean hasAll(Map<String, JsonNode> object, JsonNode keys) {
+    return keys.asArray().stream().allMatch(key -> isGiven(object.get(key.asString())));
+  }
+
+  static boolean isGiven(@Nullable JsonNode value) {
+    return value != null
+        && (value.isObject()
+            ? value.asObject().values().stream().anyMatch(Required::isGiven)
+            : !value.isArray() || !value.asArray().isEmpty());
+  }
+}
