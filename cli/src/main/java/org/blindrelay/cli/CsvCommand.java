@@ -69,6 +69,12 @@ final class CsvCommand {
     @Option(names = "--check", description = "Write nothing, and show what would change.")
     boolean check;
 
+    @Option(
+        names = "--confirm",
+        paramLabel = "CODE",
+        description = "Import only if it changes just what the check that printed this showed.")
+    @Nullable String code;
+
     @Mixin Report report;
 
     @Override
@@ -96,12 +102,16 @@ final class CsvCommand {
           (Output.count(result.added(), "row") + " added, " + result.changed() + " changed, ")
               + (result.unchanged() + " unchanged and " + result.refused() + " refused.")
               + (check ? " This was a check, so nothing was written." : ""));
+      if (check && result.added() + result.changed() > 0) {
+        lines.add("To make just these changes, replace --check with --confirm " + result.code());
+      }
+      result.warnings().forEach(each -> Output.warn(HistoryText.printable(each)));
       report.print(result, lines);
       return result.refused() == 0 ? Exit.OK : Exit.FAILED;
     }
 
     private CsvResult run(Space target, Input input) {
-      CsvOptions options = CsvOptions.keyedBy(key).withCheckOnly(check);
+      CsvOptions options = CsvOptions.keyedBy(key).withCheckOnly(check).withCode(code);
       return table.isEmpty()
           ? target
               .spreadsheets()

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class RosterFile {
   static final int MAX_ROWS = 1_000_000;
 
+  private static final List<Column> OF_PEOPLE = List.of(Column.PERSON, Column.TEAM);
+
   /** The known columns, each with the headings that it goes by, in lower-case letters only. */
   private enum Column {
     DEVICE("device|devicename|tablet|tabletname"),
@@ -39,8 +41,16 @@ final class RosterFile {
       this.headings = headings;
     }
 
+    boolean resembles(String heading) {
+      return letters(heading).matches("(" + headings + ")(id|no|number|code)?s?");
+    }
+
+    private static String letters(String heading) {
+      return heading.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}]", "");
+    }
+
     static @Nullable Column of(String heading) {
-      String letters = heading.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}]", "");
+      String letters = letters(heading);
       return Arrays.stream(values())
           .filter(c -> letters.matches(c.headings))
           .findAny()
@@ -96,6 +106,7 @@ final class RosterFile {
                 sheet.firstLine() - 1, "two columns mean '" + header.get(at) + "'. Keep one.");
           }
         });
+    checkUnknownColumns(sheet.firstLine() - 1);
     List<Row> rows = new ArrayList<>();
     sheet.forEachRow(
         (cells, line) -> {
@@ -104,6 +115,32 @@ final class RosterFile {
         });
     check(!rows.isEmpty(), "it has no rows under its header.");
     return rows;
+  }
+
+  /**
+   * People lose what a roster does not give them, so a column must not be missed for its heading.
+   */
+  private void checkUnknownColumns(long line) {
+    List<String> unknown =
+        header.stream().filter(each -> !each.isEmpty() && Column.of(each) == null).toList();
+    for (Column column : Column.values()) {
+      boolean isExpected =
+          hasPeople && List.of(Column.DEVICE, Column.SPACE, Column.ROLE).contains(column);
+      List<String> suspects =
+          unknown.stream().filter(each -> isExpected || column.resembles(each)).toList();
+      boolean isRead = hasPeople || !OF_PEOPLE.contains(column);
+      if (isRead && !columns.containsKey(column) && !suspects.isEmpty()) {
+        String name = column.name().toLowerCase(Locale.ROOT);
+        throw problem(
+            line,
+            ("no column is headed '" + name + "', and one of " + suspects + " may be meant.")
+                + (" Rename that, or add an empty column '" + name + "'."));
+      }
+    }
+    if (hasPeople && !unknown.isEmpty()) {
+      Output.note(
+          Names.shown("These columns are passed over: " + String.join(", ", unknown) + "."));
+    }
   }
 
   private boolean takeHeader(List<String> cells) {
@@ -117,7 +154,7 @@ final class RosterFile {
       }
     }
     if (!hasPeople) {
-      columns.keySet().removeAll(List.of(Column.PERSON, Column.TEAM));
+      columns.keySet().removeAll(OF_PEOPLE);
     }
     return columns.containsKey(hasPeople ? Column.PERSON : Column.DEVICE) && columns.size() >= 2;
   }

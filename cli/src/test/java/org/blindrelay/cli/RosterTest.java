@@ -11,6 +11,20 @@ import org.junit.jupiter.api.Test;
 
 class RosterTest {
   @Test
+  void aColumnIsNotMissedForItsHeading() {
+    for (String header :
+        List.of(
+            "person,Devices,space,role",
+            "person,device,Ship,Access",
+            "person,device,space,role,Teams")) {
+      assertThatThrownBy(() -> RosterFile.parseWithPeople(header + "\nAnna,t1,aurora,writer"))
+          .hasMessageContaining("line 1: no column is headed");
+    }
+    assertThat(RosterFile.parseWithPeople("person,device,space,role,Email\nAnna,t1,,,a@b"))
+        .hasSize(1);
+  }
+
+  @Test
   void theWaysThatSpreadsheetsSaveATableAllReadTheSame() {
     List<String> files =
         List.of(

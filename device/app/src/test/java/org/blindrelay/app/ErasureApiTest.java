@@ -1,19 +1,23 @@
 package org.blindrelay.app;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.blindrelay.client.Changes;
+import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Erasures;
 import org.blindrelay.client.Filter;
+import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
@@ -60,6 +64,22 @@ class ErasureApiTest {
       Changes feed = ship.tablet.space(Ship.SPACE).changes(token, 10);
       assertThat(feed.restarted()).isTrue();
       assertThat(feed.documents()).isEmpty();
+
+      Space space = ship.tablet.space(Ship.SPACE);
+      var sheet = new ByteArrayInputStream("ref\nmemo\na".getBytes(UTF_8));
+      assertThat(
+              space
+                  .spreadsheets()
+                  .importDocuments(null, sheet, CsvOptions.keyedBy("ref"))
+                  .problems())
+          .singleElement()
+          .asString()
+          .contains("line=2", "'memo' was erased");
+      var lines =
+          new ByteArrayInputStream(
+              "{\"name\":\"memo\",\"value\":{}}\n{\"name\":\"b\",\"value\":{}}\n".getBytes(UTF_8));
+      assertThat(space.importJsonLines(lines, ImportOptions.defaults()).refused()).isEqualTo(1);
+      assertThat(space.documents()).containsExactly("a", "b");
     }
   }
 

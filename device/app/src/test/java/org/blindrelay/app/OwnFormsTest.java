@@ -194,6 +194,38 @@ class OwnFormsTest extends OpenSurvey {
         () -> assertThat(downloads.resolve("reports.csv")).content().contains("\"MV Aurora\""));
   }
 
+  @Test
+  void aCheckThatFailedIsMadeAgainWithNoEdit() throws IOException {
+    browser.driver.executeScript(
+        "const real = fetch; let fails = 1; fetch = (url, ...rest) =>"
+            + " String(url).includes('/problems') && fails-- > 0"
+            + " ? Promise.resolve(Response.json({error: 'refused', message: 'no form'}, {status: 409})) : real(url, ...rest)");
+    use("safety-checklist", "'fire': {'result': 'defect'}");
+    browser.awaitText(".form", "What is wrong");
+  }
+
+  @Test
+  void aLineBreakInAFieldOfOneLineJoinsNoWords() throws IOException {
+    use("thickness", "'inspector': 'frames 4\\n5'");
+    eventually(() -> assertThat(value(browser.field("/inspector"))).isEqualTo("frames 4 5"));
+    browser.awaitText(".form", "Calibration block");
+    browser.field("/inspector").sendKeys(" aft");
+    eventually(() -> assertThat(stored("/inspector")).matches("frames 4\\s5 aft"));
+  }
+
+  @Test
+  void anImportStopsIfItsPreviewIsOutOfDate() throws IOException {
+    use("thickness", "'readings': [{'id': 'a', 'point': 'Keel', 'measured': 18}]");
+    browser.awaitText(".form", "Import CSV");
+    browser.choose(
+        "input.csv", Files.writeString(dir.resolve("a.csv"), "point,measured\nBow,9\nKeel,18"));
+    browser.awaitText("dialog", "1 row to add, 0 to change");
+    ship.ours(SURVEY).edit(edit -> edit.set("/readings/0/measured", 6));
+    browser.press("Import these rows");
+    browser.awaitText("dialog", "Nothing was imported");
+    assertThat(ship.ours(SURVEY).json()).contains("\"measured\":6").doesNotContain("Bow");
+  }
+
   private int found(String state) {
     return ship.caller()
         .ok("POST", "/v1/spaces/aurora/query", "{'where': {'sign_off': '" + state + "'}}")

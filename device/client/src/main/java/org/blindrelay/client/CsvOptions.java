@@ -1,17 +1,27 @@
 package org.blindrelay.client;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How to import CSV. Immutable.
  *
  * @param key the heading of the column that tells the rows apart
  * @param checkOnly whether to write nothing, and only say what would happen
  */
-public record CsvOptions(String key, boolean checkOnly) {
+public record CsvOptions(String key, boolean checkOnly, @Nullable String code) {
   public static CsvOptions keyedBy(String column) {
-    return new CsvOptions(column, false);
+    return new CsvOptions(column, false, null);
   }
 
   public CsvOptions withCheckOnly(boolean only) {
-    return new CsvOptions(key, only);
+    return new CsvOptions(key, only, code);
+  }
+
+  /**
+   * The import then makes just the changes of the check that gave this {@link CsvResult#code}, or
+   * throws.
+   */
+  public CsvOptions withCode(@Nullable String ofCheck) {
+    return new CsvOptions(key, checkOnly, ofCheck);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param problems why the first {@link ImportResult#MAX_PROBLEMS} were refused
  * @param preview the first {@link #MAX_PREVIEW} differences. Each pointer starts with a row's key.
+ * @param code stands for all of the differences; see {@link CsvOptions#withCode}
  */
 public record CsvResult(
     long added,
@@ -14,6 +15,8 @@ public record CsvResult(
     long unchanged,
     long refused,
     List<ImportResult.Problem> problems,
-    List<Difference> preview) {
+    List<Difference> preview,
+    List<String> warnings,
+    String code) {
   public static final int MAX_PREVIEW = 100;
 }

@@ -33,10 +33,11 @@ public final class Spreadsheets {
   /**
    * Updates or creates a document for each row, named by its key.
    *
-   * @param form gives the columns their types, and is named by new documents
+   * @param form the one that the file is for, which new documents get. With none, each row is read
+   *     by its document's own.
    */
   public CsvResult importDocuments(@Nullable Form form, InputStream in, CsvOptions options) {
-    return new CsvImport(core, space.id(), in, options).asDocuments(form);
+    return new CsvImport(core, space.id(), in, options).asDocuments(form, space::documents);
   }
 
   public void exportTable(String document, String pointer, OutputStream out) {

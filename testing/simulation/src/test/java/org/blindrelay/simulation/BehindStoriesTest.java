@@ -12,10 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.csv.CsvImport;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.lines.Importer;
 import org.blindrelay.client.runtime.Core;
@@ -53,6 +55,14 @@ class BehindStoriesTest {
     takeOnlyKeys();
     assertThat(warnings(ben)).singleElement().asString().contains("not been downloaded in full");
     assertThatThrownBy(() -> importInto(ben)).hasMessageContaining("not been downloaded in full");
+    CsvImport sheet =
+        new CsvImport(
+            ben,
+            space,
+            new ByteArrayInputStream("ref\nnew".getBytes(UTF_8)),
+            CsvOptions.keyedBy("ref"));
+    assertThatThrownBy(() -> sheet.asDocuments(null, names -> {})).hasMessageContaining("in full");
+    assertThatThrownBy(() -> sheet.intoTable("new", "/rows")).hasMessageContaining("in full");
 
     quay.upToDate(quay.ben);
     assertThat(warnings(ben)).isEmpty();

@@ -100,14 +100,14 @@ final class ReportRoutes {
   }
 
   private CsvResult importDocuments(Call call) {
-    Fields asked = call.parameters("key", "check", "form");
+    Fields asked = call.parameters("key", "check", "code", "form");
     Space space = targets.space(call);
     Form form = asked.text("form").map(space.forms()::get).orElse(null);
     return space.spreadsheets().importDocuments(form, file(call), options(asked));
   }
 
   private CsvResult importTable(Call call) {
-    Fields asked = call.parameters("key", "check", "table");
+    Fields asked = call.parameters("key", "check", "code", "table");
     return targets
         .space(call)
         .spreadsheets()
@@ -128,7 +128,10 @@ final class ReportRoutes {
   }
 
   private static CsvOptions options(Fields asked) {
-    return new CsvOptions(asked.requiredText("key"), asked.number("check", 0, 1, 0) == 1);
+    return new CsvOptions(
+        asked.requiredText("key"),
+        asked.number("check", 0, 1, 0) == 1,
+        asked.text("code").orElse(null));
   }
 
   private SignOffs signOffs(Call call) {

@@ -27,10 +27,16 @@ final class Cells {
   private static final Pattern NUMBER =
       Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?(E[-+][0-9]{2})?");
 
+  /** As programs and typists write them. "12E5", "4E-1" and "+4755501000" may be no quantities. */
+  private static final Pattern OTHER_NUMBER =
+      Pattern.compile(
+          "[-+−]?((0|[1-9][0-9]*)?\\.[0-9]+([eE][-+]?[0-9]+)?|[1-9]e[-+][0-9]+)|−(0|[1-9][0-9]*)");
+
   /** With thousands separators, as a spreadsheet shows it. Plain spaces are as in phone numbers. */
   private static final Pattern GROUPED_NUMBER =
       Pattern.compile(
-          "-?[1-9][0-9]{0,2}(([,\\u00a0\\u202f][0-9]{3})++([.,][0-9]+)?|(\\.[0-9]{3})++,[0-9]+)");
+          "[-−]?[1-9][0-9]{0,2}(([,'’\\u00a0\\u202f][0-9]{3})++([.,][0-9]+)?"
+              + "|(\\.[0-9]{3})++,[0-9]+|(\\.[0-9]{3}){2})");
 
   /** Those that can be read in one way only. With slashes, either day or month may come first. */
   private static final DateTimeFormatter DATES =
@@ -44,6 +50,9 @@ final class Cells {
       Pattern.compile("[-+]?[0-9]{0,100}\\.?[0-9]{1,100}([eE][-+]?[0-9]{1,2})?");
   private static final Pattern MAYBE_THOUSANDS =
       Pattern.compile("[-+]?[1-9][0-9]{0,2}[.,][0-9]{3}");
+
+  private static final String NO_LISTS =
+      "cannot be filled in from a cell; copy lists as JSON Lines";
 
   private Cells() {}
 
@@ -63,8 +72,12 @@ final class Cells {
     return cell.startsWith("'") && FORMULA.matcher(cell).lookingAt() ? cell.substring(1) : cell;
   }
 
-  /** Without a form, a number or a truth value is one, unless the place holds text now. */
-  static JsonElement readUntyped(String cell, @Nullable JsonElement present, char separator) {
+  /**
+   * Without a form, a number or a truth value is one, unless the place holds text now. A key names
+   * its row, so it is a number only in the usual spelling.
+   */
+  static JsonElement readUntyped(
+      String cell, @Nullable JsonElement present, char separator, boolean isKey) {
     if (present instanceof JsonPrimitive old && !old.isString()) {
       return old.isBoolean() ? truth(cell) : number(cell, separator);
     }
@@ -73,10 +86,31 @@ final class Cells {
     } else if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
       return truth(cell);
     }
+    FormatException.check(!isList(cell), NO_LISTS);
+    String digits = withPoint(cell, separator);
     boolean isNumber =
-        NUMBER.matcher(separator == ',' ? cell : cell.replace(',', '.')).matches()
+        NUMBER.matcher(digits).matches()
+            || (!isKey && OTHER_NUMBER.matcher(digits).matches())
             || GROUPED_NUMBER.matcher(cell).matches();
     return isNumber ? number(cell, separator) : new JsonPrimitive(unguard(cell));
+  }
+
+  private static boolean isList(String cell) {
+    try {
+      return cell.startsWith("[") && Json.parse(cell).isJsonArray();
+    } catch (FormatException e) {
+      return false;
+    }
+  }
+
+  /** Null unless the text is a number, with a point as its decimal mark. */
+  static @Nullable BigDecimal decimal(String text) {
+    return LOOSE_NUMBER.matcher(text).matches() ? new BigDecimal(text) : null;
+  }
+
+  /** Files with semicolons come from places where the decimal mark is a comma. */
+  static String withPoint(String cell, char separator) {
+    return separator == ',' ? cell : cell.replace(',', '.');
   }
 
   static JsonElement read(String cell, Form.Field field, char separator) {
@@ -86,17 +120,17 @@ final class Cells {
       case CHECK -> truth(cell);
       case DATE -> date(cell);
       case CHOICE -> choice(unguard(cell), field);
-      default -> throw new FormatException("cannot be filled in from a cell");
+      default -> throw new FormatException(NO_LISTS);
     };
   }
 
-  /** Files with semicolons come from places where the decimal mark is a comma. */
-  private static JsonElement number(String cell, char separator) {
+  private static JsonElement number(String given, char separator) {
+    String cell = given.replace('−', '-');
     boolean isSure = separator == ',' || (separator == ';' && cell.contains(","));
     FormatException.check(
         isSure || !MAYBE_THOUSANDS.matcher(cell).matches(),
         "may have a thousands separator; save the file with commas between its columns");
-    String digits = separator == ',' ? cell : cell.replace(',', '.');
+    String digits = withPoint(cell, separator);
     FormatException.check(
         LOOSE_NUMBER.matcher(digits).matches(),
         "is not a number; write it as 1234.5, with no unit or thousands separator");

@@ -7,8 +7,11 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.io.InputStream;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.CsvResult;
 import org.blindrelay.client.Form;
@@ -17,7 +20,6 @@ import org.blindrelay.client.documents.Pieces;
 import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.documents.WholeDocument;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
 
   /** All good rows are written as one edit. */
   public CsvResult intoTable(String name, String pointer) {
+    host.run(() -> WholeDocument.requireAll(host, space));
     WholeDocument document = new WholeDocument(host, space, name);
     JsonObject value = document.value();
     if (value == null) {
@@ -39,65 +42,104 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
     JsonArray rows = table.rows();
     Map<String, Integer> places = new HashMap<>();
     for (int i = 0; i < rows.size(); i++) {
-      places.merge(file.keyOf(rows.get(i).getAsJsonObject()), i, (one, other) -> AMBIGUOUS);
+      places.merge(file.columns.keyOf(rows.get(i).getAsJsonObject()), i, (one, other) -> AMBIGUOUS);
     }
+    places.keySet().forEach(file.keys::addStored);
+    RowIds ids = new RowIds(table);
+    Set<String> fixed = file.columns.isKeyedById() ? Set.of() : Set.of(Columns.ID);
+    Tally tally = new Tally();
     file.forEach(
         Runnable::run,
-        (key, cells) -> {
-          Integer place = places.get(key);
+        tally,
+        row -> {
+          Integer place = places.get(row.key());
           check(place == null || place != AMBIGUOUS, "the table has several rows with its key");
           JsonObject before = place == null ? null : rows.get(place).getAsJsonObject();
-          JsonObject after = file.fill(before == null ? new JsonObject() : before, cells);
-          file.count(key, before, after);
+          JsonObject after =
+              file.columns.fill(
+                  before == null ? RowForms.defaults(table.columns()) : before, row.cells(), fixed);
+          String id = file.columns.cell(row.cells(), Columns.ID);
           if (place == null) {
-            rows.add(withId(after, key));
+            row.checkMayBeAdded();
+            if (!after.has(Columns.ID)) {
+              after.add(Columns.ID, ids.next(id, file.keys.identity(row.key())));
+            }
+            rows.add(after);
           } else {
             rows.set(place, after);
           }
+          if (!id.isEmpty() && !id.equals(Cells.write(after.get(Columns.ID)))) {
+            tally.warn(
+                "some cells of the column 'id' are passed over, since each row keeps an id of its own");
+          }
+          tally.count(Tally.Step.of(row.key(), before, after), file.columns);
         });
-    CsvResult result = file.result();
+    tally.requireCode(options.code());
+    CsvResult result = tally.result();
     if (result.added() + result.changed() > 0) {
-      write(document, value);
+      write(document, value, options.checkOnly());
     }
     return result;
   }
 
-  /** It follows from the key, so a row that two devices import apart is found to be there twice. */
-  private static JsonObject withId(JsonObject row, String key) {
-    JsonObject copy = new JsonObject();
-    copy.addProperty("id", new Encoder().string(key).hash().brief());
-    copy.asMap().putAll(row.asMap());
-    return copy;
-  }
-
-  /** Each good row is written as an edit of its own. */
-  public CsvResult asDocuments(@Nullable Form form) {
+  /**
+   * Each good row is written as an edit of its own.
+   *
+   * @param names lists the space's documents
+   */
+  public CsvResult asDocuments(@Nullable Form form, Consumer<Consumer<String>> names) {
+    host.run(() -> WholeDocument.requireAll(host, space));
     RowImport file = new RowImport(in, options.key(), form == null ? List.of() : form.fields());
-    JsonObject blank = new JsonObject();
-    if (form != null) {
-      blank.addProperty(Form.KEY, form.id());
+    if (file.keys.needsStored()) {
+      names.accept(file.keys::addStored);
     }
-    file.forEach(
-        host::run,
-        (name, cells) -> {
-          WholeDocument document = new WholeDocument(host, space, name);
-          JsonObject before = document.value();
-          check(
-              before != null || !document.wasWritten(),
-              "its document was deleted; restore it first");
-          JsonObject after = file.fill(before == null ? blank : before, cells);
-          if (before == null || !Json.equal(before, after)) {
-            write(document, after);
-          }
-          file.count(name, before, after);
-        });
-    return file.result();
+    RowForms forms =
+        new RowForms(file, form, new StoredForms(host.documents(), host, space).list());
+    if (options.code() == null) {
+      return pass(file, forms, options.checkOnly(), step -> {}).result();
+    }
+    // Edits may arrive between the two passes too.
+    Set<Hash> shown = new HashSet<>();
+    pass(file, forms, true, step -> shown.add(step.digest())).requireCode(options.code());
+    Consumer<Tally.Step> wasShown =
+        step -> check(shown.contains(step.digest()), "its document was edited after the preview");
+    return pass(file, forms, options.checkOnly(), wasShown).result();
   }
 
-  private void write(WholeDocument document, JsonObject value) {
+  private Tally pass(
+      RowImport file, RowForms forms, boolean checkOnly, Consumer<Tally.Step> beforeWriting) {
+    Tally tally = new Tally();
+    file.forEach(
+        rows ->
+            host.run(
+                () -> {
+                  WholeDocument.requireAll(host, space);
+                  rows.run();
+                }),
+        tally,
+        row -> {
+          WholeDocument document = new WholeDocument(host, space, row.key());
+          JsonObject before = document.value();
+          if (before == null) {
+            check(!document.wasWritten(), "its document was deleted; restore it first");
+            row.checkMayBeAdded();
+          }
+          RowForms.Reading reading = forms.of(row.cells(), before);
+          JsonObject after = reading.columns().fill(reading.start(), row.cells(), Set.of(Form.KEY));
+          Tally.Step step = Tally.Step.of(row.key(), before, after);
+          if (!step.differences().isEmpty()) {
+            beforeWriting.accept(step);
+            write(document, after, checkOnly);
+          }
+          tally.count(step, reading.columns());
+        });
+    return tally;
+  }
+
+  private void write(WholeDocument document, JsonObject value, boolean checkOnly) {
     document.checkHasHistory();
     Json.checkStructure(value);
-    if (!options.checkOnly()) {
+    if (!checkOnly) {
       var edits = Pieces.of(value, Json.print(value).getBytes(UTF_8).length, document);
       host.run(() -> document.write(edits));
     }

@@ -53,7 +53,7 @@ public final class WholeDocument implements AutoCloseable {
   private final List<Upload> begun = new ArrayList<>();
   private final List<Uploaded> uploads = new ArrayList<>();
 
-  /** Reads the document, which need not exist. */
+  /** Reads the document, which need not exist. Throws {@link FormatException} if it was erased. */
   public WholeDocument(DocumentHost host, Hash space, String name) {
     this.host = host;
     this.space = space;
@@ -62,6 +62,9 @@ public final class WholeDocument implements AutoCloseable {
     version =
         host.transact(
             () -> {
+              FormatException.check(
+                  !document.isErased(),
+                  "document '" + name + "' was erased for good; use another name");
               List<Hash> heads = document.heads();
               return document.viewWhole(
                   merged ->
@@ -72,6 +75,18 @@ public final class WholeDocument implements AutoCloseable {
                           merged.attachments(),
                           merged.footprint()));
             });
+  }
+
+  /**
+   * Every import calls this, under the lock. Otherwise a document that is not here would pass for
+   * new, and be merged with itself.
+   */
+  public static void requireAll(DocumentHost host, Hash space) {
+    String behind = host.keyring().whyBehind(space);
+    if (behind != null) {
+      throw new BlindrelayException("An import needs all documents, and the space " + behind + ".");
+    }
+    host.keyring().writeContext(space);
   }
 
   /** Throws {@link FormatException} if a document or an attachment cannot be called so. */

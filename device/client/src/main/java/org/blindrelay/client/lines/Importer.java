@@ -71,7 +71,7 @@ public final class Importer {
   }
 
   public ImportResult run() {
-    host.run(this::requireAllDocuments);
+    host.run(() -> WholeDocument.requireAll(host, space));
     try (names;
         targets) {
       while (takeDocument()) {
@@ -94,15 +94,6 @@ public final class Importer {
     }
     problems.sort((a, b) -> Long.compare(a.line(), b.line()));
     return new ImportResult(imported, unchanged, refused, problems);
-  }
-
-  /** Otherwise a document that is not here would pass for new, and be merged with itself. */
-  private void requireAllDocuments() {
-    String behind = host.keyring().whyBehind(space);
-    if (behind != null) {
-      throw new BlindrelayException("An import needs all documents, and the space " + behind + ".");
-    }
-    host.keyring().writeContext(space);
   }
 
   /** Returns false at the end of the input. */
@@ -268,7 +259,7 @@ public final class Importer {
 
   /** A refusal for want of room would take back the documents that share its transaction. */
   private void writeWhileThereIsRoom(Iterator<Ready> rest) {
-    requireAllDocuments();
+    WholeDocument.requireAll(host, space);
     do {
       write(rest.next());
     } while (rest.hasNext() && host.verifiedStore().store().engine().hasRoom());

@@ -21,10 +21,12 @@ export function checker(editor, onChecked) {
       // Rows may have moved since.
       if (checked === String(editor.versionShown)) editor.problems = problems;
     } catch {
-      // The page says elsewhere that the form or the app is missing, and a sign-off checks again.
+      // The page says elsewhere that the form or the app is missing. Ask until it is back.
+      checked = null;
     }
     isAsking = false;
-    pause = Math.min(Math.max(PAUSE_PER_COST * (performance.now() - start), MIN_PAUSE_MS), MAX_PAUSE_MS);
+    const wanted = checked === null ? MAX_PAUSE_MS : PAUSE_PER_COST * (performance.now() - start);
+    pause = Math.min(Math.max(wanted, MIN_PAUSE_MS), MAX_PAUSE_MS);
     onChecked();
   }
   return () => {

@@ -5,6 +5,8 @@ import { latestForms, loadForms } from './forms.js';
 import { wordsOf } from './layout.js';
 import { keys } from './patch.js';
 
+const MAX_PREVIEW = 100;
+
 /** For a table of a report. */
 export function csvButtons(editor, list, pointer) {
   const target = (more) => `${editor.path('csv')}?${new URLSearchParams({ table: pointer, ...more })}`;
@@ -40,7 +42,7 @@ export function reportImporter(space, onImported) {
     const key = h('input', { name: 'key', placeholder: 'Type its heading, and press Enter' });
     showImport(file, {
       noun: 'report',
-      questions: { 'The form of new reports': form, 'The column that names each report': key },
+      questions: { 'The form of these reports': form, 'The column that names each report': key },
       key,
       target: (more) => `${target}?${new URLSearchParams({ ...more, ...(form.value && { form: form.value }) })}`,
       fields: () => forms.find(({ id }) => id === form.value)?.fields ?? [],
@@ -61,7 +63,8 @@ function filePicker(className, onFile) {
 
 function showImport(file, { noun, questions, key, target, fields, onImported }) {
   const outcome = h('div.import', { role: 'status' });
-  const fail = (error) => fill(outcome, h('p.problem', {}, sentence(error.message)));
+  const fail = (error) =>
+    fill(outcome, h('p.problem', {}, sentence(error.message)), button('plain', 'Preview again', check));
   const labels = Object.entries(questions).map(([words, control]) =>
     h('label.field', {}, h('span', {}, words), control),
   );
@@ -81,14 +84,16 @@ function showImport(file, { noun, questions, key, target, fields, onImported }) 
     else fill(outcome, h('p', {}, 'The other rows were imported.'), refusals(result));
   };
   const preview = (result) => {
-    const { added, changed, unchanged, refused } = result;
+    const { added, changed, unchanged, refused, code } = result;
     const tally = `${count(added, noun)} to add, ${changed} to change and ${unchanged} unchanged.`;
     fill(
       outcome,
       h('strong', {}, tally, refused > 0 && ` ${count(refused, 'row')} will be left out.`),
-      added + changed > 0 && button('primary', `Import these ${noun}s`, () => send({}, finish)),
+      added + changed > 0 && button('primary', `Import these ${noun}s`, () => send({ code }, finish)),
       refusals(result),
+      result.warnings.map((warning) => h('p.problem', {}, sentence(warning))),
       result.preview.map((difference) => h('p', {}, describe(difference, fields()))),
+      result.preview.length === MAX_PREVIEW && h('p.muted', {}, `Only the first ${MAX_PREVIEW} changes are listed.`),
     );
   };
   const check = () => key.value && !answers.disabled && send({ check: 1 }, preview);

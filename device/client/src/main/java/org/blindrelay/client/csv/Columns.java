@@ -1,0 +1,231 @@
+package org.blindrelay.client.csv;
+
+import static java.util.stream.Collectors.toList;
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.Form.Field;
+import org.blindrelay.client.Form.Kind;
+import org.blindrelay.client.Index;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Pointer;
+import org.jspecify.annotations.Nullable;
+
+/** A file's header as one form understands it. It reads a row's cells into an object. */
+final class Columns {
+  static final String ID = "id";
+
+  private static final int MAX_QUOTED_CHARACTERS = 40;
+
+  /** {@code path} is empty for a column with no heading. */
+  private record Column(String heading, List<String> path, @Nullable Field field) {}
+
+  private final String key;
+  private final List<Field> fields;
+  private final List<Column> columns;
+  private final char separator;
+  private final Column keyColumn;
+
+  /** With no {@code fields} there is no form, and any heading is taken as it is. */
+  Columns(List<String> header, char separator, String key, List<Field> fields) {
+    this.key = key;
+    this.fields = fields;
+    this.separator = separator;
+    columns = header.stream().map(this::column).collect(toList());
+    keyColumn = column(key);
+    check(!keyColumn.path.isEmpty(), "name the key column, whose cells tell the rows apart");
+  }
+
+  /** A heading is a field's key or title, or a JSON Pointer. */
+  private Column column(String cell) {
+    String heading = Cells.unguard(cell);
+    boolean isPointer = heading.startsWith("/") && !heading.matches(".*~(?![01]).*");
+    List<String> steps =
+        isPointer ? Pointer.tokens(heading) : heading.isEmpty() ? List.of() : List.of(heading);
+    List<String> path = new ArrayList<>();
+    List<Field> candidates = fields;
+    Field field = null;
+    for (String step : steps) {
+      field = named(step, candidates);
+      path.add(field != null ? field.key() : step.equalsIgnoreCase(key) ? key : step);
+      candidates = field != null && field.kind() == Kind.SECTION ? field.fields() : List.of();
+    }
+    return new Column(heading, path, field);
+  }
+
+  private static @Nullable Field named(String word, List<Field> fields) {
+    List<Field> meant = fields.stream().filter(each -> each.key().equals(word)).collect(toList());
+    if (meant.isEmpty()) {
+      for (Field each : fields) {
+        if (word.equalsIgnoreCase(each.key())
+            || word.equalsIgnoreCase(each.title())
+            || word.equalsIgnoreCase(each.title() + " (" + each.unit() + ")")) {
+          meant.add(each);
+        }
+      }
+    }
+    return meant.size() == 1 ? meant.get(0) : null;
+  }
+
+  /** Where a line has the key's heading, or -1. */
+  int keyIn(List<String> line) {
+    return IntStream.range(0, line.size())
+        .filter(i -> column(line.get(i)).path.equals(keyColumn.path))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  boolean isKeyedById() {
+    return keyColumn.path.equals(List.of(ID));
+  }
+
+  boolean isKeyedByNumber() {
+    return keyColumn.field != null && keyColumn.field.kind() == Kind.NUMBER;
+  }
+
+  /** Throws unless each column has a place of its own. */
+  void checkAll() {
+    Set<List<String>> seen = new HashSet<>();
+    columns.forEach(column -> checkPlace(column, seen));
+  }
+
+  private void checkPlace(Column column, Set<List<String>> seen) {
+    if (column.field == null
+        && !fields.isEmpty()
+        && !column.path.equals(keyColumn.path)
+        && !List.of(ID, Form.KEY, Index.NAME, "").contains(column.heading)) {
+      throw new FormatException(
+          ("the form has no field for the column '" + column.heading + "', only ")
+              + (fields.stream().map(Field::title).collect(toList()) + "; rename or remove it"));
+    }
+    check(
+        column.path.isEmpty() || seen.add(column.path),
+        "two columns mean '" + column.heading + "'; keep one");
+  }
+
+  /** Whether each column is the same field in both, with the same unit and choices. */
+  boolean meanTheSameAs(Columns other) {
+    return columns.equals(other.columns);
+  }
+
+  /** The key that a stored row has, as a cell would give it. */
+  String keyOf(JsonObject row) {
+    return comparable(at(row, keyColumn.path));
+  }
+
+  String keyOf(String cell) {
+    return comparable(value(keyColumn, cell, null));
+  }
+
+  private static String comparable(@Nullable JsonElement key) {
+    return Cells.unguard(Sheet.tidy(Cells.write(key)));
+  }
+
+  /** A row's cell for a member that is in no section. It is empty if there is none. */
+  String cell(List<String> cells, String member) {
+    for (int i = 0; i < Math.min(cells.size(), columns.size()); i++) {
+      if (columns.get(i).path.equals(List.of(member))) {
+        return cells.get(i);
+      }
+    }
+    return "";
+  }
+
+  /**
+   * A copy of an object with a row's cells written in. An empty cell leaves its place alone.
+   *
+   * @param fixed the members that no cell may change
+   */
+  JsonObject fill(JsonObject start, List<String> cells, Set<String> fixed) {
+    JsonObject row = start.deepCopy();
+    Set<List<String>> written = new HashSet<>();
+    for (int i = 0; i < cells.size(); i++) {
+      String cell = cells.get(i);
+      if (cell.isEmpty()) {
+        continue;
+      }
+      check(
+          i < columns.size() && !columns.get(i).path.isEmpty(),
+          "it has a cell under no heading; quote cells that hold the separator");
+      Column column = columns.get(i);
+      checkSpelling(start, column);
+      JsonElement present = at(row, column.path);
+      if (!column.heading.equals(Index.NAME)
+          && !fixed.contains(column.path.get(0))
+          && !Sheet.tidy(Cells.write(present)).equals(cell)) {
+        checkPlace(column, written);
+        JsonElement value = value(column, cell, present);
+        if (present == null || !Json.equal(present, value)) {
+          set(row, column, value);
+        }
+      }
+    }
+    return row;
+  }
+
+  /** Gives the reader an object's values that no form has given a type, with their headings. */
+  void forEachUntyped(JsonObject row, BiConsumer<String, JsonPrimitive> reader) {
+    for (Column column : columns) {
+      if (column.field == null
+          && !column.path.equals(keyColumn.path)
+          && !column.heading.equals(ID)
+          && at(row, column.path) instanceof JsonPrimitive value) {
+        reader.accept(column.heading, value);
+      }
+    }
+  }
+
+  /** With no form to go by, a heading in another case would make a second field. */
+  private static void checkSpelling(JsonObject stored, Column column) {
+    String name = column.path.get(0);
+    if (column.field == null && !stored.has(name)) {
+      for (String other : stored.keySet()) {
+        check(
+            !other.equalsIgnoreCase(name),
+            "it is stored with '" + other + "', not '" + name + "'; rename the column");
+      }
+    }
+  }
+
+  private JsonElement value(Column column, String cell, @Nullable JsonElement present) {
+    try {
+      Respellings.check(Cells.withPoint(cell, separator), present);
+      return column.field == null
+          ? Cells.readUntyped(cell, present, separator, column.path.equals(keyColumn.path))
+          : Cells.read(cell, column.field, separator);
+    } catch (FormatException e) {
+      String start = cell.substring(0, Math.min(cell.length(), MAX_QUOTED_CHARACTERS));
+      throw new FormatException(column.heading + " '" + start + "' " + e.getMessage(), e);
+    }
+  }
+
+  private static void set(JsonObject row, Column column, JsonElement value) {
+    JsonObject parent = row;
+    String clash = column.heading + " would overwrite a list, a section or its value";
+    for (String step : column.path.subList(0, column.path.size() - 1)) {
+      JsonElement child = parent.asMap().computeIfAbsent(step, unused -> new JsonObject());
+      check(child.isJsonObject(), clash);
+      parent = child.getAsJsonObject();
+    }
+    JsonElement old = parent.asMap().put(column.path.get(column.path.size() - 1), value);
+    check(old == null || old.isJsonPrimitive() || old.isJsonNull(), clash);
+  }
+
+  private static @Nullable JsonElement at(JsonObject row, List<String> path) {
+    JsonElement found = row;
+    for (String step : path) {
+      found = found instanceof JsonObject object ? object.get(step) : null;
+    }
+    return found;
+  }
+}

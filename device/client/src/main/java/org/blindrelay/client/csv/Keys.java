@@ -1,0 +1,66 @@
+package org.blindrelay.client.csv;
+
+import static java.util.stream.Collectors.toList;
+import static org.blindrelay.format.FormatException.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Decides which stored row or document each of a file's keys means. */
+final class Keys {
+  private final boolean areNumbers;
+
+  /** How often the file has each key that looks like a number. No other has two spellings. */
+  private final Map<String, Integer> given = new HashMap<>();
+
+  /** The stored keys of which a spreadsheet may have made each of those. */
+  private final Map<String, List<String>> stored = new HashMap<>();
+
+  /** If a form says that they {@code areNumbers}, they are compared by value. */
+  Keys(boolean areNumbers) {
+    this.areNumbers = areNumbers;
+  }
+
+  void addGiven(String key) {
+    if (Cells.decimal(key) != null) {
+      given.merge(identity(key), 1, Integer::sum);
+    }
+  }
+
+  /** Whether {@link #addStored} can make a difference. */
+  boolean needsStored() {
+    return !given.isEmpty();
+  }
+
+  /** Call it once all of the file's keys have been added. */
+  void addStored(String key) {
+    for (String spelling : Respellings.of(key)) {
+      if (given.containsKey(spelling)) {
+        stored.computeIfAbsent(spelling, unused -> new ArrayList<>(1)).add(key);
+      }
+    }
+  }
+
+  /** The same for all spellings of one key. */
+  String identity(String key) {
+    return areNumbers ? Respellings.shortest(key) : key;
+  }
+
+  /** The key as it is stored, or will be. Throws if it may be another that has lost digits. */
+  String resolve(String key) {
+    List<String> alike = stored.getOrDefault(identity(key), List.of());
+    List<String> same =
+        alike.stream().filter(each -> identity(each).equals(identity(key))).collect(toList());
+    check(same.size() < 2, "its key is stored as each of " + same + "; remove all but one");
+    boolean isExact = !same.isEmpty() && given.getOrDefault(identity(key), 0) == 1;
+    for (String other : alike) {
+      check(
+          isExact || given.containsKey(identity(other)),
+          ("its key may be what a spreadsheet has made of '" + other + "'")
+              + "; format the column as text, and list both if they are two");
+    }
+    return same.isEmpty() ? key : same.get(0);
+  }
+}

@@ -1,0 +1,92 @@
+package org.blindrelay.client.csv;
+
+import static org.blindrelay.format.FormatException.check;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.client.Form;
+import org.blindrelay.client.Form.Field;
+import org.blindrelay.client.Form.Kind;
+import org.blindrelay.format.FormatException;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the form by which a row is read: its document's own, if that is there already. */
+final class RowForms {
+  /** How to read a row, and what its cells are written into. */
+  record Reading(Columns columns, JsonObject start) {}
+
+  private final RowImport file;
+  private final @Nullable Form chosen;
+  private final Map<String, Form> forms = new HashMap<>();
+  private final Map<String, Columns> columns = new HashMap<>();
+
+  RowForms(RowImport file, @Nullable Form chosen, List<Form> published) {
+    this.file = file;
+    this.chosen = chosen;
+    published.forEach(form -> forms.put(form.id(), form));
+  }
+
+  Reading of(List<String> cells, @Nullable JsonObject stored) {
+    String named = file.columns.cell(cells, Form.KEY);
+    if (stored != null) {
+      String own = Cells.write(stored.get(Form.KEY));
+      check(named.isEmpty() || named.equals(own), mismatch(own, named));
+      return new Reading(columnsOf(own), stored);
+    }
+    // A row that names its form is a copy of a report, and so gets no defaults.
+    JsonObject start = new JsonObject();
+    if (named.isEmpty() && chosen != null) {
+      start = defaults(chosen.fields());
+      named = chosen.id();
+    }
+    if (!named.isEmpty()) {
+      start.addProperty(Form.KEY, named);
+    }
+    return new Reading(columnsOf(named), start);
+  }
+
+  private Columns columnsOf(String id) {
+    if (id.equals(chosen == null ? "" : chosen.id())) {
+      return file.columns;
+    }
+    Form form = forms.get(id);
+    if (form == null) {
+      throw new FormatException(
+          chosen != null
+              ? mismatch(id, chosen.id())
+              : "this device has no form '" + id + "' in that space; publish it, or sync");
+    }
+    Columns own = columns.computeIfAbsent(id, unused -> file.readBy(form.fields()));
+    if (chosen != null) {
+      check(
+          form.name().equals(chosen.name()) && own.meanTheSameAs(file.columns),
+          mismatch(id, chosen.id()));
+    }
+    return own;
+  }
+
+  private static String mismatch(String own, String other) {
+    return ("its document has " + (own.isEmpty() ? "no form" : "the form " + own))
+        + (", but the row is for " + other + "; check its cells, and import it with no form named");
+  }
+
+  /** What a new report or row starts with. */
+  static JsonObject defaults(List<Field> fields) {
+    JsonObject start = new JsonObject();
+    for (Field field : fields) {
+      JsonElement initial = field.initial();
+      if (initial != null) {
+        start.add(field.key(), initial.deepCopy());
+      } else if (field.kind() == Kind.SECTION) {
+        JsonObject section = defaults(field.fields());
+        if (!section.isEmpty()) {
+          start.add(field.key(), section);
+        }
+      }
+    }
+    return start;
+  }
+}

@@ -1,0 +1,259 @@
+package org.blindrelay.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import org.blindrelay.merge.Json;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An import stores what a sheet's author meant, or refuses. */
+class MisreadSheetsTest {
+  private static final CsvOptions BY_REF = CsvOptions.keyedBy("ref");
+
+  private Device device;
+  private Space space;
+  private Document survey;
+  private Form form;
+
+  @BeforeEach
+  void open(@TempDir Path dir) {
+    device =
+        Device.createOrganization(
+            dir.resolve("a"), Unlock.key(new byte[32]), "Tidewater", DeviceOptions.defaults());
+    space = device.createSpace("aurora");
+    form = publish("tank", "cm");
+    survey = space.document("survey");
+    rows("");
+  }
+
+  @AfterEach
+  void close() {
+    device.close();
+  }
+
+  @Test
+  void aStoredRowKeepsItsIdAndANewOneGetsItsOwn() {
+    rows("{'id':'aaaaaaaa','ref':'Bow'},{'id':2,'ref':'Keel'}");
+    assertThat(table("id,ref\naaaaaaaa,Copy\n2,Deck\n3,Keel", BY_REF).added()).isEqualTo(2);
+    assertThat(survey.json()).contains(json("{'id':2,'ref':'Keel'}"));
+    assertThat(survey.problems()).isEmpty();
+  }
+
+  @Test
+  void aRenamedRowIsNoCopyOfTheOneThatTakesItsKey() {
+    table("ref\nP1", BY_REF);
+    survey.edit(edit -> edit.set("/rows/0/ref", "P1-old"));
+    assertThat(table("ref\nP1", BY_REF).added()).isEqualTo(1);
+    assertThat(survey.problems()).isEmpty();
+  }
+
+  @Test
+  void aRowIsReadByItsReportsOwnFormOrRefused() {
+    Form later = publish("tank", "mm");
+    String inMillimetres = "ref,pit (mm)\nsurvey,4";
+    assertThat(documents(later, inMillimetres, BY_REF).problems().toString())
+        .contains(form.id(), later.id());
+    assertThat(documents(null, inMillimetres, BY_REF).refused()).isEqualTo(1);
+    assertThat(documents(null, "ref,pit\nsurvey,ten", BY_REF).refused()).isEqualTo(1);
+    assertThat(documents(null, "ref,$form\nsurvey," + later.id(), BY_REF).refused()).isEqualTo(1);
+    assertThat(documents(publish("hold", "cm"), "ref,pit\nsurvey,4", BY_REF).refused())
+        .isEqualTo(1);
+    assertThat(survey.history()).hasSize(1);
+
+    assertThat(documents(later, "ref,serial\nsurvey,7", BY_REF).changed()).isEqualTo(1);
+    assertThat(documents(null, "ref,pit (cm)\nsurvey,4", BY_REF).changed()).isEqualTo(1);
+    assertThat(survey.json()).contains(form.id(), json("'pit':4"), json("'serial':'7'"));
+  }
+
+  @Test
+  void aCopyHasItsFormsTypesAndNoListTurnsIntoText() {
+    documents(null, "ref,$form,serial\ncopy," + form.id() + ",4711", BY_REF);
+    assertThat(space.document("copy").json()).contains(json("'4711'"));
+    assertThat(documents(null, "ref,list\nplain,\"[1,2]\"", BY_REF).refused()).isEqualTo(1);
+  }
+
+  @Test
+  void newReportsAndRowsStartWithTheirDefaults() {
+    documents(form, "ref\nfresh", BY_REF);
+    table("ref\nP1", BY_REF);
+    assertThat(List.of(space.document("fresh").json(), survey.json()))
+        .allMatch(each -> each.contains(json("'state':'open'")));
+  }
+
+  @Test
+  void aKeyThatLostItsZerosMakesNoSecondRow() {
+    table("pit,serial\n12.00,a\n12.50,b", CsvOptions.keyedBy("pit"));
+    CsvResult again = table("pit,serial\n12,a\n12.5,c\n12.500,d", CsvOptions.keyedBy("pit"));
+    assertThat(List.of(again.unchanged(), again.changed(), again.refused())).containsOnly(1L);
+
+    String exact = "ref,serial\n4.10,a\n4.1,b\n007,c";
+    String saved = "ref,serial\n4.1,a\n4.1,b\n7,c";
+    assertThat(table(exact, BY_REF).added()).isEqualTo(3);
+    assertThat(table(saved, BY_REF).refused()).isEqualTo(3);
+    assertThat(documents(null, exact, BY_REF).added()).isEqualTo(3);
+    assertThat(documents(null, saved, BY_REF).refused()).isEqualTo(3);
+    assertThat(documents(null, exact, BY_REF).unchanged()).isEqualTo(3);
+  }
+
+  @Test
+  void aPaddedNoteIsNoRow() {
+    documents(null, "ref,flag\na,\nb,NO\n,\nPrinted by Rita,\nTotal,2", BY_REF);
+    assertThat(space.documents()).containsExactly("a", "b", "survey");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Sorted by,ref\nimo,ref\n1,a",
+        "ref,Aurora\nref,imo\na,1",
+        "By,ref\nref,imo\na,1",
+        "ref\nimo;ref\n1;a",
+        "By:,ref,On:,Monday\nref,imo,,\na,1,,"
+      })
+  void aTitleIsNotTakenForTheHeader(String file) {
+    assertThatThrownBy(() -> documents(null, file, BY_REF))
+        .hasMessageContaining("line 1 and line 2");
+    assertThat(documents(null, "ref,kind\na,x\nref,kind\nb,ref", BY_REF).added()).isEqualTo(2);
+  }
+
+  @Test
+  void numbersAsProgramsWriteThemAreNoText() {
+    for (String cell : List.of("1.5e-05", "1e-05", "5.0E-4", ".5", "+0.3", "−0.4")) {
+      documents(null, "ref,wear\nat" + cell + "," + cell, BY_REF);
+      assertThat(space.document("at" + cell).get("/wear").orElseThrow()).matches(Json::isNumber);
+    }
+    assertThat(documents(null, "ref,wear\na,1'234.5\nb,1.234.567", BY_REF).refused()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void anExportThatASpreadsheetHasOnlySavedWritesNothing(int seed) {
+    Random random = new Random(seed);
+    StringJoiner rows = new StringJoiner(",");
+    for (int i = 0; i < 200; i++) {
+      rows.add(
+          "{'id':'%s','ref':'%s','serial':'%s','pit':%s}"
+              .formatted(
+                  "0" + i,
+                  random.nextBoolean() ? "P" + i : "0".repeat(random.nextInt(2)) + number(random),
+                  text(random),
+                  number(random)));
+    }
+    rows(rows.toString());
+    if (seed % 2 == 0) {
+      survey.edit(edit -> edit.remove("/$form"));
+    }
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    space.spreadsheets().exportTable("survey", "/rows", out);
+    String saved =
+        Pattern.compile("\"([^\"]*)\"")
+            .matcher(out.toString(UTF_8))
+            .replaceAll(cell -> respelled(cell.group(1), random));
+    var heads = survey.heads();
+
+    CsvResult result = table(saved, BY_REF);
+    assertThat(result.preview()).isEmpty();
+    assertThat(result.unchanged()).isPositive();
+    assertThat(survey.heads()).isEqualTo(heads);
+  }
+
+  @Test
+  void aColumnOfMixedTypesIsNamed() {
+    assertThat(documents(null, "ref,wear,flag\n1,0.5,NO\nb,n/a,PA", BY_REF).warnings())
+        .singleElement()
+        .asString()
+        .contains("'wear'");
+  }
+
+  @Test
+  void anImportMakesTheChangesOfItsPreviewOrNone() {
+    rows("{'id':'a','ref':'Bow','pit':10},{'id':'b','ref':'Keel','pit':18}");
+    documents(null, "ref,pit\nBow,10\nKeel,18", BY_REF);
+    String file = "ref,pit\nBow,9.5\nKeel,18";
+    CsvOptions ofTable = BY_REF.withCode(table(file, BY_REF.withCheckOnly(true)).code());
+    CsvOptions ofReports =
+        BY_REF.withCode(documents(null, file, BY_REF.withCheckOnly(true)).code());
+    survey.edit(edit -> edit.set("/rows/1/pit", 6));
+    space.document("Keel").edit(edit -> edit.set("/pit", 6));
+
+    assertThatThrownBy(() -> table(file, ofTable)).hasMessageContaining("preview");
+    assertThatThrownBy(() -> documents(null, file, ofReports)).hasMessageContaining("preview");
+    assertThat(survey.json() + space.document("Bow").json()).doesNotContain("9.5");
+
+    survey.edit(edit -> edit.set("/rows/1/pit", 18));
+    space.document("Keel").put(json("{'ref':'Keel','pit':18,'note':'not in the file'}"));
+    assertThat(table(file, ofTable).changed()).isEqualTo(1);
+    assertThat(documents(null, file, ofReports).changed()).isEqualTo(1);
+  }
+
+  private static String number(Random random) {
+    long digits = random.nextLong((long) Math.pow(10, 1 + random.nextInt(18)));
+    return BigDecimal.valueOf(digits, random.nextInt(3)).toPlainString();
+  }
+
+  private static String text(Random random) {
+    return List.of(number(random), "00" + number(random), "12E3", "true", "2027-01-31", "Keel")
+        .get(random.nextInt(6));
+  }
+
+  private static String respelled(String cell, Random random) {
+    if (!cell.matches("[0-9.E]+")) {
+      return cell.replace("true", "TRUE").replace("2027-01-31", "1/31/27");
+    }
+    BigDecimal kept = new BigDecimal(cell).round(new MathContext(15, RoundingMode.DOWN));
+    return (cell.contains("E") || kept.doubleValue() >= 1e11) && random.nextBoolean()
+        ? String.format(Locale.ROOT, "%.5E", kept)
+        : kept.stripTrailingZeros().toPlainString();
+  }
+
+  private Form publish(String name, String unit) {
+    String fields =
+        "'ref':{'type':'string'},'serial':{'type':'string'},'pit':{'type':'number','x-unit':'%s'},'state':{'enum':['open'],'default':'open'}"
+            .formatted(unit);
+    Form made =
+        Form.parse(
+            json(
+                "{'$id':'%s','properties':{%s,'rows':{'type':'array','items':{'properties':{%s}}}}}"
+                    .formatted(name, fields, fields)));
+    space.forms().publish(made);
+    return made;
+  }
+
+  private void rows(String rows) {
+    survey.put(json("{'$form':'%s','rows':[%s]}".formatted(form.id(), rows)));
+  }
+
+  private CsvResult table(String file, CsvOptions options) {
+    return space.spreadsheets().importTable("survey", "/rows", stream(file), options);
+  }
+
+  private CsvResult documents(Form chosen, String file, CsvOptions options) {
+    return space.spreadsheets().importDocuments(chosen, stream(file), options);
+  }
+
+  private static InputStream stream(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8));
+  }
+
+  private static String json(String text) {
+    return text.replace('\'', '"');
+  }
+}

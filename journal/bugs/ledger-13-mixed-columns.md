@@ -1,0 +1,9 @@
+# ledger-13: `n/a` among numbers became text in silence
+
+**Found** in the project's own record of limits.
+
+**Cause.** Without a form, a column has no type.
+
+**Change.** The result and the preview name each column that has both numbers and other values. The cell is still stored as it was written. Refusing it would leave no way to import frames such as 12, 12a and 13. With a form it is refused.
+
+**Test.** `MisreadSheetsTest.aColumnOfMixedTypesIsNamed`.
