@@ -1,6 +1,8 @@
 package org.blindrelay.store.s3;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -76,11 +78,21 @@ public final class S3Bucket implements Bucket, AutoCloseable {
             return Optional.of(
                 s3.getObject(
                     request -> request.bucket(address.bucket()).key(key),
-                    (response, body) -> body.readNBytes(maxBytes)));
+                    (response, body) -> read(body, response.contentLength(), maxBytes)));
           } catch (NoSuchKeyException e) {
             return Optional.empty();
           }
         });
+  }
+
+  /** The JDK's client ends a body without an error when its connection closes. */
+  private static byte[] read(InputStream body, @Nullable Long length, int maxBytes)
+      throws IOException {
+    byte[] bytes = body.readNBytes(maxBytes);
+    if (length != null && bytes.length < Math.min(length, maxBytes)) {
+      throw new IOException("the reply ended after " + bytes.length + " of " + length + " bytes");
+    }
+    return bytes;
   }
 
   @Override

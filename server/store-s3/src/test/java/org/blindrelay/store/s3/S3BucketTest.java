@@ -55,6 +55,20 @@ class S3BucketTest {
   }
 
   @Test
+  void aDownloadThatBreaksOffIsAFault() {
+    handler =
+        request -> {
+          request.sendResponseHeaders(200, 1000);
+          request.getResponseBody().write(new byte[500]);
+          request.getResponseBody().flush();
+          throw new IOException("this closes the connection");
+        };
+    try (S3Bucket bucket = open(PATIENCE)) {
+      assertThat(bucket.get("pack", 5000)).failsWithin(PATIENCE);
+    }
+  }
+
+  @Test
   void onlyAMissingKeyCountsAsAMissingObject() {
     try (S3Bucket bucket = open(PATIENCE)) {
       answer(404, "<Error><Code>NoSuchKey</Code></Error>");
