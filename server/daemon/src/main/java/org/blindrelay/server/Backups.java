@@ -60,6 +60,12 @@ public final class Backups {
     if (!node.store().exists()) {
       throw new BlindrelayException(node.data() + " holds no store; start the node first");
     }
+    if (new RestoreMark(node).isUnproven() || Files.exists(node.lostRows())) {
+      throw new BlindrelayException(
+          node.data()
+              + " was lost, restored or damaged, and its backup would displace better ones;"
+              + " let the node catch up first, or restore it");
+    }
     if (dir.toAbsolutePath().normalize().startsWith(node.path().toAbsolutePath().normalize())) {
       throw new BlindrelayException(dir + " is inside the node's directory; choose another disk");
     }

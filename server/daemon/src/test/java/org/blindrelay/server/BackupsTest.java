@@ -54,6 +54,23 @@ class BackupsTest {
   }
 
   @Test
+  void aLostStoreIsNotBackedUpUntilItHasCaughtUp() {
+    backUp(1);
+    node.store().moveOut();
+    RestoreMark mark = new RestoreMark(node);
+    mark.set();
+
+    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
+    mark.clear();
+    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
+    assertThat(backups.list()).map(Backups.Backup::id).containsExactly(1);
+
+    mark.proven();
+    backUp(1);
+    assertThat(backups.list()).map(Backups.Backup::id).containsExactly(2);
+  }
+
+  @Test
   void whatAKilledRestoreLeftIsNoPartOfTheNext() {
     backUp(7);
     NodeDirectory target = new NodeDirectory(dir.resolve("target"));
