@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Growth;
 import org.blindrelay.wire.Handover;
 import org.blindrelay.wire.ReplicaHeader;
 
@@ -47,10 +50,26 @@ final class HandoffReceiver {
         ReplicaHeader.Builder own = header.toBuilder().setSlot(replica.slot());
         boolean lacking = taken && replica.isLacking();
         Handover.Builder answer = Handover.newBuilder().setFull(!taken).setLacking(lacking);
+        if (lacking) {
+          nameLacked(answer);
+        }
         reply.accept(Frame.newBuilder().setReplica(own).setHandover(answer));
         if (lacking) {
           forget(node); // If it offers again, it may be able to read more.
         }
+      }
+    }
+  }
+
+  /** Names all or nothing, since the outsider takes what is not named to be here. */
+  private void nameLacked(Handover.Builder answer) {
+    List<Store.Damage> all = replica.verifiedStore.store().damage(Follower.MAX_REPAIRS + 1);
+    if (all.size() <= Follower.MAX_REPAIRS) {
+      for (Store.Damage one : all) {
+        answer.addLacked(
+            Growth.Space.newBuilder()
+                .setSpace(Wire.bytes(one.space()))
+                .setIds(Wire.bytes(one.id())));
       }
     }
   }

@@ -4,12 +4,17 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Growth;
 import org.blindrelay.wire.Handover;
 import org.blindrelay.wire.ReplicaHeader;
 
@@ -18,13 +23,14 @@ import org.blindrelay.wire.ReplicaHeader;
  * erased once all three replicas vote and have taken in all that it holds. After a plain move they
  * have it already. After a restore, or beside damage, it may be the only copy.
  *
- * <p>What it fails to read, it may read later. So it keeps such a copy until a replica lacks
- * nothing.
+ * <p>A replica may finish reading without having got everything. So the copy is kept until, in one
+ * round of offers, two replicas say that they lack nothing that was ever stored here.
  *
  * <p>One replica whose disk is full is excused, or full nodes could wait for each other's room.
  */
 final class Leftover {
   private static final int OFFER_EVERY_MILLIS = 1000;
+  private static final int COPIES_NEEDED = 2;
 
   private final Shard shard;
   private final int partition;
@@ -36,10 +42,12 @@ final class Leftover {
   /** The replicas that have yet to say that they have taken it. */
   private final Set<Integer> awaited;
 
+  /** Those that have said in this round that they have all of it. */
+  private final Set<Integer> covering = new HashSet<>();
+
   private final Set<Integer> full = new HashSet<>();
   private Runnable handedOver = () -> {};
   private BooleanSupplier wanted = () -> false;
-  private boolean anyWhole;
   private boolean warned;
   private boolean stopped;
 
@@ -115,7 +123,11 @@ final class Leftover {
         full.add(node);
       } else {
         awaited.remove(node);
-        anyWhole |= !frame.getHandover().getLacking();
+        if (covers(frame.getHandover())) {
+          covering.add(node);
+        } else {
+          covering.remove(node);
+        }
       }
       endIfTaken();
     }
@@ -125,30 +137,47 @@ final class Leftover {
     if (awaited.size() > 1 || !full.containsAll(awaited) || wanted.getAsBoolean()) {
       return;
     }
-    if (anyWhole || !hasUnreadable()) {
+    if (covering.size() >= COPIES_NEEDED) {
       handedOver.run();
       return;
     }
     awaited.addAll(quorums.placement().replicas());
+    covering.clear();
     if (!warned) {
       warned = true;
-      String what = "partition " + partition + " is kept, since it cannot all be read and may be";
-      shard.host.events().log(what + " the only copy; mend the disk, or see 'cluster status'");
+      String what =
+          "partition " + partition + " is kept, since its replicas lack some of it and it may be";
+      shard
+          .host
+          .events()
+          .log(what + " the only copy; check the disk, the buckets and 'cluster status'");
     }
   }
 
-  /** Whether something is marked damaged that was once stored here, and not only heard of. */
-  private boolean hasUnreadable() {
-    Store store = verifiedStore.store();
-    for (Store.Damage damage : store.damage(Integer.MAX_VALUE)) {
-      SpaceStore space = store.space(damage.space());
-      long position = space.position(damage.id());
-      if (position == 0
-          ? space.partChildren(damage.id()) != null
-          : space.entry(position).bytes() > 0) {
-        return true;
-      }
+  private boolean covers(Handover answer) {
+    try {
+      return !answer.getLacking()
+          || (answer.getLackedCount() > 0
+              && answer.getLackedList().stream().noneMatch(this::storedAny));
+    } catch (FormatException e) {
+      return false;
     }
-    return false;
+  }
+
+  private boolean storedAny(Growth.Space lacked) {
+    Hash space = Wire.hash(lacked.getSpace());
+    return Wire.hashes(lacked.getIds()).stream().anyMatch(id -> stored(space, id));
+  }
+
+  /**
+   * Whether this copy once had the object, on its disk or in a pack, and has not only heard of it.
+   */
+  private boolean stored(Hash spaceId, Hash id) {
+    Store store = verifiedStore.store();
+    SpaceStore space = store.space(spaceId);
+    long position = space.position(id);
+    return position == 0
+        ? space.partChildren(id) != null || new ColdParts(store, spaceId).packOf(id) != null
+        : !space.isDamaged(id) || space.entry(position).bytes() > 0;
   }
 }
