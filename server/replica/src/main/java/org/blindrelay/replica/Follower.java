@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
@@ -332,10 +333,13 @@ final class Follower {
             pageDone(asked, reply);
           }
         };
+    // The page is credited to the process that sent it. A successor may have an emptier disk.
+    Predicate<Frame> counts =
+        answer -> answer.getReplica().getProcess() == reply.getReplica().getProcess();
     pullsLeft = spaces.size() + 1;
     for (Grown space : spaces) {
       Consumer<Pull> start = pull -> startUnlessHere(space, pull);
-      PullQueue.Job job = job(space.id, replica.isBehind(), start, current, pulled);
+      PullQueue.Job job = job(space.id, replica.isBehind(), start, counts, current, pulled);
       replica.shard.pulls.add(job, space.isSmall());
     }
     pulled.accept(true);
@@ -459,19 +463,22 @@ final class Follower {
           String what = damage.size() + " damaged objects in space " + space;
           replica.shard.host.events().log(what + ", such as " + damage.get(0).id());
           replica.shard.pulls.add(
-              job(space, false, pull -> pull.repair(damage), () -> true, answered), false);
+              job(space, false, pull -> pull.repair(damage), any -> true, () -> true, answered),
+              false);
         });
     answered.accept(true);
   }
 
   void pullNow(Hash space) {
-    replica.shard.pulls.addUrgent(job(space, false, Pull::start, () -> true, unused -> {}));
+    replica.shard.pulls.addUrgent(
+        job(space, false, Pull::start, any -> true, () -> true, unused -> {}));
   }
 
   private PullQueue.Job job(
       Hash space,
       boolean background,
       Consumer<Pull> start,
+      Predicate<Frame> counts,
       BooleanSupplier wanted,
       Consumer<Boolean> done) {
     Pull.Target target = new Pull.Target(space, peer, null);
@@ -480,6 +487,7 @@ final class Follower {
         target,
         newCalls(background),
         start,
+        counts,
         wanted,
         () -> stopped,
         () -> !replica.isVoting(),

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
 import org.blindrelay.reconcile.Intake;
@@ -40,6 +41,7 @@ final class PullQueue {
   /**
    * One pull.
    *
+   * @param counts whether a reply is from the process that the pull is meant for
    * @param wanted whether it is still worth starting
    * @param abandoned whether it must not touch the store any more
    * @param starting whether its replica waits for it, in order to vote
@@ -50,6 +52,7 @@ final class PullQueue {
       Pull.Target target,
       Calls.Group calls,
       Consumer<Pull> start,
+      Predicate<Frame> counts,
       BooleanSupplier wanted,
       BooleanSupplier abandoned,
       BooleanSupplier starting,
@@ -204,7 +207,9 @@ final class PullQueue {
           reply -> {
             silentChecks = 0;
             heardAt = loop.nowMillis();
-            if (!reply.hasObjects() || hasRoomFor(reply.getSerializedSize())) {
+            if (!job.counts.test(reply)) {
+              pull.fail("another process answered");
+            } else if (!reply.hasObjects() || hasRoomFor(reply.getSerializedSize())) {
               replies.accept(reply);
             }
           });
