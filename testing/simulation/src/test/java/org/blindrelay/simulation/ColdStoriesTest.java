@@ -21,6 +21,7 @@ import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
+import org.blindrelay.replica.cold.ColdPolicy;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.ObjectStore;
@@ -227,6 +228,59 @@ class ColdStoriesTest {
 
     assertThat(world.counts).containsKeys(alert("BAD_COPIES"), alert("MENDED_COPIES"));
     assertReads(quay.ben);
+  }
+
+  @Test
+  void rebuiltNodesFillANewBucket() {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    Buckets patient = restartWith(TimeUnit.DAYS.toMillis(30), 16 << 20);
+    world.servers.forEach(this::rebuild);
+
+    patient.destroy(patient.second, true);
+
+    await(30, () -> chunks().stream().allMatch(patient::hasTwoCopies));
+  }
+
+  @Test
+  void aBucketThatLosesItsLabelBeforeItsPacksIsFilledAgain() {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    buckets.destroy(buckets.second, true);
+    quay.scheduler.sleep(30 * SECOND);
+
+    buckets.second.packs().forEach(buckets.second::lose);
+
+    await(60, () -> chunks().stream().allMatch(buckets::hasTwoCopies));
+  }
+
+  @Test
+  void aBucketIsFilledWhileALargeFileMoves() {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    List<ByteString> cold = chunks();
+    Buckets slow = restartWith(1000, 400_000);
+    photograph(40_000_000);
+    await(60, () -> slow.first.packs().size() > 2);
+
+    slow.destroy(slow.second, true);
+
+    await(40, () -> cold.stream().allMatch(slow::hasTwoCopies));
+  }
+
+  private Buckets restartWith(long afterMillis, int moveBytesPerSecond) {
+    ColdPolicy policy =
+        new ColdPolicy(
+            afterMillis,
+            moveBytesPerSecond,
+            16 << 20,
+            buckets.policy.scrubPeriodMillis(),
+            buckets.policy.clock());
+    Buckets same = new Buckets(world, buckets.first, buckets.second, policy);
+    world.use(same);
+    world.servers.forEach(Server::restartNow);
+    quay.awaitVoting();
+    return same;
   }
 
   @Test

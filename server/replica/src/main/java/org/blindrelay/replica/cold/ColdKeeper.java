@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class ColdKeeper {
   private static final int REST_MILLIS = 1000;
   private static final int DELETE_AGAIN_MILLIS = 10_000;
+  private static final int URGENT_TURN_MILLIS = 3000;
   private static final int PARTS_PER_TASK = 4;
 
   /** The replica that it works for. */
@@ -90,24 +91,57 @@ public final class ColdKeeper {
 
   private void step() {
     boolean works = owner.isVoting() && tier.probe.pair() != null;
-    if (!works || !(deleteNext() || take(mover, tier.moves) || take(scrub, tier.scrubs))) {
+    if (!works) {
       stepAfter(REST_MILLIS);
+    } else if (!deleteNext()) {
+      Walk.Step move = mover.next();
+      if (move != null) {
+        secureNext(move, tier.moves, new ArrayList<>(), this::scrubTurn, this::step);
+      } else if (!scrubNext(this::step)) {
+        stepAfter(REST_MILLIS);
+      }
     }
   }
 
-  private boolean take(Walk walk, Pacer pacer) {
-    Walk.Step step = walk.next();
+  /**
+   * Follows each pack that the mover tries, so that no backlog keeps a bucket from being filled.
+   */
+  private void scrubTurn(Runnable then) {
+    scrubUntil(loop.nowMillis() + URGENT_TURN_MILLIS, then);
+  }
+
+  private void scrubUntil(long end, Runnable then) {
+    Runnable more =
+        () -> {
+          if (scrub.isUrgent() && loop.nowMillis() < end) {
+            scrubUntil(end, then);
+          } else {
+            then.run();
+          }
+        };
+    if (!scrubNext(more)) {
+      then.run();
+    }
+  }
+
+  private boolean scrubNext(Runnable then) {
+    Walk.Step step = scrub.next();
     if (step != null) {
-      secureNext(step, pacer, new ArrayList<>());
+      secureNext(step, tier.scrubs, new ArrayList<>(), Runnable::run, then);
     }
     return step != null;
   }
 
-  private void secureNext(Walk.Step step, Pacer pacer, List<Outcome> outcomes) {
+  private void secureNext(
+      Walk.Step step,
+      Pacer pacer,
+      List<Outcome> outcomes,
+      Consumer<Runnable> afterEach,
+      Runnable then) {
     boolean failed = outcomes.contains(Outcome.FAILED);
     if (failed || outcomes.size() == step.groups().size()) {
       step.done().accept(outcomes);
-      stepAfter(failed ? REST_MILLIS : 1);
+      loop.after(failed ? REST_MILLIS : 1, () -> ifRunning(then));
       return;
     }
     Group group = step.groups().get(outcomes.size());
@@ -115,7 +149,7 @@ public final class ColdKeeper {
         result -> {
           record(group, result);
           outcomes.add(result.outcome());
-          secureNext(step, pacer, outcomes);
+          afterEach.accept(() -> secureNext(step, pacer, outcomes, afterEach, then));
         };
     BucketPair.Origin disk = done -> loop.execute(() -> readParts(group, new ArrayList<>(), done));
     tier.loop.execute(

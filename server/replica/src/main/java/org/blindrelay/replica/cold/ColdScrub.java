@@ -13,15 +13,21 @@ import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes over all that has had its turn to move. It has packs checked and mended, and moves out what
- * is on the disk again after a repair.
+ * Goes over all that is cold or has had its turn to move. It has packs checked and mended, and
+ * moves out what is on the disk again after a repair.
  *
  * <p>A partition's replicas each take a third of the packs, and another third in the next pass. So
- * they share the reading, and each still covers all by itself. A pass that met any trouble is
- * followed by the next at once, and a bucket with a new label starts one afresh.
+ * they share the reading, and each still covers all by itself. After any trouble, and with a new
+ * bucket, a replica relies on no other: it makes <em>full</em> passes until one finds every pack
+ * sound. A bucket that lost its label may still be losing packs, so full passes then recur at
+ * doubling intervals.
  */
 final class ColdScrub implements Walk {
   private static final String PROGRESS = "cold scrub";
+  private static final String CHANGED = "cold buckets changed";
+  private static final int MIN_RECHECK_MILLIS = 10_000;
+  private static final int TROUBLE = 1;
+  private static final int FULL = 2;
 
   private final VerifiedStore verifiedStore;
   private final Store store;
@@ -32,6 +38,11 @@ final class ColdScrub implements Walk {
   private long passStart;
   private long lastPassEnd;
   private boolean metTrouble = true;
+  private boolean full;
+
+  /** When a bucket was last replaced or relabelled, or 0 if that needs no more passes. */
+  private long changedAt;
+
   private @Nullable Hash space;
   private long position;
 
@@ -41,6 +52,8 @@ final class ColdScrub implements Walk {
     this.tier = tier;
     this.slot = slot;
     lastPassEnd = now();
+    byte[] changed = store.meta(CHANGED);
+    changedAt = changed == null ? 0 : new Decoder(changed).varint();
     byte[] saved = store.meta(PROGRESS);
     if (saved != null) {
       Decoder in = new Decoder(saved);
@@ -48,7 +61,9 @@ final class ColdScrub implements Walk {
       passes = in.varint();
       passStart = in.varint();
       lastPassEnd = in.varint();
-      metTrouble = in.u8() == 1;
+      int flags = in.u8();
+      metTrouble = (flags & TROUBLE) != 0;
+      full = (flags & FULL) != 0;
       position = in.varint();
       space = in.remaining() == 0 ? null : in.hash();
     }
@@ -58,7 +73,7 @@ final class ColdScrub implements Walk {
     return tier.policy.clock().getAsLong();
   }
 
-  /** Since a pass last ended, or since this replica first had buckets. */
+  /** Since a pass last ended without trouble, or since this replica first had buckets. */
   long millisSincePass() {
     return Math.max(0, now() - lastPassEnd);
   }
@@ -67,31 +82,45 @@ final class ColdScrub implements Walk {
   public @Nullable Step next() {
     Hash seen = tier.probe.pair();
     if (seen != null && !seen.equals(labels)) {
+      changedAt = labels.equals(Hash.ZERO) ? 0 : now();
       labels = seen;
       passes = 0;
-      begin();
-    } else if (space == null
-        && (metTrouble || Math.abs(now() - passStart) >= tier.policy.scrubPeriodMillis())) {
-      begin();
+      begin(true);
+    } else if (space == null && (metTrouble || isRecheckDue())) {
+      begin(true);
+    } else if (space == null && Math.abs(now() - passStart) >= tier.policy.scrubPeriodMillis()) {
+      changedAt = 0;
+      begin(false);
     }
     Hash current = space;
     if (current == null) {
       return null;
     }
-    long limit = new Ages(store, current).moved;
+    long limit = store.space(current).end().position();
     if (position >= limit) {
       goTo(store.spaceAfter(current));
       return Step.NOTHING;
     }
     Stretch stretch = Stretch.after(verifiedStore, current, position, limit);
+    boolean hadTurn = stretch.through() <= new Ages(store, current).moved;
     return new Step(
-        stretch.groups().stream().filter(this::isDue).toList(),
+        stretch.groups().stream().filter(group -> group.isCold() ? isDue(group) : hadTurn).toList(),
         outcomes -> passed(stretch, outcomes));
+  }
+
+  /** Whether the pass under way may find packs that have only one copy. */
+  boolean isUrgent() {
+    return full && space != null;
+  }
+
+  private boolean isRecheckDue() {
+    return changedAt != 0
+        && Math.abs(now() - lastPassEnd) >= Math.max(MIN_RECHECK_MILLIS, lastPassEnd - changedAt);
   }
 
   private boolean isDue(Stretch.Group group) {
     long share = (group.key().pack().longAt(0) >>> Byte.SIZE) + passes + slot.getAsInt();
-    return !group.isCold() || share % ClusterMap.REPLICAS == 0;
+    return full || share % ClusterMap.REPLICAS == 0;
   }
 
   private void passed(Stretch stretch, List<Outcome> outcomes) {
@@ -102,7 +131,8 @@ final class ColdScrub implements Walk {
     }
   }
 
-  private void begin() {
+  private void begin(boolean allPacks) {
+    full = allPacks;
     passStart = now();
     metTrouble = false;
     goTo(store.spaceAfter(null));
@@ -113,15 +143,16 @@ final class ColdScrub implements Walk {
     position = 0;
     if (next == null) {
       passes++;
-      lastPassEnd = now();
+      lastPassEnd = metTrouble ? lastPassEnd : now();
       save();
     }
   }
 
   private void save() {
     Encoder out = new Encoder().id(labels).varint(passes).varint(passStart).varint(lastPassEnd);
-    out.u8(metTrouble ? 1 : 0).varint(position);
+    out.u8((metTrouble ? TROUBLE : 0) | (full ? FULL : 0)).varint(position);
     byte[] row = (space == null ? out : out.id(space)).toBytes();
-    store.engine().write(store.putMeta(Batch.recomputable(), PROGRESS, row));
+    Batch batch = store.putMeta(Batch.recomputable(), PROGRESS, row);
+    store.engine().write(store.putMeta(batch, CHANGED, new Encoder().varint(changedAt).toBytes()));
   }
 }

@@ -34,7 +34,10 @@ final class Probe {
     this.random = random;
   }
 
-  /** Stands for both labels. Null unless two different buckets answer. Any thread may call. */
+  /**
+   * Stands for both buckets' labels and names. Null unless two different buckets answer. Any thread
+   * may call.
+   */
   @Nullable Hash pair() {
     return pair;
   }
@@ -82,7 +85,12 @@ final class Probe {
     pair =
         first == null || second == null || areOne
             ? null
-            : Domain.BUCKETS.begin().id(first).id(second).hash();
+            : Domain.BUCKETS.begin().id(first).id(second).string(name(0)).string(name(1)).hash();
+  }
+
+  /** A copy of a bucket has its label, but may lack packs. */
+  private String name(int which) {
+    return buckets.get(which).bucket.name();
   }
 
   private byte[] newLabel() {
