@@ -259,13 +259,30 @@ class ColdStoriesTest {
     photograph(PHOTO_BYTES);
     awaitCold();
     List<ByteString> cold = chunks();
-    Buckets slow = restartWith(1000, 400_000);
-    photograph(40_000_000);
+    Buckets slow = restartWith(1000, 200_000);
+    quay.attach(quay.anna, space, 30_000_000);
+    assertThat(quay.syncPatiently(quay.anna).upToDate()).isTrue();
     await(60, () -> slow.first.packs().size() > 2);
 
     slow.destroy(slow.second, true);
 
     await(40, () -> cold.stream().allMatch(slow::hasTwoCopies));
+  }
+
+  @Test
+  void aMendThatFailsIsTriedAgain() {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    ObjectStore fresh = new ObjectStore(quay.scheduler, "third", 80 * MILLI);
+    fresh.refuses = request -> request.startsWith("PUT packs/");
+    Buckets replaced = new Buckets(world, buckets.first, fresh, buckets.policy);
+    world.use(replaced);
+    world.servers.forEach(Server::restartNow);
+    quay.scheduler.sleep(100 * SECOND);
+
+    fresh.refuses = request -> false;
+
+    await(10, () -> chunks().stream().allMatch(replaced::hasTwoCopies));
   }
 
   private Buckets restartWith(long afterMillis, int moveBytesPerSecond) {

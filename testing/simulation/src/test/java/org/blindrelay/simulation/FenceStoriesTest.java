@@ -5,6 +5,7 @@ import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.transport.ClusterMapJson;
+import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +135,37 @@ class FenceStoriesTest {
 
     assertThat(quay.world.map.fences().of(0)).isNotNull();
     assertThat(within(30, () -> isIn(Phase.VOTING, rebooted))).isFalse();
+  }
+
+  @Test
+  void aFeedDoesNotCountIfAWipedSuccessorAnswersItsPulls() {
+    saveWithoutTheSource();
+    List<Frame> pulls = new ArrayList<>();
+    quay.loses =
+        (from, frame) ->
+            from.program().equals(source.program())
+                && (frame.hasGet() || (frame.hasList() && pulls.add(frame)));
+    dead.kill(NEVER);
+    quay.scheduler.sleep(40 * SECOND);
+    pulls.clear();
+    assertThat(within(10, () -> !pulls.isEmpty())).isTrue();
+
+    // The pull is late, and reaches the successor, whose own calls do not get through.
+    rebooted.replaceDisk(quay.world.newDisk(), NEVER);
+    quay.world.network.hangUp(rebooted.program());
+    rebooted.restartNow();
+    quay.loses = (from, frame) -> from.program().equals(rebooted.program()) && frame.hasFollow();
+    quay.world.network.tap(
+        (from, frame) ->
+            !pulls.isEmpty()
+                    && from.program().equals(source.program())
+                    && joins(rebooted, from)
+                    && frame.hasHello()
+                ? List.of(frame, pulls.remove(0))
+                : List.of(frame));
+
+    assertThat(within(20, () -> reports(source, PartitionReport::inSync))).isFalse();
+    assertThat(pulls).isEmpty();
   }
 
   @Test

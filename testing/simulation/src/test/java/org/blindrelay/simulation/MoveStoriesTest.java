@@ -35,6 +35,7 @@ import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Network;
+import org.blindrelay.simulation.machine.ObjectStore;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Weather;
 import org.blindrelay.store.Batch;
@@ -822,6 +823,69 @@ class MoveStoriesTest {
     quay.upToDate(quay.anna);
   }
 
+  @Test
+  void leaversKeepWhatIsColdUntilTheirSuccessorsHaveTheBytes() {
+    Buckets buckets = new Buckets(world, SECOND / 10, 1000, Duration.ofDays(90).toMillis());
+    List<Server> founders = List.copyOf(world.servers);
+    world.use(buckets);
+    founders.forEach(Server::restartNow);
+    quay.attach(quay.anna, space, 700_000);
+    quay.upToDate(quay.anna);
+    quay.scheduler.sleep(20 * SECOND);
+    long end = quay.scheduler.now() + 200 * SECOND;
+    List.of(buckets.first, buckets.second).forEach(one -> one.fail(ObjectStore.Fault.DOWN, end));
+
+    for (Server leaver : founders) {
+      Server successor = world.servers.get(addNode());
+      successor.usesBuckets = false;
+      successor.restartNow();
+      move(leaver.node(), successor.node());
+    }
+    quay.scheduler.sleep(end - quay.scheduler.now());
+
+    await(() -> founders.stream().allMatch(one -> one.disk().bodies().isEmpty()));
+    assertThat(quay.upToDate(quay.ben).bytesReceived()).isGreaterThan(700_000);
+  }
+
+  @Test
+  void aMoveCannotFinishUntilItsNewcomerHasCopied() {
+    int node = addNode();
+    Server newcomer = world.servers.get(node);
+    quay.loses = (from, frame) -> from.program().equals(newcomer.program()) && frame.hasGet();
+
+    decide(edit -> edit.startMove(0, 0, node));
+
+    assertThat(quay.scheduler.await(60 * SECOND, () -> allowsFinish(node))).isFalse();
+    quay.loses = (from, frame) -> false;
+    await(() -> allowsFinish(node));
+    assertThat(newcomer.disk().bodies()).isEqualTo(world.servers.get(1).disk().bodies());
+  }
+
+  @Test
+  void replicasSignNothingInAnEpochThatTheyHaveLeft() {
+    long old = world.map.partitions().get(0).epoch();
+    replace(0);
+    List<Frame> late = new ArrayList<>();
+    List<Long> signedIn = new ArrayList<>();
+    world.network.tap(
+        (from, frame) -> {
+          if (frame.hasReceipt()) {
+            signedIn.add(frame.getReceipt().getEpoch());
+          } else if (frame.hasPut() && !Quay.sends(quay.anna, from)) {
+            // As a gateway would send it that has yet to hear of the move.
+            late.add(frame.toBuilder().setPut(frame.getPut().toBuilder().setEpoch(old)).build());
+            return List.of(frame, late.get(late.size() - 1));
+          }
+          return List.of(frame);
+        });
+
+    quay.edit(quay.anna, space, 1);
+    quay.sync(quay.anna);
+
+    assertThat(late).isNotEmpty();
+    assertThat(signedIn).isNotEmpty().doesNotContain(old);
+  }
+
   private void replaceAndSwitchOff(int node) {
     replace(node);
     decide(edit -> edit.setState(node, ClusterMap.State.RETIRED));
@@ -844,12 +908,13 @@ class MoveStoriesTest {
 
   private void move(int leaver, int node) {
     decide(edit -> edit.startMove(0, leaver, node));
-    await(
-        () -> {
-          List<PartitionReport> report = world.servers.get(node).report();
-          return report != null && report.stream().anyMatch(r -> r.allowsFinish(node, world.map));
-        });
+    await(() -> allowsFinish(node));
     decide(edit -> edit.finishMove(0, world.map.partitions().get(0).epoch()));
+  }
+
+  private boolean allowsFinish(int node) {
+    List<PartitionReport> report = world.servers.get(node).report();
+    return report != null && report.stream().anyMatch(r -> r.allowsFinish(node, world.map));
   }
 
   private void decide(Consumer<MapEdit> step) {

@@ -67,6 +67,9 @@ final class ColdScrub implements Walk {
       position = in.varint();
       space = in.remaining() == 0 ? null : in.hash();
     }
+    if (changed == null) {
+      labels = Hash.ZERO; // The passes of 0.4.0 may have left packs out, so one full pass is due.
+    }
   }
 
   private long now() {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.host.Bucket;
@@ -35,6 +36,9 @@ public final class ObjectStore implements Bucket {
 
   /** {@code parts} is empty unless it is a pack, and as it was written. */
   private record Stored(ByteString bytes, Set<ByteString> parts) {}
+
+  /** The requests that its policy forbids, given as "PUT key" or "DELETE key". */
+  public Predicate<String> refuses = request -> false;
 
   private final Scheduler scheduler;
   private final String name;
@@ -133,14 +137,14 @@ public final class ObjectStore implements Bucket {
     Stored stored = new Stored(ByteString.copyFrom(bytes), parts);
     scheduler.log(() -> name + " is sent " + key + ", with " + parts.size() + " parts");
     return request(
-        timeLeft(Fault.FULL) > 0,
+        timeLeft(Fault.FULL) > 0 || refuses.test("PUT " + key),
         () -> timeLeft(Fault.DROPS_WRITES) > 0 || objects.put(key, stored) == null);
   }
 
   @Override
   public CompletableFuture<?> delete(String key) {
     scheduler.log(() -> name + " is told to delete " + key);
-    return request(false, () -> objects.remove(key) == null);
+    return request(refuses.test("DELETE " + key), () -> objects.remove(key) == null);
   }
 
   private <T> CompletableFuture<T> request(boolean isRefused, Supplier<T> effect) {
