@@ -88,9 +88,12 @@ class GuidesTest {
             curl -fs --retry 120 --retry-all-errors --retry-delay 1 -o answer 127.0.0.1:$((monitor + $1))$path
           done
         }
+        echo '{"listen": null, "scrub_every_hours": 200}' > c/node-1/node.json
+        tar -C c/node-1 -czf seeds/blindrelay-1.tgz .
         for i in 0 1 2; do pod $i; done
         blindrelay cluster begin --dir c
         for i in 0 1 2; do probe $i; done
+        grep -q scrub_every_hours volume-1/node/node.json
         rm -r seeds
         kill $!; wait $! || true
         pod 2; probe 2

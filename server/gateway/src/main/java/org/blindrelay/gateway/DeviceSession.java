@@ -33,6 +33,9 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   /** Far above the windows that a client keeps to. */
   private static final int MAX_HELD_BYTES = 8 * 1024 * 1024;
 
+  /** Leaves room for what a gateway adds: an oversized frame would end a link that all share. */
+  private static final int MAX_REQUEST_BYTES = Link.MAX_FRAME_BYTES - 16 * 1024;
+
   private static final int REMEMBERED_PUSHES = 64;
   private static final int MAX_HELD_FRAMES = 8192;
   private static final int LINE_FULL_RETRY_MILLIS = 5000;
@@ -470,6 +473,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   }
 
   private void route(Frame frame) {
+    if (frame.getSerializedSize() > MAX_REQUEST_BYTES) {
+      refuse(frame, Wire.refusal(Refusal.Reason.MALFORMED, "the request is too large to pass on"));
+      return;
+    }
     Frame request = onBehalf(frame.toBuilder());
     if (request.hasRelease()) {
       relay.release(request);

@@ -48,6 +48,7 @@ public final class Controller {
 
   private final long fenceAfterMillis;
   private @Nullable Plan plan;
+  private long comparedVersion;
   private long reweighAt = Long.MIN_VALUE;
 
   public Controller() {
@@ -92,9 +93,20 @@ public final class Controller {
     return (int) Math.max(MIN_ABSENT_LIMIT, nodes / NODES_PER_ABSENT);
   }
 
+  /** Another voter's plan may have led to another end, which is as good and must not be undone. */
+  private boolean isOvertaken(Plan kept, ClusterConfig clusterConfig) {
+    ClusterMap map = clusterConfig.map();
+    boolean isNew = map.version() != comparedVersion;
+    comparedVersion = map.version();
+    return isNew
+        && map.partitions().stream().allMatch(partition -> partition.move() == null)
+        && kept.movesLeft(map) > 0
+        && Plan.of(clusterConfig).movesLeft(map) == 0;
+  }
+
   /** The same plan serves until a node comes or goes, so that its runs are not broken up. */
   private Plan plan(ClusterConfig clusterConfig) {
-    if (plan == null || !plan.suits(clusterConfig)) {
+    if (plan == null || !plan.suits(clusterConfig) || isOvertaken(plan, clusterConfig)) {
       plan = Plan.of(clusterConfig);
       reweighAt = Long.MIN_VALUE;
     }

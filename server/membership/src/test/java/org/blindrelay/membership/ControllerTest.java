@@ -45,6 +45,25 @@ class ControllerTest {
   }
 
   @Test
+  void noVoterUndoesTheEndThatAnotherVotersPlanReached() {
+    for (int partitions = 60; partitions < 80; partitions++) {
+      clusterConfig = Maps.ring(3, partitions);
+      order(add(3));
+      List<Controller> voters = new ArrayList<>();
+      for (ClusterConfig next = clusterConfig; next != null; ) {
+        clusterConfig = next;
+        IntStream.range(0, 4).forEach(this::survey);
+        Controller restarted = new Controller();
+        voters.add(restarted);
+        next = restarted.next(clusterConfig, failureDetector, now);
+      }
+
+      assertThat(clusterConfig.loads()[3]).isGreaterThan(40);
+      assertThat(voters).noneMatch(voter -> voter.hasWork(clusterConfig));
+    }
+  }
+
+  @Test
   void aMoveIsCalledOffWhenItsNewcomerFallsSilent() {
     copying.add(6);
     order(add(6));

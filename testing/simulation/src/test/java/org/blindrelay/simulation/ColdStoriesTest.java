@@ -374,6 +374,25 @@ class ColdStoriesTest {
   }
 
   @Test
+  void aRefusedDeletionIsTriedAgainWithoutADownload() {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    quay.upToDate(quay.admin);
+    buckets.second.refuses = request -> request.startsWith("DELETE");
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(20 * SECOND);
+    long before = bucketReads();
+
+    quay.scheduler.sleep(100 * SECOND);
+
+    assertThat(bucketReads() - before).isLessThan(PHOTO_BYTES);
+    assertThat(buckets.second.packs()).hasSize(1);
+    buckets.second.refuses = request -> false;
+    await(15, () -> buckets.second.packs().isEmpty());
+  }
+
+  @Test
   void twoReplicasAreEnoughToDeleteAnErasedPack() {
     photograph(PHOTO_BYTES);
     awaitCold();

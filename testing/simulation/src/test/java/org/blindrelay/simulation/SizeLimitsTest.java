@@ -5,6 +5,7 @@ import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -34,6 +35,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SizeLimitsTest {
   private static final int KIB = 1024;
   private static final int MIB = 1024 * KIB;
+
+  @Test
+  void aRequestThatFillsItsFrameIsRefusedAndNotPassedOn() {
+    Quay quay = new Quay(Scenario.Host.HONEST);
+    quay.edit(quay.admin, quay.found(), 1);
+    List<Frame> replies = new ArrayList<>();
+    quay.world.network.tap(
+        (from, frame) -> {
+          if (frame.getRequest() == Integer.MAX_VALUE) {
+            replies.add(frame);
+          }
+          return frame.hasPut() && Quay.sends(quay.admin, from)
+              ? List.of(frame, filled(frame.toBuilder().setRequest(Integer.MAX_VALUE)))
+              : List.of(frame);
+        });
+
+    quay.upToDate(quay.admin);
+
+    assertThat(replies).isNotEmpty().allMatch(Frame::hasRefusal);
+  }
+
+  private static Frame filled(Frame.Builder put) {
+    int bytes = Link.MAX_FRAME_BYTES;
+    put.setPut(put.getPut().toBuilder().setOfferedItems(ByteString.copyFrom(new byte[bytes])));
+    bytes -= put.build().getSerializedSize() - Link.MAX_FRAME_BYTES;
+    ByteString filling = ByteString.copyFrom(new byte[bytes]);
+    return put.setPut(put.getPut().toBuilder().setOfferedItems(filling)).build();
+  }
 
   @Test
   void anAnswerFromEightShardsFitsAFrameAndSaysWhatItLeftOut() {

@@ -1,7 +1,9 @@
 package org.blindrelay.replica.cold;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
@@ -54,6 +56,7 @@ public final class ColdKeeper {
   private final Owner owner;
   private final Mover mover;
   private final ColdScrub scrub;
+  private final Map<Prefix, PackDeletion> deletions = new HashMap<>();
   private @Nullable Prefix lastCondemned;
   private long deletesFrom = Long.MIN_VALUE;
 
@@ -220,14 +223,19 @@ public final class ColdKeeper {
     Prefix prefix = ColdParts.condemnedAfter(store, lastCondemned);
     lastCondemned = prefix;
     if (prefix != null) {
-      new PackDeletion(tier, store, owner, this::backHere, prefix, all -> deleted(prefix, all))
-          .start();
+      deletions.computeIfAbsent(prefix, this::newDeletion).tryOnce();
     }
     return prefix != null;
   }
 
+  private PackDeletion newDeletion(Prefix prefix) {
+    return new PackDeletion(
+        tier, store, owner, this::backHere, prefix, all -> deleted(prefix, all));
+  }
+
   private void deleted(Prefix prefix, boolean fromBoth) {
     if (fromBoth) {
+      deletions.remove(prefix);
       ColdParts.deleted(store, prefix);
     } else {
       deletesFrom = loop.nowMillis() + DELETE_AGAIN_MILLIS;

@@ -3,7 +3,9 @@ package org.blindrelay.replica.cold;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -15,8 +17,9 @@ import org.blindrelay.store.ColdParts.Prefix;
 import org.blindrelay.store.Store;
 
 /**
- * One try at deleting an erased header's packs. It asks the buckets which there are, since the
- * replica that wrote them may have been lost or restored.
+ * Deletes an erased header's packs. Each try asks the buckets which there are, since the replica
+ * that wrote them may have been lost or restored. A pack is downloaded again only if some of it
+ * must come back to the disk.
  */
 final class PackDeletion {
   private final ColdTier tier;
@@ -28,6 +31,7 @@ final class PackDeletion {
   private final Consumer<Boolean> done;
   private final Deque<PackKey> left = new ArrayDeque<>();
   private final List<Hash> keptParts = new ArrayList<>();
+  private final Map<PackKey, List<Hash>> contents = new HashMap<>();
   private boolean hasFailed;
 
   /**
@@ -50,7 +54,9 @@ final class PackDeletion {
     this.done = done;
   }
 
-  void start() {
+  void tryOnce() {
+    hasFailed = false;
+    keptParts.clear();
     owner.checkErasuresSaved(
         prefix.space(), saved -> shard.execute(saved ? this::list : () -> done.accept(false)));
   }
@@ -82,6 +88,15 @@ final class PackDeletion {
       done.accept(!hasFailed && keptParts.stream().allMatch(part -> cold.packOf(part) != null));
       return;
     }
+    List<Hash> parts = contents.get(key);
+    if (parts != null && parts.stream().noneMatch(part -> isNeeded(key, part))) {
+      delete(key);
+    } else if (parts == null || !keepIfAllNeeded(key, parts)) {
+      read(key);
+    }
+  }
+
+  private void read(PackKey key) {
     paced(
         ended ->
             tier.buckets.readIfThere(
@@ -96,18 +111,35 @@ final class PackDeletion {
   private void spareAndDelete(PackKey key, Copy copy) {
     Pack pack = copy.pack();
     if (pack != null) {
-      List<Part> needed =
-          pack.parts().stream().filter(part -> key.equals(cold.packOf(part.id()))).toList();
-      if (needed.size() == pack.parts().size()) {
-        needed.forEach(part -> keptParts.add(part.id()));
-        goOn(true);
+      List<Hash> parts = pack.parts().stream().map(Part::id).toList();
+      contents.put(key, parts);
+      if (keepIfAllNeeded(key, parts)) {
         return;
       }
-      needed.forEach(store.space(key.space())::addPart);
+      pack.parts().stream()
+          .filter(part -> isNeeded(key, part.id()))
+          .forEach(store.space(key.space())::addPart);
     } else if (!copy.isBad()) {
       goOn(false);
       return;
     }
+    delete(key);
+  }
+
+  private boolean isNeeded(PackKey key, Hash part) {
+    return key.equals(cold.packOf(part));
+  }
+
+  private boolean keepIfAllNeeded(PackKey key, List<Hash> parts) {
+    boolean keeps = parts.stream().allMatch(part -> isNeeded(key, part));
+    if (keeps) {
+      keptParts.addAll(parts);
+      shard.execute(() -> goOn(true));
+    }
+    return keeps;
+  }
+
+  private void delete(PackKey key) {
     owner.whenDurable(
         () ->
             tier.loop.execute(

@@ -3,6 +3,10 @@ package org.blindrelay.store.s3;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +25,6 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
@@ -145,11 +148,6 @@ public final class S3Bucket implements Bucket, AutoCloseable {
    */
   private synchronized S3Client client() {
     if (client == null) {
-      ProxyConfiguration noProxy =
-          ProxyConfiguration.builder()
-              .useSystemPropertyValues(false)
-              .useEnvironmentVariablesValues(false)
-              .build();
       client =
           S3Client.builder()
               .endpointOverride(address.endpoint())
@@ -165,11 +163,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                   s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-              .httpClientBuilder(
-                  UrlConnectionHttpClient.builder()
-                      .connectionTimeout(timeout)
-                      .socketTimeout(timeout)
-                      .proxyConfiguration(noProxy))
+              .httpClient(UrlConnectionHttpClient.create(this::connect))
               .overrideConfiguration(
                   calls ->
                       calls
@@ -182,6 +176,18 @@ public final class S3Bucket implements Bucket, AutoCloseable {
               .build();
     }
     return client;
+  }
+
+  /** The SDK's own connections would follow the JVM's proxy settings, whatever it is told. */
+  private HttpURLConnection connect(URI uri) {
+    try {
+      HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout((int) timeout.toMillis());
+      connection.setReadTimeout((int) timeout.toMillis());
+      return connection;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

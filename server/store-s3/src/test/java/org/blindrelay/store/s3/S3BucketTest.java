@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -52,6 +53,25 @@ class S3BucketTest {
           request.getResponseBody().write(text.getBytes(UTF_8));
           request.close();
         };
+  }
+
+  @Test
+  void theProxyOfTheJvmIsNotUsed() {
+    handler =
+        request -> {
+          // Only a proxy is asked for an absolute address.
+          request.sendResponseHeaders(request.getRequestURI().isAbsolute() ? 403 : 204, -1);
+          request.close();
+        };
+    Properties before = (Properties) System.getProperties().clone();
+    System.setProperty("http.proxyHost", "127.0.0.1");
+    System.setProperty("http.proxyPort", "" + server.getAddress().getPort());
+    System.setProperty("http.nonProxyHosts", "");
+    try (S3Bucket bucket = open(PATIENCE)) {
+      assertThat(bucket.delete("pack")).succeedsWithin(PATIENCE);
+    } finally {
+      System.setProperties(before);
+    }
   }
 
   @Test
