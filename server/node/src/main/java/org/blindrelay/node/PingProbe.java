@@ -3,6 +3,7 @@ package org.blindrelay.node;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.replica.PeerProbe;
 
@@ -21,6 +22,16 @@ final class PingProbe implements PeerProbe {
     this.self = self;
     this.loop = loop;
     this.peers = peers;
+  }
+
+  @Override
+  public void silenceOf(int node, LongConsumer millis) {
+    loop.execute(
+        () -> {
+          peers.watch(node);
+          long heardAt = peers.heardAt(node);
+          millis.accept(heardAt == Long.MIN_VALUE ? Long.MAX_VALUE : loop.nowMillis() - heardAt);
+        });
   }
 
   @Override

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class AbsentPeer {
   private static final long SILENCE_MILLIS = 3000;
 
+  /** A replica whose node speaks may only be waiting its turn on the link. */
+  private static final long STALLED_MILLIS = 30_000;
+
   /** Voters that have a majority take a few seconds. */
   private static final long REGISTRATION_MILLIS = 20_000;
 
@@ -41,6 +44,7 @@ final class AbsentPeer {
   private final @Nullable Waiver waiver;
   private final long startedAt;
   private final Map<Integer, Heard> heard = new HashMap<>();
+  private final Map<Integer, Long> nodeHeardAt = new HashMap<>();
   private boolean copiedInSync;
   private long copiedAt;
   private boolean awaitsOperator;
@@ -115,6 +119,7 @@ final class AbsentPeer {
     if (!isStarting() || replica.incarnations.isSuperseded()) {
       return;
     }
+    replica.startup().waitsFor().forEach(this::listenTo);
     Waiver found = find();
     if (cannotBeRegistered() || (found != null && !found.equals(waiver))) {
       replica.shard.seats.startAfresh(replica.partition, found);
@@ -128,6 +133,18 @@ final class AbsentPeer {
       replica.report();
     }
     replica.after(Follower.RETRY_MILLIS, this::watch);
+  }
+
+  private void listenTo(int node) {
+    long askedAt = now();
+    PeerProbe peers = replica.shard.host.peers();
+    peers.silenceOf(
+        node,
+        millis -> {
+          if (millis < SILENCE_MILLIS) {
+            replica.shard.loop.execute(() -> nodeHeardAt.put(node, askedAt - millis));
+          }
+        });
   }
 
   private boolean cannotBeRegistered() {
@@ -174,10 +191,12 @@ final class AbsentPeer {
   /** Whether the start waits for a peer that has been silent for a while. */
   private boolean holdsUp(int slot) {
     Heard last = heard.get(slot);
+    int node = replica.quorums().members().get(slot);
+    long heardAt = last == null ? startedAt : last.atMillis;
     boolean silent =
         (last == null && replica.fencing.isFenced(slot))
-            || now() - (last == null ? startedAt : last.atMillis) >= SILENCE_MILLIS;
-    int node = replica.quorums().members().get(slot);
+            || now() - Math.max(heardAt, nodeHeardAt.getOrDefault(node, heardAt)) >= SILENCE_MILLIS
+            || now() - heardAt >= STALLED_MILLIS;
     return (isWaived(slot) && !allowsVote())
         || (silent && replica.startup().waitsFor().contains(node));
   }

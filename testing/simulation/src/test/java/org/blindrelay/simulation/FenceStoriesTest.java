@@ -6,7 +6,9 @@ import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.access.RevocationEntry.Erase;
@@ -14,6 +16,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Disk;
+import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.transport.ClusterMapJson;
@@ -95,6 +98,30 @@ class FenceStoriesTest {
 
     assertThat(within(20, () -> isIn(Phase.VOTING, dead))).isTrue();
     assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
+  }
+
+  @Test
+  void aFencedReplicaOnASlowLinkStartsOnlyOnce() {
+    quay.attach(quay.anna, space, 15_000_000);
+    quay.upToDate(quay.anna);
+    dieAndBeFenced();
+    quay.world.network.throttle(
+        dead.toString(),
+        new Line(quay.scheduler, 8000, 100 * MILLI),
+        new Line(quay.scheduler, 8000, 100 * MILLI));
+    Set<Long> starts = new HashSet<>();
+    quay.loses =
+        (from, frame) -> {
+          if (from.program().equals(dead.program()) && frame.hasFollow()) {
+            starts.add(frame.getReplica().getProcess());
+          }
+          return false;
+        };
+
+    dead.replaceDisk(quay.world.newDisk(), 0);
+
+    assertThat(within(60, () -> isIn(Phase.VOTING, dead))).isTrue();
+    assertThat(starts).hasSize(1);
   }
 
   @Test
