@@ -3,6 +3,7 @@ package org.blindrelay.app;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
+import com.google.gson.JsonElement;
 import java.awt.Color;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
@@ -61,6 +62,41 @@ class ConflictsPageTest extends OpenSurvey {
     browser.press("by admin");
     eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
     assertThat(stored("/hull/plating")).isEqualTo("defect");
+  }
+
+  @Test
+  void aDisputedFigureShowsAsItsAuthorsWroteItUntilItIsEdited() {
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "Plate 12 mm. "));
+    ship.meet();
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 6, 2, "9"));
+    ship.ours(SURVEY).edit(edit -> edit.splice("/notes", 6, 2, "8"));
+    ship.meet();
+    String shown = "Plate \\[to decide: (9 \\| 8|8 \\| 9)] mm. Bow sound. Stern dry.";
+    eventually(() -> assertThat(value(browser.field("/notes"))).matches(shown));
+
+    String merged = stored("/notes");
+    typeAndAwait();
+    assertThat(stored("/notes")).isEqualTo(merged + "!");
+    browser.awaitText("[name='/notes'] + small", "mixes two edits");
+    leaveField();
+    eventually(() -> assertThat(value(browser.field("/notes"))).matches(shown + "!"));
+  }
+
+  @Test
+  void aFindingThatIsBroughtBackTwiceIsSaidToBeThereTwice() {
+    JsonElement row = ship.theirs(SURVEY).get("/findings/0").orElseThrow();
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/0"));
+    ship.meet();
+    ship.theirs(SURVEY).undo();
+    ship.ours(SURVEY).edit(edit -> edit.insert("/findings", 0, row));
+    ship.meet();
+    browser.awaitText(".conflicts", "Finding 1 (Worn anode): seems to be there twice");
+    assertThat(browser.find(".conflicts").getText())
+        .contains("Finding 2", "Keep both copies")
+        .doesNotContain("removed by");
+    browser.press("Remove this copy");
+    eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
+    assertThat(ship.ours(SURVEY).json()).containsOnlyOnce("Worn anode");
   }
 
   @Test

@@ -175,6 +175,83 @@ class OwnFormsTest extends OpenSurvey {
   }
 
   @Test
+  void aSignerIsNotNamedOverAVersionThatAnotherSignedApart() {
+    office().appointApprover("tablet-1");
+    ship.meet();
+    ship.theirs(SURVEY).signOffs().sign(ship.theirs(SURVEY).heads(), "");
+    ship.ours(SURVEY).edit(edit -> edit.set("/vessel", "MV Borealis"));
+    ship.ours(SURVEY).signOffs().sign(ship.ours(SURVEY).heads(), "");
+    ship.meet();
+    browser.awaitText(".sign-off", "Different versions were signed off");
+    assertThat(browser.find(".sign-off").getText().lines())
+        .filteredOn(line -> line.contains("not the version below"))
+        .singleElement()
+        .asString()
+        .startsWith("Signed by admin");
+
+    browser.press("Sign off");
+    browser.field("reason").sendKeys("Renamed");
+    browser.press("Sign this version");
+    browser.awaitText(".sign-off h2", "Signed off");
+    assertThat(browser.find(".sign-off").getText()).doesNotContain("not the version below");
+  }
+
+  @Test
+  void aPhotoWhoseRowGoesWhileItIsChosenLandsOnNoOther() {
+    useCardsWithPhotos();
+    browser.driver.executeScript(
+        "window.chooser = document.querySelector(\"[name='/defects/0/photos']\")");
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/defects/0"));
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/defects/0/place"))).isEqualTo("Stern"));
+    browser.driver.executeScript(
+        """
+        const picked = new DataTransfer();
+        picked.items.add(new File(['crack'], 'keel.raw'));
+        chooser.files = picked.files;
+        chooser.dispatchEvent(new Event('change'));""");
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).hasSize(1));
+    assertThat(ship.ours(SURVEY).json()).doesNotContain("keel.raw");
+    browser.awaitText(".unsent-list", "keel.raw is only under Photos");
+  }
+
+  @Test
+  void addingOrRemovingAnItemsPhotoIsOneStep() throws IOException {
+    useCardsWithPhotos();
+    Path photo = Files.writeString(dir.resolve("keel.raw"), "crack");
+    browser.driver.findElement(By.name("/defects/0/photos")).sendKeys(photo.toString());
+    awaitPhoto(true);
+    browser.press("Undo");
+    awaitPhoto(false);
+    browser.press("Redo");
+    awaitPhoto(true);
+    browser.find(".item-photo");
+    awaitStored();
+    browser.press("Remove photo");
+    awaitPhoto(false);
+    browser.press("Undo");
+    awaitPhoto(true);
+  }
+
+  private void awaitPhoto(boolean isThere) {
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).hasSize(isThere ? 1 : 0));
+    assertThat(ship.ours(SURVEY).json().contains("keel.raw")).isEqualTo(isThere);
+  }
+
+  private void useCardsWithPhotos() {
+    Form form =
+        Form.parse(
+            """
+            {"$id": "defects", "title": "Defects", "type": "object", "properties": {
+              "defects": {"type": "array", "x-widget": "cards", "items": {
+                "type": "object", "properties": {
+                  "place": {"type": "string"},
+                  "photos": {"type": "array", "x-widget": "photos"}}}}}}""");
+    use(form, "'defects': [{'id': 'k', 'place': 'Keel'}, {'id': 's', 'place': 'Stern'}]");
+    browser.field("/defects/1/place");
+  }
+
+  @Test
   void aTypedDateIsStoredOnce() {
     // However slowly keys come, they are no pause.
     browser.driver.executeScript(
@@ -235,7 +312,10 @@ class OwnFormsTest extends OpenSurvey {
 
   private void use(String name, String members) throws IOException {
     Path root = Path.of(System.getProperty("blindrelay.root"));
-    Form form = Form.parse(Files.readString(root.resolve("example/forms/" + name + ".json")));
+    use(Form.parse(Files.readString(root.resolve("example/forms/" + name + ".json"))), members);
+  }
+
+  private void use(Form form, String members) {
     office().forms().publish(form);
     ship.theirs(SURVEY)
         .put(

@@ -29,6 +29,12 @@ public interface SignOffs {
   List<SignOff> list();
 
   /**
+   * The ids of those that stand and are of the present version. Approvers who were apart may have
+   * signed others, also while the state is {@code SIGNED}.
+   */
+  List<Hash> ofPresentVersion();
+
+  /**
    * The one that stands, or the earliest of several. Throws if there is none, or if different
    * versions were signed apart.
    */

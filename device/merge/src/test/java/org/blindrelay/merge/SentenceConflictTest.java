@@ -38,6 +38,24 @@ class SentenceConflictTest extends TwoTypists {
         .hasSize(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Plate %s mm., Plate %s mm. 3 cracks at frame 7.",
+    "Plate %s mm., Plate %s mm. cracks at frame 7",
+    "Plate %s mm. 5 dents., Plate %s mm. cracked. 5 dents.",
+    "plate %s mm., Bow cracked. plate %s mm."
+  })
+  void eachFigureIsOfferedWithAnAddedSentenceThatTheRuleCannotTellApart(String base, String more) {
+    shareText(String.format(base, 12));
+    change(a, String.format(more, 12), Style.SPLICE);
+    change(a, String.format(more, 9), Style.SPLICE);
+    change(b, String.format(base, 8), Style.SPLICE);
+    merged();
+    assertThat(texts(only()))
+        .contains(String.format(more, 9), String.format(more, 8), String.format(base, 8))
+        .hasSize(4);
+  }
+
   // note-19
   @Test
   void aLaterCorrectionIsNotCarriedOverToAnotherSentenceWithTheSameFigure() {

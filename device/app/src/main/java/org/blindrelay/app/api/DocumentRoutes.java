@@ -46,12 +46,14 @@ final class DocumentRoutes {
       List<String> warnings,
       SignOff.State signOff,
       List<SignOff> signOffs,
+      List<Hash> signedAsShown,
       boolean maySign,
       @Nullable List<Integer> selection,
       @Nullable Integer index) {}
 
   /** What there is to know even of a document that is deleted, or whose every edit is held. */
-  private record State(List<Hash> heads, List<Conflict> conflicts, List<Held> held) {}
+  private record State(
+      List<Hash> heads, List<Conflict> conflicts, List<Held> held, boolean erased) {}
 
   private record Held(Hash bundle, String author, int changes) {}
 
@@ -100,6 +102,7 @@ final class DocumentRoutes {
         document.warnings(),
         state,
         signOffs(document, state),
+        state == SignOff.State.SIGNED ? document.signOffs().ofPresentVersion() : List.of(),
         document.signOffs().maySign(),
         selection(document, asked),
         index(document, asked));
@@ -146,7 +149,7 @@ final class DocumentRoutes {
     } catch (TooLargeException e) {
       conflicts = List.of(); // It can still be restored.
     }
-    return new State(document.heads(), conflicts, held(document));
+    return new State(document.heads(), conflicts, held(document), document.isErased());
   }
 
   private Written put(Call call) throws IOException {

@@ -85,6 +85,19 @@ final class StoredSignOffs implements SignOffs {
         });
   }
 
+  @Override
+  public List<Hash> ofPresentVersion() {
+    return locked(
+        () -> {
+          Hash present =
+              document.viewWhole(merged -> fixed(merged.value(), merged.attachments())).digest();
+          return seals().standing().stream()
+              .filter(each -> each.seal().version().equals(present))
+              .map(Seals.Entry::change)
+              .collect(toList());
+        });
+  }
+
   private SignOff describe(Seals.Entry entry, Seals all) {
     Seal seal = entry.seal();
     return new SignOff(

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
 
@@ -37,8 +38,9 @@ public final class Wordings {
   }
 
   /**
-   * What shows; each author's wording with what was typed there since, and without; and then the
-   * authors' additions on lines of their own, or in another order. No two read alike.
+   * What shows; each author's wording with what was typed there since, and without; the same with
+   * the sentences that others added; and then the authors' additions on lines of their own, or in
+   * another order. No two read alike.
    */
   public static List<Wording> of(Clash clash, Transcript transcript, History history) {
     return new Wordings(clash, transcript, history).list();
@@ -49,12 +51,15 @@ public final class Wordings {
     int latest = clash.disputes.get(0).merge().latest();
     add(transcript.text(present), latest);
     List<Range> sentences = transcript.sentences(present);
-    for (Side side : sides) {
-      BitSet own = shownAt(side.version);
-      LaterTyping later =
-          new LaterTyping(shownAt(side.dispute.merge()), present, sentences, transcript, history);
-      int node = side.version.latest();
-      later.carriedOverTo(own, node).forEach(text -> add(setApart(text, side), node));
+    sides.forEach(side -> offer(shownAt(side.version), side, sentences));
+    if (found.size() > 1) {
+      for (Side side : sides) {
+        BitSet own = shownAt(side.version);
+        BitSet fuller = withOthersSentences(side, sides);
+        if (!fuller.equals(own)) {
+          offer(fuller, side, sentences);
+        }
+      }
     }
     add(brokenAt(seams(clash.disputes.get(clash.disputes.size() - 1))), latest);
     add(withLinesKept(clash.disputes.get(clash.disputes.size() - 1)), latest);
@@ -99,6 +104,50 @@ public final class Wordings {
       }
     }
     return text.toString();
+  }
+
+  private void offer(BitSet wording, Side side, List<Range> sentences) {
+    LaterTyping later =
+        new LaterTyping(shownAt(side.dispute.merge()), present, sentences, transcript, history);
+    int node = side.version.latest();
+    later.carriedOverTo(wording, node).forEach(text -> add(setApart(text, side), node));
+  }
+
+  /**
+   * A point before a figure or a small letter ends no sentence when conflicts are sought, but its
+   * author may have meant it to. So a side is also offered with each stretch between such points
+   * that it lacks, and that another side has just so.
+   */
+  private BitSet withOthersSentences(Side side, List<Side> sides) {
+    BitSet own = shownAt(side.version);
+    BitSet merged = shownAt(side.dispute.merge());
+    BitSet fuller = shownAt(side.version);
+    List<BitSet> all = new ArrayList<>();
+    sides.forEach(each -> all.add(shownAt(each.version)));
+    int from = clash.from();
+    for (int at = merged.nextSetBit(0), next; at >= 0; at = next) {
+      next = merged.nextSetBit(at + 1);
+      if (next < 0 || (Sentences.isStop(transcript.codePointAt(at)) && isBlank(next))) {
+        Range stretch = new Range(from, next < 0 ? clash.to() : next + 1);
+        String words = wordsIn(stretch, merged);
+        if (wordsIn(stretch, own).isEmpty()
+            && !words.isEmpty()
+            && !wordsIn(stretch, present).isEmpty()
+            && all.stream().anyMatch(other -> wordsIn(stretch, other).equals(words))) {
+          IntStream.range(stretch.from(), stretch.to()).filter(merged::get).forEach(fuller::set);
+        }
+        from = at + 1;
+      }
+    }
+    return fuller;
+  }
+
+  private String wordsIn(Range stretch, BitSet version) {
+    return transcript.text(version, stretch).trim();
+  }
+
+  private boolean isBlank(int index) {
+    return Sentences.isBlank(transcript.codePointAt(index));
   }
 
   /** A side that lacks the sentence before the passage may lack the space after that too. */

@@ -2,6 +2,7 @@
 
 import { h, icon, redraw, sheet } from './dom.js';
 import { captionOf, fieldAt, labelOf, rowLabel, wordsOf } from './layout.js';
+import { parentOf, valueAt } from './patch.js';
 import { preview } from './photos.js';
 import { differingWords } from './text.js';
 
@@ -39,6 +40,7 @@ const KINDS = {
 
   removed({ pointer, index, values }, editor) {
     const field = fieldAt(pointer, editor.value);
+    if (isCopy(pointer, values, editor.value)) return copyCard(pointer, values, editor.value);
     const whole = values.findLast((entry) => !entry.removed)?.value;
     const isPhoto = pointer.startsWith('attachment:');
     const place = () => (isPhoto ? captionOf(whole) : labelOf(pointer, editor.value));
@@ -60,6 +62,21 @@ const KINDS = {
     ),
   }),
 };
+
+/** A removed row never shows, so one that shows and may be removed is one of several copies. */
+function isCopy(pointer, [shown], report) {
+  const isRow = pointer.startsWith('/') && Array.isArray(valueAt(report, parentOf(pointer)));
+  return isRow && !shown.removed;
+}
+
+function copyCard(pointer, values, report) {
+  const outcome = ({ value, removed, author }) =>
+    removed
+      ? option('Remove this copy', 'the other stays')
+      : option(`Keep both copies, this one as: ${wordsOf(value, fieldAt(pointer, report))}`, `by ${author}`);
+  const title = `${labelOf(pointer, report)}: seems to be there twice`;
+  return { title, options: values.map(outcome) };
+}
 
 function option(content, detail) {
   return [h('strong', {}, content), h('span', {}, detail)];

@@ -6,12 +6,12 @@
 import { h } from './dom.js';
 import { asText } from './layout.js';
 import { afterTap } from './taps.js';
-import { clip, differingWords } from './text.js';
+import { choiceAmong, clip, differingWords } from './text.js';
 
 const CONTEXT = 20;
 
 export class Entry {
-  /** Says what the field would show if it were not aside. */
+  /** Says what the field would show if it were not aside, or that it shows a mix. */
   notice = h('small.meanwhile');
   /** Whether the user has typed since the field got the caret. */
   hasTyped = false;
@@ -55,7 +55,7 @@ export class Entry {
       if (!this.#isAside) this.#own = now;
     }
     // Until the device has answered, it gives the user's side without the last keys.
-    if (!this.#isAside) this.notice.textContent = '';
+    if (!this.#isAside) this.notice.textContent = hasCaret ? this.#aboutMix() : '';
     else if (!this.#editor.hasAsides) this.notice.textContent = this.#meanwhile();
     return this.value;
   }
@@ -83,6 +83,11 @@ export class Entry {
   #typed() {
     this.hasTyped = true;
     this.follow();
+  }
+
+  #aboutMix() {
+    const choices = this.#editor.wordingsAt(this.#place()).map((each) => choiceAmong(each).words);
+    return choices.length > 0 ? `This text mixes two edits ${clip(choices.join(' '))}` : '';
   }
 
   #meanwhile() {

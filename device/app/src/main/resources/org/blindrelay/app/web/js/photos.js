@@ -70,11 +70,7 @@ function whereIs({ status, downloaded }) {
 
 /** A hidden input that attaches the files that are chosen, and first tells `onName` of each. */
 export function photoPicker(editor, problem, onName) {
-  const attach = (file) => {
-    const name = uniqueName(file);
-    onName?.(name);
-    editor.attach(name, file);
-  };
+  const attach = (file) => editor.attach(uniqueName(file), file, onName);
   const onchange = ({ target: picker }) => {
     const files = [...picker.files];
     const large = files.find((file) => file.size > MAX_FILE_BYTES);

@@ -9,6 +9,7 @@ const LISTED = 200;
 const UNREAD = 'A shipmate changed the field that you were in. Read it as it shows now, and then sign.';
 const TITLES = {
   signed: 'Signed off',
+  split: 'Different versions were signed off',
   amended: 'Amended since it was signed off',
   withdrawn: 'Not signed off: the signer’s right was withdrawn',
   unknown: 'This report may be signed off. A sync will tell.',
@@ -27,24 +28,27 @@ export function signOffSection(editor, canWrite) {
   signer.addEventListener('pointerdown', () => (wasAside = editor.isTypingAside()));
   const amend = () => editor.amend();
   const item = (signOff) => {
-    const stands = !signOff.replaced && !signOff.withdrawn;
+    const isOther = stands(signOff) && !isOfShown(editor, signOff);
     const actions = [
-      editor.signOff !== 'signed' || !stands
-        ? button('plain', 'See what was signed', () => showSigned(editor, signOff))
-        : null,
-      stands && button('plain', 'Issue', () => issue(editor, signOff), 'printer'),
+      !isOfShown(editor, signOff) &&
+        button('plain', 'See what was signed', () => showSigned(editor, signOff)),
+      stands(signOff) && button('plain', 'Issue', () => issue(editor, signOff), 'printer'),
     ];
-    return h('div.signature', {}, h('p', {}, describe(signOff)), h('div.actions', {}, actions));
+    const words = h('p', {}, describe(signOff), isOther && ' · not the version below');
+    return h('div.signature', {}, words, h('div.actions', {}, actions));
   };
   let wasSigned = false;
   const update = (isShown) => {
-    const { signOff: state, signOffs, isSigned } = editor;
+    const { signOffs, signedAsShown, isSigned } = editor;
+    const isSplit = signOffs.filter(stands).some((each) => !isOfShown(editor, each));
+    const state = editor.signOff === 'signed' && isSplit ? 'split' : editor.signOff;
     element.hidden = !isShown || state === 'unsigned';
     element.dataset.state = state;
     signer.hidden = !isShown || !editor.maySign || state === 'signed';
-    redraw(element, [state, signOffs, isSigned, canWrite()], () => [
+    redraw(element, [state, signOffs, signedAsShown, isSigned, canWrite()], () => [
       h('h2', {}, icon(state === 'signed' ? 'lock' : 'alert'), TITLES[state]),
       state === 'amended' && h('p', {}, 'What shows below includes edits that nobody has signed.'),
+      state === 'split' && h('p', {}, 'Each stands until the report is signed off again.'),
       ...signOffs.toReversed().map(item),
       isSigned && canWrite() && h('div.actions', {}, button('plain', 'Amend report', amend)),
     ]);
@@ -65,9 +69,18 @@ function describe({ signer, person, signed_at: time, reason, replaced, withdrawn
   return facts.filter(Boolean).join(' · ');
 }
 
-function issue(editor, { id }) {
+function stands({ replaced, withdrawn }) {
+  return !replaced && !withdrawn;
+}
+
+function isOfShown(editor, { id }) {
+  return editor.signedAsShown.includes(id);
+}
+
+function issue(editor, { id, signer }) {
+  const whose = editor.signOffs.filter(stands).length > 1 ? `, as signed by ${signer}` : '';
   download(editor.path('sign-offs', id, 'issue')).then(
-    (bytes) => saveAs(`${titleOf(editor.name, editor.value)}.html`, bytes),
+    (bytes) => saveAs(`${titleOf(editor.name, editor.value)}${whose}.html`, bytes),
     (error) => editor.remark(`Nothing was issued: ${error.message}`),
   );
 }
@@ -120,7 +133,7 @@ async function showSigning(editor, isUnread) {
   if (isUnread) return fill(body, list('It cannot be signed yet:', [UNREAD]));
   const seen = editor.versionShown;
   if (!seen) return fill(body, h('p.note', {}, 'Your edits are still being stored. Try again.'));
-  const standing = editor.signOffs.filter((each) => !each.replaced && !each.withdrawn);
+  const standing = editor.signOffs.filter(stands);
   const answer = await call('GET', editor.path('problems')).catch((error) => error);
   if (answer instanceof Error) return fill(body, failure(answer));
   const obstacles = [

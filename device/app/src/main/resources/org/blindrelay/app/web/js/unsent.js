@@ -39,7 +39,7 @@ export function unsentWarnings(editors) {
     const data = [
       isElsewhere,
       wordings,
-      remarked.map(({ name, remarks }) => [name, remarks]),
+      remarked.map(({ name, isErased, remarks }) => [name, isErased, remarks]),
       [...blockedPorts.keys()],
     ];
     redraw(element, data, () => [
@@ -62,8 +62,8 @@ function keeping(draft) {
   return `${why} They may be lost if this page closes.`;
 }
 
-function wordingOf({ space, name, outbox, draft }) {
-  return JSON.stringify([space, name, outbox.problem.message, keeping(draft)]);
+function wordingOf({ space, name, isErased, outbox, draft }) {
+  return JSON.stringify([space, name, isErased, outbox.problem.message, keeping(draft)]);
 }
 
 /** A tab that has taken over another's edits may have two editors of one report. */

@@ -73,7 +73,7 @@ async function sendPhoto(editor, { photo, step, doubtful }) {
   if (doubtful) {
     // Its name is its own. The history has it even if a shipmate has removed it since.
     const { changes } = await call('GET', editor.path('attachments', photo.name, 'history'));
-    step.changes = changes;
+    step.changes = [...new Set([...step.changes, ...changes])];
     if (changes.length > 0) return undefined;
   }
   // A file that can no longer be read fails just as an app that is down does.
@@ -86,7 +86,7 @@ async function sendPhoto(editor, { photo, step, doubtful }) {
   const query = preview.size > 0 ? `?preview_bytes=${preview.size}` : '';
   const target = editor.path('attachments', photo.name) + query;
   const { change } = await call('PUT', target, query ? new Blob([preview, content]) : content);
-  step.changes = [change];
+  step.changes.push(change);
   return undefined;
 }
 
