@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
 import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,9 +17,13 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.IssuedReport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What reaches the paper. The PDFs are left under target/screenshots, to be looked at. */
 @Tag("slow")
@@ -73,6 +78,33 @@ class PrintTest extends OpenSurvey {
     print("conflict");
 
     assertThat(textOnPaper()).contains("MV Borealis", "MV Australis");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 15", "3, 40", "12, 11", "60, 2"})
+  void anIssuedTableFitsAcrossThePaper(int columns, int letters) throws IOException {
+    String row =
+        IntStream.range(10, 10 + columns)
+            .mapToObj(column -> "\"%s%d\": %d".formatted("M".repeat(letters - 2), column, column))
+            .collect(joining(",", "{", "}"));
+    Document survey = ship.theirs(SURVEY);
+    survey.put("{\"readings\": [" + row + "]}");
+    ByteArrayOutputStream issued = new ByteArrayOutputStream();
+    survey.signOffs().issue(survey.signOffs().sign(survey.heads(), "").id(), issued);
+    assertThat(IssuedReport.verify(new ByteArrayInputStream(issued.toByteArray())).value())
+        .isEqualTo(survey.read());
+
+    Path file = Files.write(dir.resolve("issued.html"), issued.toByteArray());
+    browser.driver.get(file.toUri().toString());
+    emulate("print");
+    assertThat(
+            browser.driver.executeScript(
+                """
+                document.body.style.width = '178mm';
+                const edge = document.body.getBoundingClientRect().right + 1;
+                return [...document.querySelectorAll('td:has(bdi)')]
+                  .filter((cell) => cell.getBoundingClientRect().right <= edge).length;"""))
+        .isEqualTo((long) columns);
   }
 
   private void showALongReport() {

@@ -10,6 +10,7 @@ import com.google.gson.JsonPrimitive;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Draws an issued file. It shows every value, also one that the form has no place for, but for the
  * ids that the app or an import gave to a form's rows.
  *
- * <p>Version 1 hides all such rows' ids. It is still written wherever that makes no difference, so
- * that a report is issued again as 0.4.0 issued it.
+ * <p>Version 1 hides all such rows' ids, and lets a wide table run off the paper. It is still
+ * written wherever that makes no difference, so that a report is issued again as 0.4.0 issued it.
  */
 public final class IssuedPage {
   static final String START =
@@ -70,6 +71,14 @@ public final class IssuedPage {
       </style>
       """;
 
+  private static final String BREAKING_HEADINGS =
+      "<style>@media print { th { overflow-wrap: anywhere } }</style>";
+
+  /** So many of the widest letters fit across A4. A column's padding counts as one. */
+  private static final int MAX_LETTERS_ACROSS = 48;
+
+  private static final int MAX_COLUMNS = 8;
+
   private static final String BLANK = "—";
   private static final Map<String, String> PICTURES =
       Map.of(
@@ -86,7 +95,7 @@ public final class IssuedPage {
   private final Map<String, Content.Attached> unshown = new LinkedHashMap<>();
   private final int version;
   private boolean showsBlanks;
-  private boolean hasOwnIds;
+  private boolean needsVersion2;
 
   IssuedPage(OutputStream out, Embedder embedder, int version) {
     this.version = version;
@@ -108,15 +117,15 @@ public final class IssuedPage {
         };
     IssuedPage trial = new IssuedPage(nowhere, file -> {}, 1);
     trial.drawAfterEvidence(seal, evidence.content());
-    IssuedPage page = new IssuedPage(out, embedder, trial.hasOwnIds ? 2 : 1);
+    IssuedPage page = new IssuedPage(out, embedder, trial.needsVersion2 ? 2 : 1);
     page.put(START + page.version + AFTER_VERSION);
     page.put(Base64.getEncoder().encodeToString(evidence.encode()) + '"');
     page.drawAfterEvidence(seal, evidence.content());
   }
 
-  /** Whether what was drawn has rows whose ids only version 2 shows. */
-  boolean hasOwnIds() {
-    return hasOwnIds;
+  /** Whether what was drawn has ids or a wide table that only version 2 shows whole. */
+  boolean needsVersion2() {
+    return needsVersion2;
   }
 
   void drawAfterEvidence(Seal seal, Content content) throws IOException {
@@ -189,25 +198,55 @@ public final class IssuedPage {
     List<Field> columns = withOthers(list.fields(), rows);
     if (!list.fields().isEmpty()) {
       boolean areOwn = areNumberedByHand(rows);
-      hasOwnIds |= areOwn;
+      needsVersion2 |= areOwn;
       columns.removeIf(column -> column.key().equals("id") && (version == 1 || !areOwn));
     }
-    put("<section class=\"rows\"><h2>" + text(list.title()) + "</h2><table><thead><tr>");
+    boolean isWide = columns.size() > MAX_COLUMNS || lettersAcross(columns) > MAX_LETTERS_ACROSS;
+    needsVersion2 |= isWide;
+    put("<section class=\"rows\"><h2>" + text(list.title()) + "</h2>");
+    if (isWide && version > 1) {
+      put(BREAKING_HEADINGS);
+      int parts = (columns.size() + MAX_COLUMNS - 1) / MAX_COLUMNS;
+      int each = (columns.size() + parts - 1) / parts;
+      for (int from = 0; from < columns.size(); from += each) {
+        put(from == 0 ? "" : "<h2>" + text(list.title()) + ", further columns</h2>");
+        grid(columns.subList(from, Math.min(from + each, columns.size())), rows, parts > 1);
+      }
+    } else {
+      grid(columns, rows, false);
+    }
+    put("</section>\n");
+  }
+
+  private void grid(List<Field> columns, List<JsonElement> rows, boolean isNumbered)
+      throws IOException {
+    put("<table><thead><tr>" + (isNumbered ? "<th>#</th>" : ""));
     for (Field column : columns) {
-      String unit = column.unit().isEmpty() ? "" : " (" + column.unit() + ")";
-      put("<th>" + text(column.title() + unit) + "</th>");
+      put("<th>" + text(headingOf(column)) + "</th>");
     }
     put("</tr></thead>\n");
-    for (JsonElement row : rows) {
-      put("<tr>");
+    for (int row = 0; row < rows.size(); row++) {
+      put("<tr>" + (isNumbered ? "<td style=\"white-space: nowrap\">" + (row + 1) + "</td>" : ""));
       for (Field column : columns) {
         put("<td>");
-        value(column, row.getAsJsonObject().get(column.key()));
+        value(column, rows.get(row).getAsJsonObject().get(column.key()));
         put("</td>");
       }
       put("</tr>\n");
     }
-    put("</table></section>\n");
+    put("</table>");
+  }
+
+  private static String headingOf(Field column) {
+    return column.title() + (column.unit().isEmpty() ? "" : " (" + column.unit() + ")");
+  }
+
+  /** The least width of the headings, if they break only at spaces. */
+  private static int lettersAcross(List<Field> columns) {
+    return columns.stream()
+        .map(column -> Arrays.stream(headingOf(column).split(" ", -1)))
+        .mapToInt(words -> 1 + words.mapToInt(String::length).max().orElse(0))
+        .sum();
   }
 
   /**

@@ -60,7 +60,7 @@ public final class IssuedReader {
     Seal seal = evidence.verify();
     IssuedPage page = new IssuedPage(new Comparison(), this::checkAttachment, version);
     page.drawAfterEvidence(seal, evidence.content());
-    check(in.read() < 0 && (version == 1 || page.hasOwnIds()), ALTERED);
+    check(in.read() < 0 && (version == 1 || page.needsVersion2()), ALTERED);
     Content content = evidence.content();
     return new IssuedReport(
         content.organization(),
