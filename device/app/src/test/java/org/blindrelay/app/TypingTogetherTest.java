@@ -57,15 +57,16 @@ class TypingTogetherTest extends OpenSurvey {
 
   @Test
   void equalLettersThatArriveAtTheCaretAreNotTypedInto() {
+    // With no space between them, both are in one sentence, whichever comes first.
     select("/notes", 21, 21);
-    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 21, 0, " Frame 12."));
-    type(" Frame");
-    eventually(() -> assertThat(stored("/notes")).endsWith("dry. Frame"));
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 21, 0, "Frame 12."));
+    type("Frame");
+    eventually(() -> assertThat(stored("/notes")).endsWith("dry.Frame"));
     ship.meet();
     browser.awaitText("[name='/notes'] + small", "Frame 12.");
-    assertThat(value(browser.field("/notes"))).endsWith("dry. Frame");
+    assertThat(value(browser.field("/notes"))).endsWith("dry.Frame");
     type(" 47.");
-    eventually(() -> assertThat(stored("/notes")).contains(" Frame 12.", " Frame 47.").hasSize(41));
+    eventually(() -> assertThat(stored("/notes")).contains("Frame 12.", "Frame 47.").hasSize(39));
   }
 
   @Test
