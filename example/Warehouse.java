@@ -21,7 +21,7 @@ public class Warehouse {
         Connection sql = DriverManager.getConnection(args[1])) {
       run(sql, "CREATE TABLE IF NOT EXISTS feed (token TEXT)");
       run(sql, "CREATE TABLE IF NOT EXISTS documents (space_id TEXT, name TEXT, space TEXT,"
-          + " authors TEXT, value TEXT, PRIMARY KEY (space_id, name))");
+          + " authors TEXT, value TEXT, has_conflicts TEXT, PRIMARY KEY (space_id, name))");
       sql.setAutoCommit(false);
       boolean upToDate = device.sync(SyncOptions.defaults()).upToDate();
       int count = 0;
@@ -48,8 +48,8 @@ public class Warehouse {
             .map(author -> Objects.requireNonNullElse(author.person(), author.name()))
             .distinct()
             .collect(Collectors.joining(", "));
-        run(sql, "INSERT INTO documents VALUES (?, ?, ?, ?, ?)",
-            each.spaceId(), each.name(), each.space(), authors, each.value());
+        run(sql, "INSERT INTO documents VALUES (?, ?, ?, ?, ?, ?)",
+            each.spaceId(), each.name(), each.space(), authors, each.value(), each.hasConflicts());
       }
     }
     run(sql, "DELETE FROM feed");

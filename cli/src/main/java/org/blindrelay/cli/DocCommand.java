@@ -126,7 +126,7 @@ final class DocCommand {
                   target.in(device),
                   document ->
                       at == null
-                          ? document.read()
+                          ? presentValue(document)
                           : document.readAt(DocPastCommands.resolve(document, at)));
             });
     Output.print(pretty ? Json.pretty(value) : Json.print(value));
@@ -259,6 +259,18 @@ final class DocCommand {
         file.downloaded() ? "here" : "not here",
         file.bytes(),
         file.name());
+  }
+
+  private static JsonObject presentValue(Document document) {
+    JsonObject value = document.read();
+    try {
+      if (!document.conflicts().isEmpty()) {
+        Output.warn("this document has conflicts, so a value may be disputed; see 'doc conflicts'");
+      }
+    } catch (BlindrelayException e) {
+      Output.warn("this document may have conflicts: " + e.getMessage());
+    }
+    return value;
   }
 
   <T> T read(Target target, Function<Document, T> reader) {

@@ -123,6 +123,9 @@ class DocCommandTest {
             blindrelay --home one doc conflicts s d
             """);
     assertThat(out).contains("/x\\u000a\\u001b[2J").doesNotContain("\033");
+    // ledger-6
+    assertThat(shell.ok("blindrelay --home one doc get s d 2>&1")).contains("has conflicts");
+    assertThat(shell.ok("blindrelay --home twin doc get s d 2>&1")).doesNotContain("conflict");
   }
 
   @Test

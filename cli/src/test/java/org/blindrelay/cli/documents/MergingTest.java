@@ -150,7 +150,10 @@ class MergingTest extends WithPort {
     third.edit(edit -> edit.set("/frame12", "replaced"));
     assertThat(agreed()).isEqualTo("{\"frame12\":\"replaced\"}");
     assertThat(first.conflicts()).isEmpty();
-    assertThat(first.history()).isEqualTo(second.history());
+    // Each device notes by its own clock when it stored a change.
+    assertThat(first.history())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("storedBy")
+        .isEqualTo(second.history());
     assertThat(first.history()).extracting(Revision::author).hasSize(4).endsWith("aurora-3");
     assertThat(Json.print(second.readAt(List.of(pitted)))).isEqualTo("{\"frame12\":\"pitted\"}");
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import java.nio.file.Path;
+import java.util.Map;
 import org.blindrelay.access.Role;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +44,23 @@ class HeldWorkTest {
       view = writer.get(DOCS + "survey");
       assertThat(view.get("value").toString()).contains("CRACKED");
       assertThat(view.getAsJsonArray("held")).isEmpty();
+    }
+  }
+
+  // signal-9
+  @Test
+  void everyListOfASpaceThatIsNotFollowedWarnsAsAQueryDoes(@TempDir Path dir) {
+    try (Ship ship = new Ship(dir)) {
+      ship.shipmate.space(Ship.SPACE).unfollow();
+      ship.serveShipmate();
+      Caller admin = new Caller(dir.resolve("admin").resolve("app"));
+      var warnings = admin.ok("POST", "/v1/spaces/aurora/query", "{}").getAsJsonArray("warnings");
+      assertThat(warnings).isNotEmpty();
+      Map.of("deleted", "{}", "held", "{}", "count", "{'by': '$status'}")
+          .forEach(
+              (route, body) ->
+                  assertThat(admin.ok("POST", "/v1/spaces/aurora/" + route, body).get("warnings"))
+                      .isEqualTo(warnings));
     }
   }
 }

@@ -251,9 +251,11 @@ class LocalApiTest {
           .containsExactly("later");
 
       ship.shipmate.createSpace("borealis").add("tablet-1", Role.READER);
+      ship.shipmate.space("borealis").document("earlier").put("{}");
       ship.meet();
       ship.ours("later").put("{\"n\": 2}"); // Saves waiting for the heartbeat.
       next(lines, "borealis");
+      assertThat(next(lines, "\"earlier\"")).contains("borealis"); // signal-5
       ship.shipmate.space("borealis").document("first").put("{}");
       ship.meet();
       assertThat(next(lines, "\"first\"")).contains("borealis");

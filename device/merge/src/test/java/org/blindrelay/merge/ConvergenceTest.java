@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.edit.Resolution;
 import org.junit.jupiter.api.Test;
 
 class ConvergenceTest {
@@ -96,6 +98,7 @@ class ConvergenceTest {
   void anyChoiceSettlesItsConflictAndGivesTheChosenValue() {
     Seeds.forEach(
         150,
+        IntStream.of(1495),
         random -> {
           Device device = new Device("settler");
           (random.nextBoolean() ? RandomHistory.honest(random) : RandomHistory.hostile(random))
@@ -104,7 +107,8 @@ class ConvergenceTest {
             Conflict conflict = device.conflicts().get(random.nextInt(device.conflicts().size()));
             int choice = random.nextInt(conflict.values().size());
             Conflict.Value chosen = conflict.values().get(choice);
-            device.resolve(conflict, choice);
+            device.commit(
+                null, new Resolution(conflict.id(), choice, device.log.values()::forEach));
             assertThat(device.conflicts()).extracting(Conflict::id).doesNotContain(conflict.id());
             if (!chosen.removed() && conflict.kind() != Conflict.Kind.ATTACHMENT) {
               String pointer = conflict.pointer().replaceAll("-$", "" + conflict.index());

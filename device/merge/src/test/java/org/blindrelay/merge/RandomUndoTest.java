@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.merge.edit.Document;
@@ -89,6 +90,7 @@ class RandomUndoTest {
   void afterOthersWorkAFreshEditIsUndoneAndRedoneUnlessAConflictStopsThat() {
     Seeds.forEach(
         200,
+        IntStream.of(3358),
         random -> {
           User user = mix(random).get(0);
           boolean hadConflicts = !user.device.conflicts().isEmpty();

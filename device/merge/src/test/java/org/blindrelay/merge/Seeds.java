@@ -2,13 +2,20 @@ package org.blindrelay.merge;
 
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Runs a property once for each seed. {@code -Dmerge.seeds=N} runs N times as many. */
 final class Seeds {
   private Seeds() {}
 
   static void forEach(int count, Consumer<Random> property) {
-    for (int seed = 0; seed < count * Integer.getInteger("merge.seeds", 1); seed++) {
+    forEach(count, IntStream.empty(), property);
+  }
+
+  /** The same, and for some seeds that once failed. */
+  static void forEach(int count, IntStream pinned, Consumer<Random> property) {
+    IntStream usual = IntStream.range(0, count * Integer.getInteger("merge.seeds", 1));
+    for (int seed : IntStream.concat(usual, pinned).toArray()) {
       try {
         property.accept(new Random(seed * 0x9e3779b97f4a7c15L));
       } catch (AssertionError | RuntimeException e) {

@@ -90,7 +90,10 @@ final class EventStreams {
       while (!closed && !broken) {
         SyncRoutes.Status now = status.get();
         if (!now.equals(told)) {
-          device.spaces().forEach(space -> watches.computeIfAbsent(space.id(), id -> watch(space)));
+          boolean isNew = told != null;
+          device
+              .spaces()
+              .forEach(space -> watches.computeIfAbsent(space.id(), id -> watch(space, isNew)));
           write(out, "status", now);
           told = now;
         }
@@ -107,8 +110,9 @@ final class EventStreams {
       }
     }
 
-    private Watch watch(Space space) {
-      return space.listen(
+    /** All the documents of a space that comes after the first event are news. */
+    private Watch watch(Space space, boolean isNew) {
+      Listener<Changes> listener =
           new Listener<Changes>() {
             @Override
             public void changed(Changes changes) {
@@ -129,7 +133,8 @@ final class EventStreams {
               broken = true;
               news.release();
             }
-          });
+          };
+      return isNew ? space.listen(null, listener) : space.listen(listener);
     }
 
     private static void write(OutputStream out, String event, Object data) throws IOException {

@@ -123,7 +123,7 @@ final class QueryRoutes {
       names.removeIf(name -> !mayHaveConflicts(space.document(name)));
     }
     List<QueryResult.Row> rows = new ArrayList<>();
-    List<String> warnings = new ArrayList<>();
+    List<String> warnings = new ArrayList<>(warningsOf(space));
     long bytes = 0;
     for (int i = 0; i < Math.min(limit, names.size()) && bytes < Footprint.LIMIT / 2; i++) {
       try {
@@ -162,7 +162,16 @@ final class QueryRoutes {
 
   private Object count(Call call, Searchable space) throws IOException {
     Fields body = call.fields("by", "where");
-    return Map.of("groups", space.countBy(body.requiredText("by"), where(body)));
+    return Map.of(
+        "groups",
+        space.countBy(body.requiredText("by"), where(body)),
+        "warnings",
+        warningsOf(space));
+  }
+
+  /** Whatever may make a query short may make any other list short too. */
+  private static List<String> warningsOf(Searchable space) {
+    return space.query(Query.all().limit(1)).warnings();
   }
 
   private static Object changes(Call call, BiFunction<@Nullable String, Integer, Object> feed) {

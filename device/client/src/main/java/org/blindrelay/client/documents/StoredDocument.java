@@ -412,6 +412,23 @@ final class StoredDocument implements Document {
     return locked(() -> List.copyOf(new VersionNames(source()).read(name).heads()));
   }
 
+  /**
+   * What was held in a version that a caller names, as far as this device knows. That stays out of
+   * the version even once it is admitted, and so does what is held now.
+   */
+  private Set<Hash> heldIn(List<Hash> name) {
+    return locked(
+        () -> {
+          VersionNames names = new VersionNames(source());
+          Set<Hash> held = names.heldBy(names.read(name).held());
+          return held == null ? Set.of() : held;
+        });
+  }
+
+  private History historyAsIn(List<Hash> name) {
+    return locked(() -> History.of(withHistory())).holding(heldIn(name));
+  }
+
   @Override
   public List<Revision> history() {
     List<Revision> all = new ArrayList<>();
@@ -473,8 +490,8 @@ final class StoredDocument implements Document {
   public JsonObject readAt(List<Hash> changes) {
     List<Hash> heads = headsOf(changes);
     return locked(() -> valueIfPresent(heads))
-        .orElseGet(
-            () -> locked(() -> History.of(withHistory())).at(heads, spelling()::equals).value());
+        .filter(present -> heldIn(changes).isEmpty())
+        .orElseGet(() -> historyAsIn(changes).at(heads, spelling()::equals).value());
   }
 
   /** Empty unless the document is loaded, and is the merge of just these and all before them. */
@@ -496,7 +513,7 @@ final class StoredDocument implements Document {
   public void readVersions(List<List<Hash>> versions, Consumer<Version> reader) {
     PastVersions past =
         new PastVersions(locked(() -> History.of(withHistory())), spelling()::equals);
-    versions.forEach(changes -> reader.accept(past.at(headsOf(changes))));
+    versions.forEach(changes -> reader.accept(past.at(headsOf(changes), heldIn(changes))));
   }
 
   @Override
@@ -515,7 +532,7 @@ final class StoredDocument implements Document {
     if (version.isEmpty()) {
       throw new BlindrelayException("no version was named; take a change from the history");
     }
-    return locked(() -> History.of(withHistory()));
+    return historyAsIn(version);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.time.Instant;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.SnapshotWorker;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
@@ -269,6 +271,27 @@ class UndoBesideOtherWorkTest {
     ada.report().redo();
     office.admin.remove(office.space, "cy");
     assertBothShow("{'mm':11,'port':'Oslo'}");
+  }
+
+  // signal-3
+  @Test
+  void goingBackAfterAnAdmissionGivesWhatThatVersionShowed() {
+    start("{'grade':'A','mm':10}");
+    cy.report().edit(edit -> edit.set("/mm", 4));
+    ada.pullFrom(cy);
+    ada.report().edit(edit -> edit.set("/grade", "B"));
+    office.admin.remove(office.space, "cy");
+    meet();
+    List<Hash> version = ada.report().heads();
+    JsonObject shown = ada.report().read();
+    office.carry(ada.core, office.admin);
+    office.admitAll(office.admin);
+    assertBothShow("{'grade':'B','mm':4}");
+
+    assertThat(ada.report().readAt(version)).isEqualTo(shown);
+    ada.report().readVersions(List.of(version), past -> assertThat(past.value()).isEqualTo(shown));
+    ada.report().edit(ada.report().backTo(version));
+    assertBothShow("{'grade':'B','mm':10}");
   }
 
   private static void patch(Tablet tablet, String step) {

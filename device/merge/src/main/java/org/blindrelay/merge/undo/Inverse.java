@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 interface Inverse {
   /** Returns null if the edit did nothing there. */
   static @Nullable Inverse between(@Nullable Excerpt before, @Nullable Excerpt after) {
-    if (before == null || after == null || before.writes().id() != after.writes().id()) {
+    if (before == null || after == null || wasRewritten(before, after)) {
       return new WriteInverse(before, after);
     } else if (before instanceof Members old && after instanceof Members left) {
       return MapInverse.between(old, left);
@@ -25,6 +25,13 @@ interface Inverse {
       return IncrementInverse.between(old, left);
     }
     return new WriteInverse(before, after);
+  }
+
+  /** Removing from a list or object that outlived its own removal only marks that as kept. */
+  private static boolean wasRewritten(Excerpt before, Excerpt after) {
+    boolean isKept =
+        before.writes().all().isEmpty() && (before instanceof Members || before instanceof Rows);
+    return before.writes().id() != after.writes().id() && !isKept;
   }
 
   /** Whether a conflict of the version that the edit was made in lies where it wrote. */

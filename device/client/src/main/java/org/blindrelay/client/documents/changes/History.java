@@ -77,6 +77,22 @@ public final class History {
     checkSize(bytes / 3 * 2); // Neighbours share their ids and authors.
   }
 
+  /** The same, with some more of its changes held. */
+  public History holding(Set<Hash> held) {
+    if (held.isEmpty()) {
+      return this;
+    }
+    History other = new History();
+    changes.forEach(
+        (id, change) ->
+            other.changes.put(
+                id,
+                held.contains(id)
+                    ? Change.held(id, change.author(), change.dependencies(), change.plaintext())
+                    : change));
+    return other;
+  }
+
   /** The changes in the order in which they were added. */
   public List<Change> all() {
     return new ArrayList<>(changes.values());

@@ -24,7 +24,10 @@ public final class PastVersions {
     this.merged = new Document(isName);
   }
 
-  public Version at(List<Hash> heads) {
+  public Version at(List<Hash> heads, Set<Hash> heldThen) {
+    if (!heldThen.isEmpty()) {
+      return versionOf(history.holding(heldThen).at(heads, isName));
+    }
     Set<Hash> past = history.pastOf(heads);
     if (!past.containsAll(applied)) {
       merged = new Document(isName);
@@ -39,6 +42,10 @@ public final class PastVersions {
     if (merged.changeCount() < past.size()) {
       merged = history.at(heads, isName); // Says which change is missing.
     }
+    return versionOf(merged);
+  }
+
+  private static Version versionOf(Document merged) {
     return new Version(
         merged.value(), List.copyOf(merged.attachments().keySet()), merged.isDeleted());
   }

@@ -113,7 +113,7 @@ public final class VersionNames {
   }
 
   /** The changes that a token stands for, or null if this device has no note of it. */
-  @Nullable Set<Hash> heldBy(Hash token) {
+  public @Nullable Set<Hash> heldBy(Hash token) {
     List<Hash> held = token.equals(NONE_HELD) ? List.of() : stored(token);
     return held == null ? null : new TreeSet<>(held);
   }
