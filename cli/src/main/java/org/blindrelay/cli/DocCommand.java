@@ -1,5 +1,6 @@
 package org.blindrelay.cli;
 
+import com.google.gson.JsonNull;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -137,10 +138,19 @@ final class DocCommand {
       @Parameters(paramLabel = "SPACE", description = "The space's name.") String space,
       @Option(names = "--deleted", description = "List the deleted ones instead, latest first.")
           boolean deleted,
+      @Option(names = "--with-space", description = "Print a list for 'erasure'.")
+          boolean withSpace,
       @Mixin Report report) {
     Listing listing = new Listing(report, null);
-    Consumer<String> print = name -> listing.add(name, () -> name);
     try (Device device = home.open()) {
+      Consumer<String> print =
+          name ->
+              listing.add(
+                  name,
+                  () ->
+                      withSpace
+                          ? DocumentList.line(device.space(space), name, JsonNull.INSTANCE)
+                          : name);
       if (!device.space(space).isFollowed()) {
         Output.warn(space + " is not followed, so this list may lack documents.");
       }
@@ -150,6 +160,9 @@ final class DocCommand {
       } else {
         device.space(space).documents(print);
       }
+    }
+    if (withSpace) {
+      listing.addText(DocumentList.END);
     }
     listing.end(new JsonObject());
   }

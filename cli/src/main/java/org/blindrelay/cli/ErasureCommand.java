@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.ErasurePlan;
@@ -52,7 +53,7 @@ final class ErasureCommand {
     if (!selection.isExplicit()) {
       throw new Exit.UsageException("erase what? Name documents, or give --from.");
     }
-    change(selection, Erasures::request);
+    change(selection, selection::requireAsJudged, Erasures::request);
     Output.note("Requested. Nothing goes until 'erasure confirm'." + SpaceCommand.SYNC_NEXT);
   }
 
@@ -60,6 +61,7 @@ final class ErasureCommand {
   void withdraw(@Mixin ErasureSelection selection) throws IOException {
     change(
         selection,
+        device -> {},
         (erasures, names) -> {
           if (names.isEmpty()) {
             erasures.withdrawAll();
@@ -70,11 +72,13 @@ final class ErasureCommand {
     Output.note("Withdrawn." + SpaceCommand.SYNC_NEXT);
   }
 
-  private void change(ErasureSelection selection, BiConsumer<Erasures, List<String>> action)
+  private void change(
+      ErasureSelection selection, Consumer<Device> check, BiConsumer<Erasures, List<String>> action)
       throws IOException {
     selection.read();
     try (Device device = home.open()) {
       Map<Space, List<String>> chosen = selection.in(device);
+      check.accept(device);
       Internals.core(device)
           .run(() -> chosen.forEach((space, names) -> action.accept(space.erasures(), names)));
     }
@@ -95,6 +99,7 @@ final class ErasureCommand {
               if (!sync.trySync(device)) {
                 Output.warn("this device has not just synced, so there may be more.");
               }
+              selection.requireAsJudged(device);
               return planOf(selection.in(device));
             });
     print(plan, report);
@@ -135,7 +140,13 @@ final class ErasureCommand {
                 + " Raise --timeout, or go on with --offline.");
       }
       Map<Space, List<String>> chosen = selection.in(device);
-      Plan plan = Internals.core(device).with(parts -> erase(parts, chosen, code, kit));
+      Plan plan =
+          Internals.core(device)
+              .with(
+                  parts -> {
+                    selection.requireAsJudged(device);
+                    return erase(parts, chosen, code, kit);
+                  });
       print(plan, report);
       Output.note(
           plan.spaces.isEmpty()

@@ -27,6 +27,7 @@ final class Input implements AutoCloseable {
 
   private static final String GIVEN_REPLACEMENTS = "blindrelay.givenReplacements";
 
+  private boolean lineEnded;
   private final String name;
   private final InputStream stream;
 
@@ -123,7 +124,13 @@ final class Input implements AutoCloseable {
     for (; next >= 0 && next != '\n' && line.size() <= MAX_TEXT_BYTES; next = stream.read()) {
       line.write(next);
     }
+    lineEnded = next == '\n';
     return decode(line.toByteArray());
+  }
+
+  /** Whether the line that was read last had a line end. */
+  boolean lineEnded() {
+    return lineEnded;
   }
 
   @Override

@@ -43,6 +43,13 @@ final class Listing {
         });
   }
 
+  /** A line that is no item, and that JSON leaves out. */
+  void addText(String line) {
+    if (!isJson) {
+      add(line, () -> line);
+    }
+  }
+
   /** Ends the report, with the fields that follow the array. */
   void end(JsonObject rest) {
     Output.write(

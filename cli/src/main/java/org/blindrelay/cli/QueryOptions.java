@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.Stack;
 import java.util.function.Function;
 import org.blindrelay.client.AllSpaces;
+import org.blindrelay.client.Device;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Group;
@@ -18,6 +19,8 @@ import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Searchable;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +102,7 @@ final class QueryOptions {
 
   @Option(
       names = "--with-space",
-      description = "Start each line with the space, as 'erasure' needs.")
+      description = "Print a list for 'erasure', with each document's space and heads.")
   boolean withSpace;
 
   @Mixin Report report;
@@ -145,7 +148,12 @@ final class QueryOptions {
           home.get(
               device -> {
                 Searchable space = IndexCommand.scope(device, spaceName);
-                return list(space, query.where(also.apply(space)), listing);
+                Listed listed = list(device, space, query.where(also.apply(space)), listing);
+                if (withSpace) {
+                  (space instanceof Space one ? List.of(one) : device.spaces())
+                      .forEach(each -> noteDeleted(each, listed.warnings));
+                }
+                return listed;
               }));
       return;
     }
@@ -175,20 +183,11 @@ final class QueryOptions {
   private record Listed(int rows, int total, @Nullable String next, Set<String> warnings) {}
 
   /** Asks for as many pages as it takes, since long values make a page short. */
-  private Listed list(Searchable space, Query query, Listing listing) {
+  private Listed list(Device device, Searchable space, Query query, Listing listing) {
     Listed listed = new Listed(0, 0, query.after(), new LinkedHashSet<>());
     do {
       QueryResult page = space.query(query.after(listed.next).limit(query.limit() - listed.rows));
-      page.rows()
-          .forEach(
-              row ->
-                  listing.add(
-                      row,
-                      () ->
-                          (withSpace || space instanceof AllSpaces ? row.space() + "\t" : "")
-                              + row.name()
-                              + "\t"
-                              + Json.print(row.value())));
+      page.rows().forEach(row -> listing.add(row, () -> line(device, space, row)));
       listed.warnings.addAll(page.warnings());
       listed =
           new Listed(listed.rows + page.rows().size(), page.total(), page.next(), listed.warnings);
@@ -196,7 +195,34 @@ final class QueryOptions {
     return listed;
   }
 
+  private String line(Device device, Searchable scope, QueryResult.Row row) {
+    if (withSpace) {
+      return DocumentList.line(device.space(row.space()), row.name(), row.value());
+    }
+    return (scope instanceof AllSpaces ? row.space() + "\t" : "")
+        + row.name()
+        + "\t"
+        + Json.print(row.value());
+  }
+
+  private static void noteDeleted(Space space, Set<String> warnings) {
+    String name = Names.shown(space.name());
+    try {
+      int deleted = space.deletedDocuments().size();
+      if (deleted > 0) {
+        warnings.add(
+            (name + " has " + Output.count(deleted, "deleted document") + ", which no query finds.")
+                + " To erase those too, see 'doc list --deleted --with-space'.");
+      }
+    } catch (BlindrelayException e) {
+      warnings.add("the deleted documents of " + name + " cannot be counted: " + e.getMessage());
+    }
+  }
+
   private void end(Listing listing, Listed result) {
+    if (withSpace) {
+      listing.addText(DocumentList.END);
+    }
     result.warnings().forEach(Output::warn);
     JsonObject rest = Report.toTree(result);
     rest.remove("rows");

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.client.Changes;
 import org.blindrelay.client.CsvOptions;
@@ -106,6 +107,28 @@ class ErasureApiTest {
 
       assertThat(wordsIn(ship.tablet)).isEmpty();
       assertThat(ship.tablet.space(Ship.SPACE).query(both).total()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aPlanRefusesWhatHasChangedOrIsDisputed(@TempDir Path dir) {
+    try (Ship ship = new Ship(dir)) {
+      ship.theirs("memo").put("{\"year\": 2015}");
+      ship.meet();
+      ship.serveShipmate();
+      Caller admin = new Caller(dir.resolve("admin").resolve("app"));
+      Supplier<String> judged =
+          () ->
+              "{'judged': [{'name': 'memo', 'heads': "
+                  + admin.ok("GET", MEMO, "").get("heads")
+                  + "}]}";
+      String old = judged.get();
+      assertThat(admin.ok("POST", ERASURE + "plan", old).getAsJsonArray("documents")).hasSize(1);
+      ship.theirs("memo").put("{\"year\": 2016}");
+      ship.ours("memo").put("{\"year\": 2026}");
+      ship.meet();
+      admin.fails(409, "POST", ERASURE + "plan", old, "not at the version");
+      admin.fails(409, "POST", ERASURE + "plan", judged.get(), "open conflict");
     }
   }
 

@@ -2,7 +2,9 @@ package org.blindrelay.client;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.client.auth.identity.RecoveryKit;
+import org.blindrelay.client.maintenance.ErasureOrders;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
@@ -49,6 +51,21 @@ public final class Erasures {
   /** Says what {@link #confirm} would destroy. */
   public ErasurePlan plan(Collection<String> names) {
     return core.with(parts -> parts.erasures(space).plan(some(names)));
+  }
+
+  /**
+   * The same for documents that were chosen by what they say. Throws if one is at another version
+   * now, or has an open conflict, or edits that do not show.
+   *
+   * @param judged by name, the {@linkplain Document#heads heads} of the version that was read
+   */
+  public ErasurePlan plan(Map<String, List<Hash>> judged) {
+    return core.with(
+        parts -> {
+          ErasureOrders orders = parts.erasures(space);
+          orders.requireAsJudged(judged);
+          return orders.plan(some(judged.keySet()));
+        });
   }
 
   /** Says what {@link #confirmPending} would destroy. A stolen tablet may have requested it. */

@@ -1,6 +1,8 @@
 package org.blindrelay.app.api;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,12 +12,14 @@ import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Erasures;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.format.Hash;
 
 /** Requests, plans and confirms a space's erasures. */
 final class ErasureRoutes {
   private static final String PENDING = "pending";
   private static final String ERASURE = Targets.SPACE + "/erasure";
   private static final String DOCUMENTS = "documents";
+  private static final String JUDGED = "judged";
 
   private final Targets targets;
 
@@ -31,8 +35,15 @@ final class ErasureRoutes {
   }
 
   private Object plan(Call call) throws IOException {
-    Fields body = call.fields(DOCUMENTS, PENDING);
+    Fields body = call.fields(DOCUMENTS, JUDGED, PENDING);
     List<String> names = names(body);
+    Optional<List<Fields>> judged = body.list(JUDGED, each -> new Fields(each, "name", "heads"));
+    if (judged.isPresent()) {
+      if (!names.isEmpty()) {
+        throw HttpError.badRequest("give \"documents\" or \"judged\", and not both");
+      }
+      return of(call).plan(versions(judged.get()));
+    }
     return meansAll(body) ? of(call).planPending() : of(call).plan(names);
   }
 
@@ -81,6 +92,16 @@ final class ErasureRoutes {
       throw HttpError.badRequest("\"documents\" is empty; name some");
     }
     return names.orElse(List.of());
+  }
+
+  private static Map<String, List<Hash>> versions(List<Fields> judged) {
+    Map<String, List<Hash>> versions = new LinkedHashMap<>();
+    for (Fields each : judged) {
+      List<Hash> heads =
+          versions.computeIfAbsent(each.requiredText("name"), unused -> new ArrayList<>());
+      each.texts("heads").orElse(List.of()).forEach(head -> heads.add(Hash.fromHex(head)));
+    }
+    return versions;
   }
 
   private Erasures of(Call call) {

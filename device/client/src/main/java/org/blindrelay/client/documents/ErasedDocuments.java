@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -15,6 +16,9 @@ import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentNames;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.SnapshotHeader;
+import org.blindrelay.client.documents.changes.StoredPast;
+import org.blindrelay.client.documents.history.VersionNames;
+import org.blindrelay.client.documents.snapshots.LoadedDocument;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
@@ -28,6 +32,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.AttachmentIndex;
 import org.blindrelay.sync.PrivateRow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What erasures mean for a device's documents. An erased document shows nothing, for ever. What
@@ -131,20 +136,45 @@ public final class ErasedDocuments {
     return held;
   }
 
-  /** The documents that a name stands for. Throws if there is none, erased or not. */
-  public Set<Topic> named(Hash space, String name) {
-    Set<Topic> topics = new TreeSet<>();
-    for (String spelling :
-        Spellings.stored(documents, space, DocumentNames.check("a document", name))) {
-      topics.add(shared.keyring().topic(space, spelling));
-    }
-    if (topics.isEmpty()) {
+  /** The document that a name opens. Throws if there is none, erased or not, or if two fit. */
+  public Topic named(Hash space, String name) {
+    List<String> stored =
+        Spellings.stored(documents, space, DocumentNames.check("a document", name));
+    if (stored.isEmpty()) {
       throw new BlindrelayException(
           "this device has no document '"
               + name
               + "', so nothing was done; check the name, or sync");
+    } else if (stored.size() > 1 && !stored.contains(name)) {
+      throw new BlindrelayException(
+          "two documents look like '" + name + "', so nothing was done; spell it as it is listed");
     }
-    return topics;
+    return shared.keyring().topic(space, stored.get(0));
+  }
+
+  /** Why the version with these heads does not speak for all of a document, or null if it does. */
+  public @Nullable String whyNotAsJudged(Hash space, Topic topic, List<Hash> heads) {
+    DocumentSource source = new DocumentSource(shared, new Address(space, topic));
+    if (source.isErased()) {
+      return null;
+    }
+    Set<Hash> judged = new VersionNames(source).read(heads).heads();
+    return documents
+        .cache
+        .with(source.address, loaded -> doubt(source, loaded, judged))
+        .orElse(null);
+  }
+
+  private static Optional<String> doubt(
+      DocumentSource source, LoadedDocument loaded, Set<Hash> judged) {
+    if (!judged.equals(new TreeSet<>(loaded.merged().heads()))) {
+      return Optional.of("is not at the version that was listed");
+    } else if (!loaded.hasMergedAll() || loaded.merged().isOutline()) {
+      return Optional.of("has edits that are held or cannot be read");
+    } else if (!SpaceReader.conflicts(loaded.merged(), new StoredPast(source, false)).isEmpty()) {
+      return Optional.of("has an open conflict");
+    }
+    return Optional.empty();
   }
 
   /** Reads all that this device has of some documents. */

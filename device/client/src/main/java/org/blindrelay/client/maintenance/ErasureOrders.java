@@ -1,5 +1,6 @@
 package org.blindrelay.client.maintenance;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.documents.ErasedDocuments;
 import org.blindrelay.client.documents.ErasureSurvey;
+import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -77,6 +79,30 @@ public final class ErasureOrders {
 
   public ErasurePlan plan(Collection<String> names) {
     return describe(survey(names));
+  }
+
+  /** Throws, and names each, if some documents are more than the versions with these heads show. */
+  public void requireAsJudged(Map<String, List<Hash>> judged) {
+    requireWhole();
+    List<String> doubts = new ArrayList<>();
+    judged.forEach(
+        (name, heads) -> {
+          String doubt = erased.whyNotAsJudged(space, erased.named(space, name), heads);
+          if (doubt != null) {
+            doubts.add(Names.shown(name) + " " + doubt);
+          }
+        });
+    if (!doubts.isEmpty()) {
+      throw new BlindrelayException(
+          ("In " + requireNonNull(auth.spaces.current(space)).label() + ", ")
+              + String.join("; ", doubts)
+              + ". Nothing was done. Sync and make the list again, or leave those out.");
+    }
+  }
+
+  /** Whether anything is requested, or has come for an erased document. */
+  public boolean isAnyPending() {
+    return !topics(List.of()).isEmpty();
   }
 
   /** Signs with an unlocked kit. {@link AuthContext#carryOutErasures} then deletes the bytes. */
@@ -132,13 +158,17 @@ public final class ErasureOrders {
     return some;
   }
 
-  private List<ErasureSurvey> survey(Collection<String> names) {
+  private void requireWhole() {
     String behind = auth.coverage.whyBehind(space);
     if (behind != null) {
       throw new BlindrelayException("An erasure needs the whole space, which " + behind + ".");
     } else if (auth.verifiedStore.isAccessDamaged(space)) {
       throw new BlindrelayException("An access record of that space is damaged here. Sync first.");
     }
+  }
+
+  private List<ErasureSurvey> survey(Collection<String> names) {
+    requireWhole();
     List<ErasureSurvey> surveys = new ArrayList<>();
     for (List<Topic> some : Chunks.of(topics(names), DOCUMENTS_PER_RECORD)) {
       surveys.add(erased.survey(space, new TreeSet<>(some)));
@@ -191,10 +221,9 @@ public final class ErasureOrders {
       topics.addAll(erased.withHeldWork().getOrDefault(space, List.of()));
     }
     for (String name : names) {
-      for (Topic topic : erased.named(space, name)) {
-        topics.add(topic);
-        givenNames.put(topic, name);
-      }
+      Topic topic = erased.named(space, name);
+      topics.add(topic);
+      givenNames.put(topic, name);
     }
     return new ArrayList<>(topics);
   }

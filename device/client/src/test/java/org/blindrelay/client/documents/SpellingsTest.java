@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.ErasurePlan;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.documents.changes.Address;
 import org.junit.jupiter.api.Test;
@@ -65,5 +66,17 @@ class SpellingsTest {
     assertThat(mine(DECOMPOSED).warnings()).singleElement().asString().contains("accents composed");
     mine(DECOMPOSED).delete();
     assertThat(mine(COMPOSED).warnings()).isEmpty();
+  }
+
+  @Test
+  void anErasureTakesOnlyTheOneThatTheNameOpens() {
+    mine(COMPOSED).put("{\"new\": 1}");
+    writeAsTyped(DECOMPOSED, "old");
+    for (String name : List.of(COMPOSED, DECOMPOSED)) {
+      ErasurePlan plan = me.core.with(parts -> parts.erasures(office.space).plan(List.of(name)));
+      assertThat(plan.documents())
+          .extracting(ErasurePlan.Entry::id)
+          .containsExactly(me.core.documents().topicOf(me.core, office.space, name).toString());
+    }
   }
 }
