@@ -174,7 +174,7 @@ final class ErasureCommand {
             parts.erasures(space.id()).confirm(names, own, kit);
           }
         });
-    parts.carryOutErasures();
+    parts.carryOutErasures().forEach(Output::warn);
     return plan;
   }
 

@@ -39,9 +39,11 @@ public final class ErasureIndex {
   private final Set<Topic> erased = new HashSet<>();
   private final Map<Hash, List<Listing>> listings = new HashMap<>();
   private final Set<Hash> lostParts = new HashSet<>();
-  private final Map<Hash, Set<Topic>> requests = new HashMap<>();
 
-  /** By request, the documents that were erased or withdrawn. The request may not be here. */
+  /** Withdrawals too. */
+  private final Map<Hash, Action.RequestErasure> requests = new HashMap<>();
+
+  /** By request, the documents that were erased. The request may not be here. */
   private final Map<Hash, Set<Topic>> answered = new HashMap<>();
 
   ErasureIndex() {}
@@ -50,7 +52,7 @@ public final class ErasureIndex {
     if (record.action() instanceof Action.Erase erase) {
       records.add(record.id());
       erased.addAll(erase.documents());
-      answer(erase.requests(), erase.documents());
+      answer(answered, erase.requests(), erase.documents());
       for (Action.Erased each : erase.items()) {
         listings
             .computeIfAbsent(each.item(), unused -> new ArrayList<>(1))
@@ -58,15 +60,12 @@ public final class ErasureIndex {
         lostParts.addAll(each.parts());
       }
     } else if (record.action() instanceof Action.RequestErasure request) {
-      answer(request.withdraws(), request.documents());
-      if (request.withdraws().isEmpty()) {
-        requests.put(record.id(), request.documents());
-      }
+      requests.put(record.id(), request);
     }
   }
 
-  private void answer(List<Hash> ids, Set<Topic> documents) {
-    ids.forEach(id -> answered.computeIfAbsent(id, unused -> new HashSet<>()).addAll(documents));
+  private static void answer(Map<Hash, Set<Topic>> answers, List<Hash> ids, Set<Topic> documents) {
+    ids.forEach(id -> answers.computeIfAbsent(id, unused -> new HashSet<>()).addAll(documents));
   }
 
   public boolean isEmpty() {
@@ -77,6 +76,10 @@ public final class ErasureIndex {
     return erased.contains(document);
   }
 
+  public Set<Topic> documents() {
+    return Collections.unmodifiableSet(erased);
+  }
+
   /** The erasures, in order of arrival. */
   public List<Hash> records() {
     return Collections.unmodifiableList(records);
@@ -84,12 +87,17 @@ public final class ErasureIndex {
 
   /** The documents that await the recovery key, each with the standing requests that name it. */
   public SortedMap<Topic, SortedSet<Hash>> requested(Predicate<Hash> stands) {
+    Map<Hash, Action.RequestErasure> standing = new HashMap<>(requests);
+    standing.keySet().removeIf(stands.negate());
+    Map<Hash, Set<Topic>> withdrawn = new HashMap<>();
+    standing.values().forEach(each -> answer(withdrawn, each.withdraws(), each.documents()));
+    standing.values().removeIf(each -> !each.withdraws().isEmpty());
     SortedMap<Topic, SortedSet<Hash>> open = new TreeMap<>();
-    requests.forEach(
-        (id, documents) -> {
-          Set<Topic> closed = answered.getOrDefault(id, Set.of());
-          for (Topic document : stands.test(id) ? documents : Set.<Topic>of()) {
-            if (!closed.contains(document)) {
+    standing.forEach(
+        (id, request) -> {
+          for (Topic document : request.documents()) {
+            if (!answered.getOrDefault(id, Set.of()).contains(document)
+                && !withdrawn.getOrDefault(id, Set.of()).contains(document)) {
               open.computeIfAbsent(document, unused -> new TreeSet<>()).add(id);
             }
           }

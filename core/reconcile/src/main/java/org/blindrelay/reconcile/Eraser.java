@@ -140,8 +140,10 @@ public final class Eraser {
 
   /** Has the parts under these roots deleted, as far as no item needs them. */
   public void discard(Hash space, List<Hash> roots) {
-    sweep = null;
-    store.engine().write(queue.addRoots(due(new Batch()), space, roots.get(0), roots));
+    if (!roots.isEmpty()) {
+      sweep = null;
+      store.engine().write(queue.addRoots(due(new Batch()), space, roots.get(0), roots));
+    }
   }
 
   /** They may be here without their item, as after an upload that broke off. */
@@ -169,6 +171,12 @@ public final class Eraser {
             && new AccessRecord(record).action() instanceof Action.Erase erase
         ? erase
         : null;
+  }
+
+  /** Whether anything is queued. With nothing it reads nothing, after its first call. */
+  public boolean hasWork() {
+    mayHaveWork = mayHaveWork && queue.spaceAfter(null) != null;
+    return mayHaveWork;
   }
 
   /** Does a few milliseconds of work. With none to do it reads nothing, after its first call. */

@@ -44,6 +44,7 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
       warnings.addAll(attachments.fetchAll(hasTime));
       core.run(() -> core.outbox().cache().trim());
     }
+    warnings.addAll(core.with(parts -> parts.carryOutErasures()));
     warnings.forEach(options.listener()::warning);
     return result.with(
         warnings,

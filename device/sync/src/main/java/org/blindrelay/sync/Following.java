@@ -6,11 +6,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +66,7 @@ public final class Following {
    * gets no ack may need one that the host has lost, which only reading in full finds out.
    */
   @Nullable Topic topic(Hash space, Outbox outbox) {
-    return coverage.isFollowed(space) || outbox.holdsUnackedBundles(space) ? null : Topic.ACCESS;
+    return isFollowed(space) || outbox.holdsUnackedBundles(space) ? null : Topic.ACCESS;
   }
 
   /** Those it is a member of, or may be: the grant has yet to come, or a record is damaged. */
@@ -140,6 +143,22 @@ public final class Following {
 
   /** Whether to take a space's documents from a shipmate, and not only its access records. */
   boolean wantsDocuments(Hash space) {
-    return isMember(space) && coverage.isFollowed(space);
+    return isMember(space) && isFollowed(space);
+  }
+
+  private boolean isFollowed(Hash space) {
+    return coverage.isFollowed(space) && !isErased(verifiedStore, self, space);
+  }
+
+  /**
+   * Whether a device has erased a space, and has not become a member again. A source that lacks the
+   * removal still shows it as one.
+   */
+  public static boolean isErased(VerifiedStore verifiedStore, PublicKey device, Hash space) {
+    Store store = verifiedStore.store();
+    byte[] row = store.engine().get(Engine.Table.PRIVATE, PrivateRow.ERASED.key(space));
+    return row != null
+        && !(new Decoder(row).hashes().stream().allMatch(store.space(space)::holds)
+            && verifiedStore.access(space).isMember(device));
   }
 }

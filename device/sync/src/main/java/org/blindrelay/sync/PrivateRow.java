@@ -141,7 +141,7 @@ public enum PrivateRow {
   OPEN_BUNDLE(tag("uh"), SPACE, SPACE_FREED, REBUILD_UNSEALED),
   /** A page number, to some unsealed changes. */
   OPEN_PAGE(tag("up"), SPACE, SPACE_FREED, REBUILD_UNSEALED),
-  /** What a salvage could only spell out of the unsealed changes. */
+  /** A document, or up to 0.4.0 none, to what a salvage could only spell out of its changes. */
   LEFTOVERS(tag("ul"), SPACE, SPACE_ERASED, "some of what an earlier salvage kept is lost"),
   /** A change that attached a file, to what a salvage could not yet make again. */
   RESCUED(tag("ur"), SPACE, SPACE_FREED, "some of what an earlier salvage kept is lost"),

@@ -86,7 +86,7 @@ public final class Backups {
             request.discard();
           }
         };
-    return exclusively(() -> Disk.locked(node.path().resolve("backup.lock"), "a backup", copy));
+    return exclusively(() -> Disk.locked(new CheckpointRequest(node).lock(), "a backup", copy));
   }
 
   /** Those that lack only what was damaged on the node. They are restored only by their ids. */

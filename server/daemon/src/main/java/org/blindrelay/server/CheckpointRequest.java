@@ -55,6 +55,24 @@ record CheckpointRequest(NodeDirectory node) {
     node.store().checkpoints().forEach(Disk::deleteTree);
   }
 
+  /** A backup holds this for as long as it needs its checkpoint. */
+  Path lock() {
+    return node.path().resolve("backup.lock");
+  }
+
+  /** Deletes the checkpoint of a backup that was killed, since its links keep erased bytes. */
+  void discardIfAbandoned() {
+    if (node.store().checkpoints().stream().anyMatch(Files::exists)) {
+      try (FileChannel held = Disk.tryLock(lock()).orElse(null)) {
+        if (held != null) {
+          discard();
+        }
+      } catch (IOException e) {
+        throw new BlindrelayException("cannot unlock " + lock() + " (" + e + ")", e);
+      }
+    }
+  }
+
   private boolean isServed() {
     if (Files.exists(file())) {
       node.tryLock().ifPresent(this::serveHere);

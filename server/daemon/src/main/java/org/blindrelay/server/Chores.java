@@ -49,6 +49,7 @@ final class Chores implements AutoCloseable {
           usage.step();
           purger.step();
           releaseRoom();
+          request.discardIfAbandoned();
         } catch (BlindrelayException e) {
           Log.warn(String.valueOf(e.getMessage()));
         }

@@ -422,4 +422,20 @@ class BackupsTest {
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
   }
+
+  @Test
+  @SuppressWarnings("try") // The resources work by being open.
+  void aNodeDeletesTheCheckpointOfABackupThatWasKilled() throws IOException {
+    backUp(7);
+    CheckpointRequest request = new CheckpointRequest(node);
+    Path checkpoint = request.make();
+    try (FileChannel unusedLock = Disk.tryLock(request.lock()).orElseThrow()) {
+      request.discardIfAbandoned();
+      assertThat(checkpoint).exists();
+    }
+    try (RocksEngine engine = RocksEngine.openToCopy(node.data());
+        Chores unusedChores = new Chores(engine, node, node.settings())) {
+      assertThat(Polling.until(Duration.ofMinutes(1), () -> Files.notExists(checkpoint))).isTrue();
+    }
+  }
 }

@@ -448,4 +448,21 @@ class ErasureStoriesTest {
     assertGoneFromServers();
     List.of(admin, newcomer).forEach(this::assertHasOnlyTheReport);
   }
+
+  @Test
+  void anErasedSpaceDoesNotReturnFromAShipmateWhoMissedTheRemoval() {
+    List.of(anna, ben, admin).forEach(quay::upToDate);
+    core(admin).remove(space, ben.name);
+    List.of(admin, ben).forEach(quay::upToDate);
+    core(ben).run(() -> core(ben).workspace().erasure().erase(space, true));
+
+    quay.meet(ben, anna);
+    read(ben, fileOf(anna, List.of(space)));
+    assertThat(Quay.inOrder(ben, space)).noneMatch(Item::isContent);
+    assertThat(tracesOn(ben.image().disk())).isEmpty();
+
+    quay.grant(space, ben);
+    List.of(admin, ben).forEach(quay::upToDate);
+    assertThat(document(ben, REPORT).json()).contains("sound");
+  }
 }

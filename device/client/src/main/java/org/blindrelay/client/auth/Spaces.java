@@ -25,6 +25,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
+import org.blindrelay.sync.Following;
 import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
@@ -184,7 +185,8 @@ public final class Spaces {
     SpaceState state = stored(space);
     boolean stale =
         state == null
-            ? auth.verifiedStore.store().space(space).holds(space) && !isErased(space)
+            ? auth.verifiedStore.store().space(space).holds(space)
+                && !Following.isErased(auth.verifiedStore, auth.identity.id(), space)
             : hasNewRecords(state);
     return stale && !auth.verifiedStore.isAccessDamaged(space)
         ? examine(space, state == null ? "" : state.name())
@@ -287,14 +289,5 @@ public final class Spaces {
 
   private byte[] nameKey(String name) {
     return PrivateRow.SPACE_NAME.key(auth.identity.secrets().seed().blind("space " + name));
-  }
-
-  /** Whether the space was erased here, and this device has not become a member again. */
-  private boolean isErased(Hash space) {
-    byte[] row = engine.get(PRIVATE, PrivateRow.ERASED.key(space));
-    return row != null
-        && !(new Decoder(row)
-                .hashes().stream().allMatch(auth.verifiedStore.store().space(space)::holds)
-            && auth.verifiedStore.access(space).isMember(auth.identity.id()));
   }
 }

@@ -204,6 +204,11 @@ public final class BacklogSalvage {
     orphans.sort(Comparator.comparing(orphan -> orphan.change().document()));
     for (OpenBundle.Stored orphan : orphans) {
       Topic topic = orphan.change().document();
+      if (isErased(topic)) {
+        shared.verifiedStore().eraser().discard(space, orphan.parts());
+        notes.accept("an unsynced edit of an erased document could not be kept");
+        continue;
+      }
       byte[] plaintext = Optional.ofNullable(decrypt(orphan.change())).orElse(new byte[0]);
       String name = nameOf(topic, plaintext);
       Link link = lastOrphans.getOrDefault(topic, Link.NONE).then(orphan.change());
@@ -271,8 +276,8 @@ public final class BacklogSalvage {
 
   /** Whether a salvage has kept anything of a space that exists nowhere else. */
   public static boolean keepsWork(Engine engine, Hash space) {
-    byte[] spelledOut = engine.get(PRIVATE, PrivateRow.LEFTOVERS.key(space));
-    return keepsFiles(engine, space) || (spelledOut != null && spelledOut.length > 0);
+    return keepsFiles(engine, space)
+        || PrivateRow.LEFTOVERS.values(engine, space).stream().anyMatch(row -> row.length > 0);
   }
 
   /** Takes a change into the backlog as it is, if it is this device's and its past is whole. */
@@ -373,19 +378,15 @@ public final class BacklogSalvage {
 
   /** They stay in the store, so that a report which nobody read loses nothing. */
   private void keepLeftovers() {
-    if (unusable.isEmpty()) {
-      return;
-    }
-    byte[] key = PrivateRow.LEFTOVERS.key(space);
-    Encoder row =
-        new Encoder()
-            .raw(Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).orElse(new byte[0]));
     unusable.forEach(
         (topic, plaintexts) -> {
+          byte[] key = PrivateRow.LEFTOVERS.key(space, topic);
+          Encoder row = new Encoder();
+          Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).ifPresent(row::raw);
           String name = names.getOrDefault(topic, "(a document whose name is lost)");
           Leftover.spellOut(plaintexts).forEach(line -> row.string(name + ": " + line));
+          engine.write(new Batch().put(PRIVATE, key, row.toBytes()));
         });
-    engine.write(new Batch().put(PRIVATE, key, row.toBytes()));
   }
 
   /** Every edit that a salvage of this device has spelled out. */
@@ -403,10 +404,16 @@ public final class BacklogSalvage {
     return lines;
   }
 
+  private boolean isErased(Topic document) {
+    return shared.verifiedStore().access(space).erasures().isErased(document);
+  }
+
+  /** An erased document's change is only ever held, and so needs none. */
   private boolean hasWholePast(Change change) {
-    return documents.cache.with(
-        new Address(space, change.document()),
-        loaded -> change.dependencies().stream().allMatch(loaded.replay()::contains));
+    return isErased(change.document())
+        || documents.cache.with(
+            new Address(space, change.document()),
+            loaded -> change.dependencies().stream().allMatch(loaded.replay()::contains));
   }
 
   private @Nullable String nameOf(Topic topic, byte[] plaintext) {
@@ -480,7 +487,7 @@ public final class BacklogSalvage {
     return key == null ? null : shared.cipher().decrypt(key, change);
   }
 
-  private static List<byte[]> keys(Engine engine, byte[] prefix) {
+  static List<byte[]> keys(Engine engine, byte[] prefix) {
     List<byte[]> keys = new ArrayList<>();
     engine.scanKeys(PRIVATE, prefix, Keys.after(prefix), keys::add);
     return keys;

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -60,19 +61,24 @@ public final class ErasedDocuments {
     if (erase != null) {
       forget(space, erase.documents());
     }
-    for (Topic document : documentsOf(item)) {
+    for (Topic document : documentsOf(item, erasures)) {
       if (erasures.isErased(document) && !erasures.lists(item.id(), document)) {
         noteHeld(new Address(space, document));
       }
     }
   }
 
-  private static List<Topic> documentsOf(Item item) {
+  private static List<Topic> documentsOf(Item item, ErasureIndex erasures) {
     if (item instanceof AttachmentHeader header) {
       return List.of(header.document());
     } else if (item instanceof Statement snapshot && snapshot.isCache()) {
       Address document = SnapshotHeader.documentOf(snapshot);
-      return document == null ? List.of() : List.of(document.topic());
+      // Of another version's snapshot, only the topic can be read.
+      return document != null
+          ? List.of(document.topic())
+          : erasures.documents().stream()
+              .filter(each -> item.topics().contains(SnapshotIndex.topicOf(each)))
+              .collect(toList());
     }
     return item.topics();
   }
@@ -134,6 +140,19 @@ public final class ErasedDocuments {
       held.computeIfAbsent(document.space(), unused -> new ArrayList<>()).add(document.topic());
     }
     return held;
+  }
+
+  /** Whether any of its held work can reach an admin. A header goes up only with its parts. */
+  public boolean awaitsFollowUp(Hash space, Topic topic) {
+    Address document = new Address(space, topic);
+    return !shared.backlog().changes(document).isEmpty()
+        || unlisted(document).stream().anyMatch(position -> !isStranded(space, position));
+  }
+
+  private boolean isStranded(Hash space, long position) {
+    return shared.verifiedStore().item(space, position) instanceof AttachmentHeader header
+        && shared.outbox().attachments().lacksParts(header)
+        && !shared.outbox().saved().wasVouchedFor(space, header.id());
   }
 
   /** The document that a name opens. Throws if there is none, erased or not, or if two fit. */

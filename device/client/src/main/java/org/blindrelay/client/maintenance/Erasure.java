@@ -26,6 +26,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.AttachmentCache;
+import org.blindrelay.sync.Following;
 import org.blindrelay.sync.PrivateRow;
 import org.blindrelay.sync.Saved;
 
@@ -71,6 +72,28 @@ public final class Erasure {
     Batch batch = new Batch();
     batch.put(PRIVATE, PrivateRow.ERASED.key(space), new Encoder().ids(removals).toBytes());
     auth.spaces.forget(state, batch);
+    delete(space, batch);
+  }
+
+  /** Releases up to 0.4.0 took an erased space from a shipmate again, and kept it hidden. */
+  private void eraseWhatCameBack() {
+    List<Hash> erased = new ArrayList<>();
+    engine.scan(
+        PRIVATE,
+        PrivateRow.ERASED.key(),
+        (key, row) -> erased.add(PrivateRow.ERASED.parse(key).hash()));
+    for (Hash space : erased) {
+      if (Following.isErased(auth.verifiedStore, auth.identity.id(), space)
+          && auth.spaces.stored(space) == null
+          && !auth.verifiedStore.isAccessDamaged(space)
+          && !documents.hasOnlyAccessRecords(space)
+          && isAllSaved(space)) {
+        delete(space, new Batch());
+      }
+    }
+  }
+
+  private void delete(Hash space, Batch batch) {
     auth.outbox.erase(space);
     AttachmentCache.noteRoom(batch);
     documents.forget(space, PrivateRow.Event.SPACE_ERASED, batch);
@@ -90,6 +113,7 @@ public final class Erasure {
    */
   public List<String> obeyRemovals() {
     List<String> warnings = new ArrayList<>();
+    eraseWhatCameBack();
     Erase asked = askedByRevocation();
     for (SpaceState state : auth.spaces.all()) {
       boolean ordered =

@@ -35,6 +35,7 @@ public final class StatusReporter {
   public DeviceStatus status() {
     List<String> notices = new ArrayList<>();
     RevocationNotices.add(workspace, notices);
+    notices.addAll(workspace.erasing.warnings());
     Set<Hash> damaged = new HashSet<>();
     workspace
         .verifiedStore
@@ -45,11 +46,13 @@ public final class StatusReporter {
     Map<Hash, List<Topic>> afterErasure = workspace.documents.erased().withHeldWork();
     long held = 0;
     for (SpaceState space : workspace.spaces.all()) {
-      if (afterErasure.containsKey(space.id())) {
+      long erased =
+          afterErasure.getOrDefault(space.id(), List.of()).stream()
+              .filter(each -> workspace.documents.erased().awaitsFollowUp(space.id(), each))
+              .count();
+      if (erased > 0) {
         notices.add(
-            (space.label()
-                    + " has work on erased documents ("
-                    + afterErasure.get(space.id()).size())
+            (space.label() + " has work on erased documents (" + erased)
                 + "). It is held and never shown. An admin erases it too; see 'erasure plan'.");
       }
       notices.addAll(missingKeys(space.id()));

@@ -55,13 +55,15 @@ public final class Workspace extends AuthContext {
     return new ErasureOrders(this, documents, space);
   }
 
-  public void carryOutErasures() {
-    erasing.run();
+  /** Returns a warning if some erased bytes have to stay for now. */
+  public List<String> carryOutErasures() {
+    erasing.retry();
+    return erasing.warnings();
   }
 
   /** An erasure may have come while parts of the document were being fetched. */
   public void afterFetch(Hash space, Topic document, List<Hash> roots) {
-    if (!roots.isEmpty() && verifiedStore.access(space).erasures().isErased(document)) {
+    if (verifiedStore.access(space).erasures().isErased(document)) {
       verifiedStore.eraser().discard(space, roots);
       erasing.run();
     }

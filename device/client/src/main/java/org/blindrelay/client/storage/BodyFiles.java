@@ -123,17 +123,27 @@ class BodyFiles {
     return new RandomAccessFile(path.toFile(), "r");
   }
 
-  /** Overwrites a file, and deletes it. */
-  void destroy(int number) throws IOException {
+  /** Overwrites all of a file but some places, which are in order. With none, it is deleted. */
+  void destroy(int number, List<Place> spared) throws IOException {
     Path path = path(number);
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      byte[] zeros = new byte[64 << 10];
-      for (long left = file.length(); left > 0; left -= zeros.length) {
-        file.write(zeros, 0, (int) Math.min(left, zeros.length));
+      for (Place place : spared) {
+        overwriteUpTo(file, Math.min(place.offset, file.length()));
+        file.seek((long) place.offset + place.length);
       }
+      overwriteUpTo(file, file.length());
     }
     force(path);
-    Files.delete(path);
+    if (spared.isEmpty()) {
+      Files.delete(path);
+    }
+  }
+
+  private static void overwriteUpTo(RandomAccessFile file, long end) throws IOException {
+    byte[] zeros = new byte[64 << 10];
+    for (long left = end - file.getFilePointer(); left > 0; left -= zeros.length) {
+      file.write(zeros, 0, (int) Math.min(left, zeros.length));
+    }
   }
 
   private int last() throws IOException {

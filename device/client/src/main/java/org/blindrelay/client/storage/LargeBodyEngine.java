@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Each place also has a row in the index, which names the key that it was written for.
  *   <li>After {@link #shrink}, no file has a byte that no row uses. A deletion leaves a mark, so
  *       that the next opening sees to this after a crash.
- *   <li>A file is destroyed only once every body that a row uses has been read out of it.
+ *   <li>A file is destroyed only once every body that a row uses has been read out of it. Until
+ *       then, all but the unreadable ones is overwritten.
  *   <li>Bodies come encrypted, which makes each longer than a place, and shows any damage.
  * </ul>
  */
@@ -145,6 +146,7 @@ final class LargeBodyEngine extends ForwardingEngine {
   /** Files that are all unused go first, since that takes next to no room. */
   private void emptyFiles(boolean all, BinaryOperator<byte[]> replacement) {
     rows.sync();
+    boolean isTidy = true;
     try {
       if (!files.numbers().isEmpty()) {
         KeyOrder.require(rows); // A body that a search misses would count as unused.
@@ -153,7 +155,7 @@ final class LargeBodyEngine extends ForwardingEngine {
       for (int file : files.numbers()) {
         long used = used(file, new Batch()).stream().mapToLong(row -> place(row).length()).sum();
         if (used == 0) {
-          empty(file, replacement);
+          empty(file, all, replacement);
         } else if (all || used != files.length(file)) {
           stillUsed.add(file);
         }
@@ -162,23 +164,37 @@ final class LargeBodyEngine extends ForwardingEngine {
         files.startAnother();
       }
       for (int file : stillUsed) {
-        empty(file, replacement);
+        isTidy &= empty(file, all, replacement);
       }
     } catch (IOException e) {
       throw failed(e);
     }
-    rows.write(new Batch().delete(Table.INDEX, UNTIDY));
+    if (isTidy) {
+      rows.write(new Batch().delete(Table.INDEX, UNTIDY));
+    }
     rows.shrink();
   }
 
-  private void empty(int file, BinaryOperator<byte[]> replacement) throws IOException {
+  /** Returns whether the file is gone. Unless all bodies must move, an unreadable one stays. */
+  private boolean empty(int file, boolean all, BinaryOperator<byte[]> replacement)
+      throws IOException {
     Batch batch = new Batch();
+    List<Place> unreadable = new ArrayList<>();
     for (Batch.Write row : used(file, batch)) {
-      batch.put(Table.BODIES, row.key(), replacement.apply(row.key(), files.read(place(row))));
+      try {
+        batch.put(Table.BODIES, row.key(), replacement.apply(row.key(), files.read(place(row))));
+      } catch (IOException e) {
+        if (all || e instanceof FileNotFoundException) {
+          throw e;
+        }
+        unreadable.add(place(row));
+        batch.put(Table.INDEX, indexKey(place(row)), row.key());
+      }
     }
     write(batch);
     rows.sync();
-    files.destroy(file);
+    files.destroy(file, unreadable);
+    return unreadable.isEmpty();
   }
 
   /** Returns the rows whose bodies lie in a file, and adds the deletion of its index to a batch. */

@@ -201,7 +201,7 @@ class LargeBodyEngineTest {
   }
 
   @Test
-  void aReadThatFailsOnceCostsNoBodyEvenWhileItsFileIsEmptied() {
+  void aReadThatFailsOnceCostsNoBodyEvenWhileItsFileIsEmptied() throws IOException {
     filled(rows);
     boolean[] fails = {true};
     BodyFiles files =
@@ -222,12 +222,18 @@ class LargeBodyEngineTest {
         };
     LargeBodyEngine engine = new LargeBodyEngine(rows, dir, files);
     assertThatThrownBy(() -> engine.get(BODIES, key(1))).isInstanceOf(DamagedException.class);
+    int deleted = engine.get(BODIES, key(0)).length;
     engine.write(new Batch().delete(BODIES, key(0)));
     fails[0] = true;
-    assertThatThrownBy(engine::shrink).hasMessageContaining("Input/output error");
+    engine.shrink();
+    assertThat(fails[0]).isFalse();
+    assertThat(Files.readAllBytes(dir.resolve("bodies.1"))).startsWith(new byte[deleted]);
     assertThat(engine.isUntidy()).isTrue();
     engine.shrink();
     assertHoldsOnly(engine, dir, i -> i > 0);
+    fails[0] = true;
+    assertThatThrownBy(() -> engine.rewriteFiles((key, body) -> body))
+        .hasMessageContaining("Input/output error");
   }
 
   @Test

@@ -1,0 +1,213 @@
+package org.blindrelay.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Statement;
+import org.blindrelay.format.Topic;
+import org.blindrelay.reconcile.SnapshotIndex;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.ForwardingEngine;
+import org.blindrelay.store.StoreException;
+import org.blindrelay.store.sqlite.SqliteEngine;
+import org.blindrelay.sync.PrivateRow;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A tablet with a real store writes a memo, which the admin erases. */
+class ErasedRemainsTest {
+  private static final Unlock KEY = Unlock.key(new byte[32]);
+  private static final DeviceOptions OPTIONS = DeviceOptions.defaults().withoutFsync();
+  private static final List<String> MEMO = List.of("memo");
+
+  private Path home;
+  private Device admin;
+  private Device tablet;
+  private Hash space;
+
+  @BeforeEach
+  void enrol(@TempDir Path dir) {
+    home = dir.resolve("tablet");
+    admin = Device.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
+    space = admin.createSpace("aurora").id();
+    tablet = Device.request(home, KEY, "tablet", OPTIONS);
+    tablet.join(admin.enroll(tablet.enrolmentRequest()));
+    admin.space("aurora").add("tablet", Role.ADMIN);
+    carry(admin, tablet);
+    memo().put("{\"notes\": \"\"}");
+    type("Seen.");
+    carry(tablet, admin);
+  }
+
+  @AfterEach
+  void close() {
+    admin.close();
+    tablet.close();
+  }
+
+  private Document memo() {
+    return tablet.space("aurora").document("memo");
+  }
+
+  private void type(String text) {
+    memo().edit(edit -> edit.splice("/notes", edit.length("/notes"), 0, text));
+  }
+
+  /** Without the parts of attachments. */
+  private void carry(Device from, Device to) {
+    Core core = to.core();
+    for (Item item : Office.items(from.core(), space)) {
+      if (item instanceof AttachmentHeader) {
+        core.run(() -> core.outbox().relay(core.verifiedStore().verifier().verify(item)));
+      } else {
+        Office.deliver(from.core(), List.of(item), core);
+      }
+    }
+  }
+
+  private void erase() {
+    Erasures erasures = admin.space("aurora").erasures();
+    erasures.confirm(
+        MEMO, erasures.plan(MEMO).code(), admin.organization().exportRecoveryKey(), null);
+    carry(admin, tablet);
+  }
+
+  private void fillAPage() {
+    memo().edit(edit -> edit.set("/filler", "x".repeat(4000)));
+  }
+
+  private SalvageReport salvage(boolean losesFirstPage) {
+    tablet.close();
+    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
+      List<byte[]> pages = new ArrayList<>();
+      file.scan(PRIVATE, PrivateRow.OPEN_PAGE.key(), (key, row) -> pages.add(key));
+      if (losesFirstPage) {
+        file.write(new Batch().put(PRIVATE, pages.get(0), new byte[100]));
+      }
+    }
+    SalvageReport report = Device.salvage(home, KEY, OPTIONS);
+    tablet = Device.open(home, KEY, OPTIONS);
+    return report;
+  }
+
+  @Test
+  void aSalvageHoldsLateWorkAndShowsNoneOfIt() {
+    fillAPage();
+    type(" Epilepsy.");
+    memo().attach("scan", new byte[1000]);
+    erase();
+    assertThat(salvage(true).toEnterAgain()).isEmpty();
+    carry(tablet, admin);
+    assertThat(admin.space("aurora").documents()).isEmpty();
+    assertThat(admin.space("aurora").erasures().planPending().documents())
+        .singleElement()
+        .returns(1L, ErasurePlan.Entry::attachments);
+  }
+
+  @Test
+  void whatASalvageSpelledOutGoes() {
+    fillAPage();
+    type(" Epilepsy.");
+    assertThat(salvage(true).toEnterAgain()).singleElement().asString().contains("Epilepsy");
+    tablet.space("aurora").document("memo: two").put("{}");
+    byte[] oldRow = new Encoder().string("memo: set a").string("memo: two: set b").toBytes();
+    Batch old = new Batch().put(PRIVATE, PrivateRow.LEFTOVERS.key(space), oldRow);
+    tablet.core().run(() -> tablet.core().verifiedStore().store().engine().write(old));
+    erase();
+    assertThat(salvage(false).toEnterAgain()).containsExactly("memo: two: set b");
+  }
+
+  @Test
+  void aPurgeThatFailsIsToldOfAndShutsNothing() {
+    boolean[] fails = {false};
+    Platform failing =
+        new Platform() {
+          @Override
+          public Engine openStore(Path file, boolean fsync) {
+            return new ForwardingEngine(SqliteEngine.open(file, fsync)) {
+              @Override
+              public void shrink() {
+                if (fails[0]) {
+                  throw new StoreException("the disk is full");
+                }
+                super.shrink();
+              }
+            };
+          }
+
+          @Override
+          public long elapsedMillis() {
+            return 0;
+          }
+        };
+    tablet.close();
+    tablet = Device.open(home, KEY, OPTIONS.withPlatform(failing));
+    fails[0] = true;
+    erase();
+    tablet.close();
+    tablet = Device.open(home, KEY, OPTIONS.withPlatform(failing));
+    tablet.space("aurora").document("log").put("{}");
+    assertThat(memo().isErased()).isTrue();
+    assertThat(tablet.status().notices()).anyMatch(notice -> notice.contains("Erased bytes"));
+    fails[0] = false;
+    assertThat(tablet.core().<List<String>>with(parts -> parts.carryOutErasures())).isEmpty();
+    assertThat(tablet.space("aurora").documents()).containsExactly("log");
+  }
+
+  @Test
+  void aRemovedAdminWithdrawsNothing() {
+    admin.space("aurora").erasures().request(MEMO);
+    carry(admin, tablet);
+    admin.space("aurora").remove("tablet");
+    tablet.space("aurora").erasures().withdrawAll();
+    carry(tablet, admin);
+    assertThat(admin.space("aurora").erasures().planPending().documents()).hasSize(1);
+  }
+
+  @Test
+  void aHeaderThatCanNeverGoUpIsNoHeldWork(@TempDir Path dir) {
+    try (Device mate = Device.request(dir, KEY, "mate", OPTIONS)) {
+      mate.join(admin.enroll(mate.enrolmentRequest()));
+      admin.space("aurora").add("mate", Role.WRITER);
+      carry(admin, mate);
+      carry(admin, tablet);
+      mate.space("aurora").document("memo").attach("scan", new byte[100_000]);
+      carry(mate, tablet);
+      List<Item> text = new ArrayList<>(Office.items(mate.core(), space));
+      text.removeIf(AttachmentHeader.class::isInstance);
+      Office.deliver(mate.core(), text, admin.core());
+      erase();
+      carry(admin, mate);
+      assertThat(mate.status().notices()).anyMatch(notice -> notice.contains("erased documents"));
+      assertThat(tablet.status().notices())
+          .noneMatch(notice -> notice.contains("erased documents"));
+    }
+  }
+
+  @Test
+  void aLateSnapshotOfAnotherVersionAwaitsAFollowUp() {
+    erase();
+    Core core = tablet.core();
+    Topic topic = SnapshotIndex.topicOf(core.documents().topicOf(core, space, "memo"));
+    Hash grant = core.transact(() -> core.keyring().writeContext(space)).grant();
+    Item snapshot =
+        Statement.snapshot(space, core.signer(), topic, List.of(grant), List.of(), new byte[] {1});
+    Office.deliver(core, List.of(snapshot), admin.core());
+    assertThat(admin.space("aurora").erasures().planPending().documents())
+        .singleElement()
+        .returns(1L, ErasurePlan.Entry::snapshots);
+  }
+}
