@@ -10,7 +10,6 @@ import org.blindrelay.access.Action.Add;
 import org.blindrelay.access.Action.Admit;
 import org.blindrelay.access.Action.Dating;
 import org.blindrelay.access.Action.Erase;
-import org.blindrelay.access.Action.Erased;
 import org.blindrelay.access.Action.Found;
 import org.blindrelay.access.Action.Note;
 import org.blindrelay.access.Action.Proof;
@@ -89,7 +88,7 @@ final class ActionCodec {
       out.u8(REQUEST_ERASURE).ids(request.documents()).ids(request.withdraws());
     } else if (action instanceof Erase erase) {
       out.u8(ERASE).ids(erase.documents()).ids(erase.requests()).varint(erase.items().size());
-      erase.items().forEach(each -> out.id(each.item()).id(each.changes()).ids(each.parts()));
+      erase.items().forEach(each -> ErasedItems.encode(each, out));
     } else if (action instanceof Dating dating) {
       out.u8(DATING).id(dating.device()).id(dating.decision()).varint(dating.cutoffs().size());
       dating.cutoffs().forEach(out::bytes);
@@ -126,7 +125,7 @@ final class ActionCodec {
           new Witness(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.varint(1) == 1);
       case PROOF -> new Proof(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.bytes());
       case REQUEST_ERASURE -> new RequestErasure(documents(in), in.hashes());
-      case ERASE -> new Erase(documents(in), in.hashes(), erased(in));
+      case ERASE -> new Erase(documents(in), in.hashes(), new ErasedItems(in));
       default -> throw new NewerFormatException("an access record");
     };
   }
@@ -141,18 +140,6 @@ final class ActionCodec {
       last = next;
     }
     return documents;
-  }
-
-  private static List<Erased> erased(Decoder in) {
-    List<Erased> items = new ArrayList<>();
-    Hash last = Hash.ZERO;
-    for (int left = in.count(); left > 0; left--) {
-      Erased next = new Erased(in.hash(), in.hash(), in.sortedHashes());
-      check(last.compareTo(next.item()) < 0, "erased items are not in order");
-      items.add(next);
-      last = next.item();
-    }
-    return items;
   }
 
   private static int foundingTag(FormatVersion version) {

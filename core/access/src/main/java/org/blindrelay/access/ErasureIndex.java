@@ -13,7 +13,9 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.blindrelay.access.Listings.Listing;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
@@ -28,16 +30,9 @@ import org.jspecify.annotations.Nullable;
  * first only grows, and depends on no record but those that the recovery key has signed.
  */
 public final class ErasureIndex {
-  /** That one erasure lists one item. */
-  private record Listing(Hash erasure, Set<Topic> documents, Action.Erased what) {
-    boolean fits(Bundle bundle) {
-      return what.changes().equals(bundle.digestOf(documents));
-    }
-  }
-
   private final List<Hash> records = new ArrayList<>();
   private final Set<Topic> erased = new HashSet<>();
-  private final Map<Hash, List<Listing>> listings = new HashMap<>();
+  private final Listings listings = new Listings();
   private final Set<Hash> lostParts = new HashSet<>();
 
   /** Withdrawals too. */
@@ -53,12 +48,8 @@ public final class ErasureIndex {
       records.add(record.id());
       erased.addAll(erase.documents());
       answer(answered, erase.requests(), erase.documents());
-      for (Action.Erased each : erase.items()) {
-        listings
-            .computeIfAbsent(each.item(), unused -> new ArrayList<>(1))
-            .add(new Listing(record.id(), erase.documents(), each));
-        lostParts.addAll(each.parts());
-      }
+      listings.add(record.id(), erase);
+      erase.items().forEach(each -> lostParts.addAll(each.parts()));
     } else if (record.action() instanceof Action.RequestErasure request) {
       requests.put(record.id(), request);
     }
@@ -106,13 +97,22 @@ public final class ErasureIndex {
   }
 
   public boolean lists(Hash item) {
-    return listings.containsKey(item);
+    return !of(item).isEmpty();
   }
 
   /** Whether an erasure takes from this item all that it has of that document. */
   public boolean lists(Hash item, Topic document) {
     return of(item).stream()
-        .anyMatch(each -> each.what.isHeader() || each.documents.contains(document));
+        .anyMatch(each -> each.what().isHeader() || each.documents().contains(document));
+  }
+
+  /** Visits the erased headers that had parts. */
+  public void forEachHeader(Consumer<Hash> visitor) {
+    listings
+        .items()
+        .filter(each -> each.isHeader() && !each.parts().isEmpty())
+        .map(Action.Erased::item)
+        .forEach(visitor);
   }
 
   /** Whether some item has lost this top part. Another item may still need it. */
@@ -123,19 +123,19 @@ public final class ErasureIndex {
   /** The top parts that an item has lost. */
   public List<Hash> lostParts(Hash item) {
     Set<Hash> parts = new LinkedHashSet<>();
-    of(item).forEach(each -> parts.addAll(each.what.parts()));
+    of(item).forEach(each -> parts.addAll(each.what().parts()));
     return new ArrayList<>(parts);
   }
 
   private List<Listing> of(Hash item) {
-    return listings.getOrDefault(item, List.of());
+    return listings.of(item);
   }
 
   /** What stands for a header that is listed, or null. It takes no copy of the header. */
   public @Nullable Tombstone tombstone(Hash space, Hash item) {
     return of(item).stream()
-        .filter(each -> each.what.isHeader())
-        .map(each -> each.erasure)
+        .filter(each -> each.what().isHeader())
+        .map(each -> each.erasure())
         .min(Comparator.naturalOrder())
         .map(erasure -> new Tombstone(space, item, erasure))
         .orElse(null);
@@ -170,13 +170,15 @@ public final class ErasureIndex {
   private Losses lossesOf(Bundle bundle, Predicate<Hash> counts) {
     Losses losses = new Losses(new HashSet<>(), new HashSet<>(), new HashSet<>());
     for (Listing listing : of(bundle.id())) {
-      if (counts.test(listing.erasure) && listing.fits(bundle)) {
-        losses.erasures.add(listing.erasure);
-        bundle.topics().stream().filter(listing.documents::contains).forEach(losses.documents::add);
-        bundle.erasedDocuments().stream()
-            .filter(listing.documents::contains)
+      if (counts.test(listing.erasure()) && listing.fits(bundle)) {
+        losses.erasures.add(listing.erasure());
+        bundle.topics().stream()
+            .filter(listing.documents()::contains)
             .forEach(losses.documents::add);
-        losses.parts.addAll(listing.what.parts());
+        bundle.erasedDocuments().stream()
+            .filter(listing.documents()::contains)
+            .forEach(losses.documents::add);
+        losses.parts.addAll(listing.what().parts());
       }
     }
     return losses;
@@ -192,6 +194,6 @@ public final class ErasureIndex {
           && losses.parts.containsAll(bundle.erasedParts());
     }
     return of(item.id()).stream()
-        .anyMatch(each -> each.what.isHeader() && named.contains(each.erasure));
+        .anyMatch(each -> each.what().isHeader() && named.contains(each.erasure()));
   }
 }

@@ -13,6 +13,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.ErasureQueue;
+import org.blindrelay.store.PartUses;
 import org.blindrelay.store.Purge;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
@@ -43,6 +44,9 @@ public final class Eraser {
   public interface Owner {
     /** There is something new for {@link #step} to do. */
     default void due() {}
+
+    /** The same, but an upload may still be bringing an item that needs the part. */
+    default void dueLater() {}
 
     /** An erasure of these documents is being carried out. A crash may repeat this call. */
     default void erasing(Hash space, Set<Topic> documents) {}
@@ -128,11 +132,16 @@ public final class Eraser {
   }
 
   /**
-   * A part is about to be stored, and its item may never follow. If an erasure lists it, the next
-   * sweep takes it. This starts none, which would cut off the upload of another item that needs it.
+   * A part is about to be stored, and its item may never follow. If an erasure lists it or took it
+   * before, the next sweep takes it. That waits, so as not to cut off the upload of another item
+   * that needs it.
    */
   public void partArriving(Hash space, Hash part) {
-    if (verifiedStore.access(space).erasures().isLost(part)) {
+    ErasureIndex erasures = verifiedStore.access(space).erasures();
+    if (erasures.isLost(part)
+        || (!erasures.isEmpty() && new PartUses(store, space).wasErased(part))) {
+      mayHaveWork = true;
+      owner.dueLater();
       sweep = null; // It has not seen all that is here now.
       store.engine().write(queue.addRoots(new Batch(), space, part, List.of(part)));
     }

@@ -90,6 +90,16 @@ public final class PartUses {
     }
   }
 
+  public void noteErased(List<Hash> parts) {
+    Batch batch = new Batch();
+    parts.forEach(part -> batch.put(INDEX, key(Row.GONE, part), new byte[0]));
+    engine.write(batch);
+  }
+
+  public boolean wasErased(Hash part) {
+    return engine.get(INDEX, key(Row.GONE, part)) != null;
+  }
+
   private byte[] key(Row row, Hash part) {
     return space.key(row).id(part).toBytes();
   }

@@ -71,7 +71,7 @@ class ErasedRemainsTest {
     Core core = to.core();
     for (Item item : Office.items(from.core(), space)) {
       if (item instanceof AttachmentHeader) {
-        core.run(() -> core.outbox().relay(core.verifiedStore().verifier().verify(item)));
+        core.run(() -> core.outbox().publish(item, new Batch()));
       } else {
         Office.deliver(from.core(), List.of(item), core);
       }

@@ -7,16 +7,20 @@ import java.util.TreeSet;
 import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Eraser;
+import org.blindrelay.reconcile.Loop;
 import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.PartUses;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one replica's {@link Eraser} in short steps, with pauses for the shard's other work. */
 final class ErasureSteps implements Eraser.Owner {
   private static final int PAUSE_MILLIS = 5;
   private static final int BLOCKED_MILLIS = 4000;
+  private static final int UPLOAD_MILLIS = 10 * 60_000;
 
   private final Replica replica;
   private boolean scheduled;
+  private Loop.@Nullable Timer lateSweep;
 
   ErasureSteps(Replica replica) {
     this.replica = replica;
@@ -34,6 +38,14 @@ final class ErasureSteps implements Eraser.Owner {
   }
 
   @Override
+  public void dueLater() {
+    if (lateSweep != null) {
+      lateSweep.cancel();
+    }
+    lateSweep = replica.shard.loop.after(UPLOAD_MILLIS, this::due);
+  }
+
+  @Override
   public boolean keepsIndexes() {
     return true;
   }
@@ -48,6 +60,7 @@ final class ErasureSteps implements Eraser.Owner {
   public void destroying(Hash space, Hash item, List<Hash> parts) {
     condemnPacks(space, item, parts);
     PartUses uses = new PartUses(replica.verifiedStore.store(), space);
+    uses.noteErased(parts);
     for (Hash part : parts) {
       PartUses.Charge charge = uses.chargeFor(part);
       if (charge != null) {

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -574,5 +576,29 @@ class ColdStoriesTest {
       assertThat(tenths).as("tenths of a second waited").isLessThan(10 * seconds);
       quay.scheduler.sleep(SECOND / 10);
     }
+  }
+
+  @Test
+  void aPackThatLandsAfterItsErasureGoesInTheNextRound() {
+    ColdPolicy often =
+        new ColdPolicy(
+            AFTER_SECONDS * 1000, 16 << 20, 16 << 20, 200_000, () -> quay.scheduler.now() / MILLI);
+    world.use(new Buckets(world, buckets.first, buckets.second, often));
+    world.servers.forEach(Server::restartNow);
+    quay.awaitVoting();
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    String key = buckets.first.packs().get(0);
+    CompletableFuture<Optional<byte[]>> pack = buckets.first.get(key, Integer.MAX_VALUE);
+    quay.upToDate(quay.admin);
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(60 * SECOND);
+    assertThat(buckets.first.packs()).isEmpty();
+
+    CompletableFuture<?> late = buckets.first.put(key, pack.getNow(Optional.empty()).orElseThrow());
+    await(5, late::isDone);
+    assertThat(buckets.first.packs()).hasSize(1);
+    await(260, () -> buckets.first.packs().isEmpty());
   }
 }

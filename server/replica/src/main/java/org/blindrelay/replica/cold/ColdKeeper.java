@@ -54,6 +54,7 @@ public final class ColdKeeper {
   private final Store store;
   private final Loop loop;
   private final Owner owner;
+  private final ErasureRounds rounds;
   private final Mover mover;
   private final ColdScrub scrub;
   private final Map<Prefix, PackDeletion> deletions = new HashMap<>();
@@ -63,6 +64,7 @@ public final class ColdKeeper {
   public ColdKeeper(ColdTier tier, VerifiedStore verifiedStore, Loop loop, Owner owner) {
     this.tier = tier;
     this.store = verifiedStore.store();
+    this.rounds = new ErasureRounds(verifiedStore, tier.policy);
     this.loop = loop;
     this.owner = owner;
     this.mover = new Mover(verifiedStore, tier.policy, owner::slot);
@@ -220,6 +222,7 @@ public final class ColdKeeper {
     if (loop.nowMillis() < deletesFrom) {
       return false;
     }
+    rounds.step();
     Prefix prefix = ColdParts.condemnedAfter(store, lastCondemned);
     lastCondemned = prefix;
     if (prefix != null) {
