@@ -1,0 +1,13 @@
+# purge-8: a restored tablet brings erased changes back
+
+Status: open. No fix was built.
+
+**Found** by the tester of erasure. A tablet restored from before its sync seals an erased change into a new bundle. Stores hold it until an admin confirms the follow-up, and a new member can inspect it meanwhile.
+
+**Cause.** An erasure lists bundles, and a store takes a hash in place of a change only in a listed bundle.
+
+| Option | Verdict, by reading |
+| --- | --- |
+| Redact the change in any bundle | It is the real fix. The proof would be the other, redacted bundle, which the new one does not need, so a store may not have it yet. Stores of 0.4.0 would refuse the result. |
+| Have the tablet read before it seals | It fails at sea, where a meeting or a file seals. |
+| Have `inspect` hide such changes | The bytes would still be there, for any member to decrypt. |
