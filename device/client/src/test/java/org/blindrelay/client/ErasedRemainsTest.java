@@ -22,6 +22,7 @@ import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.Relaying;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,7 @@ class ErasedRemainsTest {
     Core core = to.core();
     for (Item item : Office.items(from.core(), space)) {
       if (item instanceof AttachmentHeader) {
-        core.run(() -> core.outbox().publish(item, new Batch()));
+        Relaying.withoutParts(item, core);
       } else {
         Office.deliver(from.core(), List.of(item), core);
       }
