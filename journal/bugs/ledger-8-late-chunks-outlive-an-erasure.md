@@ -10,4 +10,4 @@
 
 **Cost.** One empty row for each erased chunk, and a look-up for each new part in a space with erasures. Neither was measured.
 
-**Test.** `ErasureStoriesTest.erasedChunksThatComeAgainGoAgainByThemselves`.
+**Test.** Only the bug's script, which does not cover the ten minutes' timer. Two tries at a story never got the chunks onto a node again.

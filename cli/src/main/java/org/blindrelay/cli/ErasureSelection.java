@@ -15,8 +15,6 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Roster;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.names.Names;
-import org.blindrelay.client.runtime.Core;
-import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
@@ -73,12 +71,7 @@ final class ErasureSelection {
 
   /** Throws unless the list means here and now just what it meant where it was made. */
   void requireAsJudged(Device device) {
-    judged.forEach(
-        (name, versions) -> {
-          Hash id = listed(device, name).id();
-          Core core = Internals.core(device);
-          core.run(() -> core.workspace().erasures(id).requireAsJudged(versions));
-        });
+    judged.forEach((name, versions) -> listed(device, name).erasures().plan(versions));
   }
 
   /** Each device gives a plain name to the space that reached it first, and a list may travel. */
@@ -117,8 +110,7 @@ final class ErasureSelection {
         boolean isAdmin = each.role() == Role.ADMIN;
         if (isAdmin && each.isFollowed()) {
           all.put(each, List.of());
-        } else if (isAdmin
-            || Internals.core(device).with(parts -> parts.erasures(each.id()).isAnyPending())) {
+        } else if (isAdmin || each.erasures().isAnyPending()) {
           // Work that came after an erasure does not reach a device that does not follow its space.
           Output.warn(
               (Names.shown(each.name()) + " is left out, since this device ")

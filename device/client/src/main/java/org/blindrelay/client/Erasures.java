@@ -68,6 +68,11 @@ public final class Erasures {
         });
   }
 
+  /** Whether this device knows of anything pending, even in a space that it does not follow. */
+  public boolean isAnyPending() {
+    return core.with(parts -> parts.erasures(space).isAnyPending());
+  }
+
   /** Says what {@link #confirmPending} would destroy. A stolen tablet may have requested it. */
   public ErasurePlan planPending() {
     return core.with(parts -> parts.erasures(space).plan(List.of()));

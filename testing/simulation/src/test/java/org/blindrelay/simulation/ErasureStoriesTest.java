@@ -29,7 +29,6 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
-import org.blindrelay.format.Part;
 import org.blindrelay.format.Tombstone;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -465,28 +464,5 @@ class ErasureStoriesTest {
     quay.grant(space, ben);
     List.of(admin, ben).forEach(quay::upToDate);
     assertThat(document(ben, REPORT).json()).contains("sound");
-  }
-
-  @Test
-  void erasedChunksThatComeAgainGoAgainByThemselves() {
-    // Anna hears of no receipt, and so uploads it all again.
-    quay.loses = (from, frame) -> frame.hasReceipt();
-    quay.sync(anna);
-    quay.loses = (from, frame) -> false;
-    quay.upToDate(admin);
-    erase(MEMO);
-    quay.upToDate(admin);
-    assertGoneFromServers();
-
-    quay.loses =
-        (from, frame) ->
-            Quay.sends(anna, from)
-                && (frame.getPut().getItemsCount() > 0
-                    || frame.getPut().getPartsList().stream()
-                        .anyMatch(part -> !Part.decode(part.toByteArray()).children().isEmpty()));
-    quay.sync(anna);
-    assertThat(quay.world.servers).anyMatch(server -> !tracesOn(server.disk()).isEmpty());
-    quay.scheduler.sleep(600 * SECOND);
-    assertGoneFromServers();
   }
 }
