@@ -58,7 +58,7 @@ class BackupsTest {
     backUp(1);
     node.store().moveOut();
     RestoreMark mark = new RestoreMark(node);
-    mark.set();
+    mark.set(List.of());
 
     assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
     mark.clear();
