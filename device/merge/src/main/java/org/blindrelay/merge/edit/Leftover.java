@@ -27,6 +27,7 @@ public final class Leftover {
    * @param number higher than that of any earlier one, and at least 1
    * @param chained how many of the numbers right before it are, each, the sole parent of the next
    */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record Orphan(int number, int chained, byte[] plaintext) {}
 
   private static final Set<Kind> ADDING = EnumSet.of(Kind.INCREMENT, Kind.TYPE, Kind.INSERT);
