@@ -113,6 +113,11 @@
         <version>2.0.18</version>
       </dependency>
       <dependency>
+        <groupId>com.google.re2j</groupId>
+        <artifactId>re2j</artifactId>
+        <version>1.8</version>
+      </dependency>
+      <dependency>
         <groupId>dev.harrel</groupId>
         <artifactId>json-schema</artifactId>
         <version>1.8.2</version>

@@ -13,6 +13,7 @@ import dev.harrel.jsonschema.JsonSchemaException;
 import dev.harrel.jsonschema.Validator;
 import dev.harrel.jsonschema.ValidatorFactory;
 import dev.harrel.jsonschema.providers.GsonNode;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -54,8 +55,12 @@ public final class FormCheck {
   public static void checkSchema(Form form) {
     JsonObject schema = Json.parseObject(form.schema());
     try {
-      checkKeywords(schema);
-      validators().createValidator().registerSchema(schema);
+      Keywords.checkAll(schema);
+      // This refuses a pattern that Java cannot read, which a device on 0.4.0 would skip.
+      validators()
+          .withEvaluatorFactory(new FormatEvaluatorFactory())
+          .createValidator()
+          .registerSchema(schema);
     } catch (InvalidSchemaException e) {
       Error first = e.getErrors().get(0);
       throw new FormatException(
@@ -66,38 +71,43 @@ public final class FormCheck {
     }
   }
 
-  private static void checkKeywords(JsonElement schema) {
-    if (schema instanceof JsonArray list) {
-      list.forEach(FormCheck::checkKeywords);
-    } else if (schema instanceof JsonObject object) {
-      FormatException.check(
-          !object.has("$ref") && !object.has("$dynamicRef"),
-          "a form cannot have references; write each field out");
-      FormatException.check(
-          !(object.get("format") instanceof JsonPrimitive format)
-              || format.getAsString().equals("date"),
-          "a form's only \"format\" is \"date\"; use a \"pattern\" for others");
-      if (object.get("pattern") instanceof JsonPrimitive pattern) {
-        var unused = Pattern.compile(pattern.getAsString()); // The validator skips a bad one.
-      }
-      object.asMap().values().forEach(FormCheck::checkKeywords);
-    }
-  }
-
   private static ValidatorFactory validators() {
-    return new ValidatorFactory()
-        .withJsonNodeFactory(new GsonNode.Factory())
-        .withEvaluatorFactory(new FormatEvaluatorFactory());
+    return new ValidatorFactory().withJsonNodeFactory(new GsonNode.Factory());
   }
 
   public List<Problem> run(JsonObject report) {
-    JsonObject filled = filled(report, form.fields(), "");
+    JsonObject filled = byValue(filled(report, form.fields(), "")).getAsJsonObject();
     filled.remove(Form.KEY);
-    JsonObject schema = Json.parseObject(form.schema());
+    try {
+      Keywords.readings(byValue(Json.parseObject(form.schema())))
+          .forEach(schema -> validate(schema, filled));
+    } catch (FormatException e) {
+      add("", "cannot be checked: " + e.getMessage());
+    }
+    return new ArrayList<>(problems);
+  }
+
+  /** A copy whose fractions end in no zero, since the validator tells 1.50 from 1.5. */
+  private static JsonElement byValue(JsonElement value) {
+    if (value instanceof JsonObject object) {
+      JsonObject copy = new JsonObject();
+      object.asMap().forEach((key, each) -> copy.add(key, byValue(each)));
+      return copy;
+    } else if (value instanceof JsonArray list) {
+      JsonArray copy = new JsonArray(list.size());
+      list.forEach(each -> copy.add(byValue(each)));
+      return copy;
+    } else if (Json.isNumber(value)) {
+      BigDecimal shortest = value.getAsBigDecimal().stripTrailingZeros();
+      return shortest.scale() > 0 ? new JsonPrimitive(shortest) : value;
+    }
+    return value;
+  }
+
+  private void validate(JsonElement schema, JsonObject filled) {
     Validator.Result result =
         validators()
-            .withEvaluatorFactory(
-                EvaluatorFactory.compose(Required.KEYWORDS, new FormatEvaluatorFactory()))
+            .withEvaluatorFactory(EvaluatorFactory.compose(Required.KEYWORDS, TextRules.KEYWORDS))
             .withDisabledSchemaValidation(true)
             .validate(schema, filled);
     List<Error> errors = new ArrayList<>(result.getErrors());
@@ -113,7 +123,6 @@ public final class FormCheck {
     if (!result.isValid() && problems.isEmpty()) {
       add("", "does not fit its form");
     }
-    return new ArrayList<>(problems);
   }
 
   private void explain(Error error, JsonElement rule, JsonObject report, List<Error> all) {

@@ -30,8 +30,7 @@ public final class FormParser {
   private static final String WORD = "\\p{L}[\\p{L}\\p{N}_-]{0,63}";
   private static final String WORD_RULE =
       "1 to 64 letters, digits, dashes and underscores, starting with a letter";
-  private static final List<String> HINTS =
-      List.of("x-widget", "x-unit", "x-labels", "x-conditional");
+  static final List<String> HINTS = List.of("x-widget", "x-unit", "x-labels", "x-conditional");
 
   private FormParser() {}
 

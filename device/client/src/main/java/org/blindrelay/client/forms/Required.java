@@ -3,6 +3,8 @@ package org.blindrelay.client.forms;
 import dev.harrel.jsonschema.Evaluator;
 import dev.harrel.jsonschema.EvaluatorFactory;
 import dev.harrel.jsonschema.JsonNode;
+import dev.harrel.jsonschema.SchemaParsingContext;
+import java.math.BigInteger;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +27,49 @@ final class Required {
                                   rule ->
                                       !isGiven(object.get(rule.getKey()))
                                           || hasAll(object, rule.getValue()))))
+          .withKeyword(
+              "minProperties",
+              (JsonNode least) ->
+                  onObjects(
+                      object -> count(object).compareTo(least.asInteger()) >= 0,
+                      "too few fields are filled in"))
+          .withKeyword(
+              "maxProperties",
+              (JsonNode most) ->
+                  onObjects(
+                      object -> count(object).compareTo(most.asInteger()) <= 0,
+                      "too many fields are filled in"))
+          .withKeyword("dependentSchemas", Required::dependentSchemas)
           .build();
 
   private Required() {}
 
   private static Evaluator onObjects(Predicate<Map<String, JsonNode>> fits) {
+    return onObjects(fits, "a required field is missing");
+  }
+
+  private static Evaluator onObjects(Predicate<Map<String, JsonNode>> fits, String problem) {
     return (context, node) ->
         !node.isObject() || fits.test(node.asObject())
             ? Evaluator.Result.success()
-            : Evaluator.Result.failure("a required field is missing");
+            : Evaluator.Result.failure(problem);
+  }
+
+  private static Evaluator dependentSchemas(SchemaParsingContext schema, JsonNode rules) {
+    return (context, node) -> {
+      boolean fits = true;
+      for (Map.Entry<String, JsonNode> rule : rules.asObject().entrySet()) {
+        if (node.isObject() && isGiven(node.asObject().get(rule.getKey()))) {
+          fits &=
+              context.resolveInternalRefAndValidate(schema.getAbsoluteUri(rule.getValue()), node);
+        }
+      }
+      return fits ? Evaluator.Result.success() : Evaluator.Result.failure();
+    };
+  }
+
+  private static BigInteger count(Map<String, JsonNode> object) {
+    return BigInteger.valueOf(object.values().stream().filter(Required::isGiven).count());
   }
 
   private static boolean hasAll(Map<String, JsonNode> object, JsonNode keys) {
