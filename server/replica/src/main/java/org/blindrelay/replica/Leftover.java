@@ -138,6 +138,7 @@ final class Leftover {
       return;
     }
     if (covering.size() >= COPIES_NEEDED) {
+      shard.host.events().log("partition " + partition + " is handed over, and erased here");
       handedOver.run();
       return;
     }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.blindrelay.replica.cold.ColdPolicy;
 import org.blindrelay.simulation.check.Durability;
 import org.blindrelay.simulation.machine.ObjectStore;
@@ -17,6 +18,8 @@ import org.blindrelay.simulation.machine.Scheduler;
  * pack only while the other has it.
  */
 final class Buckets implements Durability.ColdTier {
+  private static final long REAL_SCRUB_PERIOD_MILLIS = TimeUnit.DAYS.toMillis(90);
+
   final ObjectStore first;
   final ObjectStore second;
   final ColdPolicy policy;
@@ -57,6 +60,13 @@ final class Buckets implements Durability.ColdTier {
         world, dice.span(MILLI, 200 * MILLI), dice.between(0, 2000), dice.between(1000, 10_000));
   }
 
+  /** No run lasts until the next scrub, so that cannot hide a pack that a refill left out. */
+  static Buckets drawWithRealScrubPeriod(World world) {
+    Scheduler dice = world.scheduler;
+    return new Buckets(
+        world, dice.span(MILLI, 200 * MILLI), dice.between(0, 2000), REAL_SCRUB_PERIOD_MILLIS);
+  }
+
   @Override
   public boolean keeps(ByteString part) {
     return hasTwoCopies(part)
@@ -92,7 +102,8 @@ final class Buckets implements Durability.ColdTier {
         haveLied.add(bucket);
       }
     } else {
-      destroy(bucket, dice.chance(0.3));
+      // The loss of a single pack shows only in the next scrub.
+      destroy(bucket, dice.chance(0.3) || policy.scrubPeriodMillis() == REAL_SCRUB_PERIOD_MILLIS);
     }
   }
 

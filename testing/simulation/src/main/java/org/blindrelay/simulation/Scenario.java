@@ -34,6 +34,9 @@ record Scenario(
   /** From this one on, there is a cold tier. Odd seeds have moves, and two in four erasures. */
   static final long FIRST_SEED_WITH_BUCKETS = 400_000_000;
 
+  /** From here on, buckets are scrubbed every 90 days, and added nodes have none. */
+  static final long FIRST_SEED_WITH_RARE_SCRUBS = 500_000_000;
+
   Scenario(
       Host host,
       int nodes,

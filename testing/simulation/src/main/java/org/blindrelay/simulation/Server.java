@@ -25,6 +25,7 @@ import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.simulation.check.Durability;
+import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Network;
 import org.blindrelay.simulation.machine.Program;
@@ -44,7 +45,7 @@ final class Server implements Durability.Replica {
   private final List<Run> ghosts = new ArrayList<>();
 
   /** Whether its next process has the world's buckets in its settings. */
-  boolean usesBuckets = true;
+  boolean usesBuckets;
 
   private NodeConfig config;
   private Run current;
@@ -63,6 +64,7 @@ final class Server implements Durability.Replica {
 
   Server(World world, int node, Organization organization) {
     this.world = world;
+    this.usesBuckets = world.newNodesHaveBuckets || node < world.scenario.nodes();
     this.config =
         new NodeConfig(
             world.map,
@@ -216,6 +218,11 @@ final class Server implements Durability.Replica {
   @Override
   public boolean everFsynced(ByteString body) {
     return disks.stream().anyMatch(disk -> disk.everFsynced().contains(body));
+  }
+
+  @Override
+  public boolean hasBuckets() {
+    return usesBuckets;
   }
 
   boolean fsyncedBefore(ByteString body, ByteString other) {
@@ -462,11 +469,28 @@ final class Server implements Durability.Replica {
     public void log(String line) {
       world.scheduler.log(() -> Server.this + " logs: " + line);
       hasVoted |= line.contains("voting in all");
+      if (line.endsWith("is handed over, and erased here")) {
+        checkDrop(Integer.parseInt(line.replaceAll("\\D", "")));
+      }
       if (line.startsWith("a request failed") || line.startsWith("refused version")) {
         throw new Violation("crash: " + Server.this + " logs: " + line);
       } else if (line.contains("voting in all") && !world.scenario.moves()) {
         voted = true;
         disk.whenSynced(this::caughtUp);
+      }
+    }
+
+    private void checkDrop(int partition) {
+      world.note("partition dropped", Server.this);
+      ClusterMap map = node.map();
+      List<Server> takers =
+          map.partitions().get(partition).replicas().stream().map(world.servers::get).toList();
+      for (Ledger.Entry entry : world.ledger.acked()) {
+        if (world.scenario.host().keepsAcks()
+            && map.partitionNumber(entry.item().space()) == partition
+            && disk.bodies().contains(entry.body())) {
+          world.durability.checkDrop(entry, takers);
+        }
       }
     }
 

@@ -44,7 +44,9 @@ public final class Simulation {
     }
     Erasures erasures = erases ? new Erasures(world) : null;
     if (hasBuckets) {
-      Buckets buckets = Buckets.draw(world);
+      boolean hasty = seed < Scenario.FIRST_SEED_WITH_RARE_SCRUBS;
+      world.newNodesHaveBuckets = hasty;
+      Buckets buckets = hasty ? Buckets.draw(world) : Buckets.drawWithRealScrubPeriod(world);
       world.use(buckets);
       buckets.strikeLater();
     }

@@ -87,6 +87,8 @@ final class World {
   /** Null if the servers have no cold tier. */
   @Nullable Buckets buckets;
 
+  boolean newNodesHaveBuckets = true;
+
   /** When every server last went back to a backup. */
   long rolledBackAt = -1;
 

@@ -21,6 +21,8 @@ public final class Durability {
     boolean isRecovering();
 
     boolean everFsynced(ByteString body);
+
+    boolean hasBuckets();
   }
 
   /** The buckets, which stand in for a part on each replica that has the part's item. */
@@ -89,14 +91,27 @@ public final class Durability {
     }
   }
 
+  /** A node may drop its copy only once two of the replicas have had a readable one. */
+  public void checkDrop(Ledger.Entry entry, List<? extends Replica> takers) {
+    for (ByteString body : entry.bodies()) {
+      if (takers.stream().filter(taker -> hasFsynced(taker, entry, body)).count() < 2) {
+        throw new Violation("P1: " + entry.name() + " was dropped before two replicas had it");
+      }
+    }
+  }
+
   public boolean hasTwoFsyncs(Ledger.Entry entry) {
     return entry.bodies().stream().allMatch(body -> fsyncs(entry, body) >= 2);
   }
 
-  /** A replica that was told of a cold part has fsynced only where it is. */
   private long fsyncs(Ledger.Entry entry, ByteString body) {
-    boolean isCold = cold != null && cold.keeps(body);
-    return count(entry, r -> r.everFsynced(body) || (isCold && r.everFsynced(entry.body())));
+    return count(entry, replica -> hasFsynced(replica, entry, body));
+  }
+
+  /** A replica that was told of a cold part has fsynced only where it is. */
+  private boolean hasFsynced(Replica replica, Ledger.Entry entry, ByteString body) {
+    boolean isCold = cold != null && replica.hasBuckets() && cold.keeps(body);
+    return replica.everFsynced(body) || (isCold && replica.everFsynced(entry.body()));
   }
 
   public boolean hasThreeCopies(Ledger.Entry entry) {
