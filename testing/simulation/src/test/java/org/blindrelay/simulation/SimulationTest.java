@@ -16,6 +16,7 @@ class SimulationTest {
   private static final int SEEDS_WITH_FENCES = 40;
   private static final int SEEDS_WITH_ERASURES = 40;
   private static final int SEEDS_WITH_BUCKETS = 24;
+  private static final int SEEDS_WITH_RARE_SCRUBS = 12;
 
   @Test
   void promisesHoldAndEveryKindOfFaultOccurs() {
@@ -162,6 +163,16 @@ class SimulationTest {
             "cold tier: COLD_MENDED_COPIES",
             "move finished",
             "replica rebuilt");
+  }
+
+  @Test
+  void bucketsAreFilledAgainThoughNoScrubIsDueAndNewNodesHaveNone() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_RARE_SCRUBS, SEEDS_WITH_RARE_SCRUBS, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts()).containsKeys("bucket emptied", "partition dropped");
   }
 
   /** In these, an old process and a lagging replica once set off a false warning of loss. */
