@@ -95,7 +95,9 @@ final class Calm {
         >= ClusterMap.REPLICAS) {
       Consumer<Tablet.Run> syncIfIdle =
           run -> {
-            if (!run.syncing && run.background == null) {
+            if (run.background != null && !run.background.isOnline()) {
+              run.background.setOnline(true);
+            } else if (!run.syncing && run.background == null) {
               Uplink.sync(
                   run, SyncOptions.defaults().withTimeout(Duration.ofSeconds(30)), result -> {});
             }
