@@ -15,6 +15,9 @@ register it and serve without what nodes 0 and 2 had acked.
 2. So node 1 will be a new process. One of two voters now speaks for the other's past only once its process has met the other. An old disk of node 0 then cannot become sure, so nothing is registered or decided,
    until the third node has answered, and brought the newer charter.
 
+**What failed.** At first two newly named voters also had to meet, which I took for a negligible window. `chaos --outage` rebooted one 0.2 s after the change, and it never returned.
+A process that sat before those voters were named now counts as having met, and the status calls no voter ready that has not.
+
 **Tests.** `VoterTest.whatOneOfTwoDecidedWhileTheOtherWasStoppedOutlivesItsDisk` is the unsafe story. `LostVotersTest` runs the command that the status advises, and brings node 1 back.
 
 **Cost.** With the third node dead, one voter's reboot now needs a vouch if the other's process restarts during it.

@@ -79,6 +79,13 @@ public final class Voter {
   private Set<Integer> answered = Set.of();
   private boolean sure;
   private boolean met;
+
+  /**
+   * The oldest version that a sitting of this process began from. No later one was decided before
+   * this process ran.
+   */
+  private long earliestStart = Long.MAX_VALUE;
+
   private final Set<Integer> outsidersHeard = new HashSet<>();
   private boolean diskIsCurrent;
   private boolean asking;
@@ -110,6 +117,17 @@ public final class Voter {
       own = last.turn();
       beSure();
     }
+  }
+
+  /**
+   * This process among the voters of a later charter. If it ran before they were named, it has as
+   * good as met them.
+   */
+  public Voter successor(ClusterConfig clusterConfig) {
+    Voter next = new Voter(self, clusterConfig, world);
+    next.earliestStart = earliestStart;
+    next.met = next.sure && earliestStart < next.since;
+    return next;
   }
 
   private void beSure() {
@@ -178,7 +196,8 @@ public final class Voter {
     }
   }
 
-  private boolean isUnmet() {
+  /** Whether it is one of two voters, and the other could not yet return from it alone. */
+  public boolean isUnmet() {
     return voters.size() == 2 && !met;
   }
 
@@ -350,6 +369,7 @@ public final class Voter {
             && acceptance.areCurrent(seating.getMembersMap());
     if (fits) {
       met |= seating.getMembersCount() > 1;
+      earliestStart = Math.min(earliestStart, ClusterConfig.of(seating.getStart()).version());
       ledAt = now();
       decidedAt = now();
       decisions = 0;

@@ -63,10 +63,10 @@ final class ControllerLoop {
   private boolean work;
   private boolean business;
 
-  ControllerLoop(int self, Voter.Surroundings world) {
+  ControllerLoop(Voter voter, Voter.Surroundings world) {
     this.loop = world.loop();
     this.configStore = world.configStore();
-    this.voter = new Voter(self, configStore.clusterConfig(), world);
+    this.voter = voter;
     this.watch = new Watch(loop, world.calls(), configStore, () -> news = true);
     this.surveyedAt = loop.nowMillis();
     this.orderedUntil = loop.nowMillis();
@@ -80,7 +80,7 @@ final class ControllerLoop {
   Condition.Seat seat() {
     ConsensusGroup sitting = voter.sitting();
     if (sitting == null) {
-      return voter.isSure() ? Condition.Seat.READY : Condition.Seat.RETURNING;
+      return voter.isSure() && !voter.isUnmet() ? Condition.Seat.READY : Condition.Seat.RETURNING;
     }
     return sitting.lead() == null ? Condition.Seat.SITTING : Condition.Seat.LEADING;
   }

@@ -67,6 +67,7 @@ public final class MembershipAgent implements Callee.Service {
   private final Host host;
   private final Probation probation;
   private @Nullable ControllerLoop controllerLoop;
+  private @Nullable Voter lastVoter;
   private boolean doubtful;
   private boolean closed;
 
@@ -103,7 +104,11 @@ public final class MembershipAgent implements Callee.Service {
         && !closed
         && probation.isOver()
         && clusterConfig.voters().contains(self)) {
-      controllerLoop = new ControllerLoop(self, world);
+      lastVoter =
+          lastVoter == null
+              ? new Voter(self, clusterConfig, world)
+              : lastVoter.successor(clusterConfig);
+      controllerLoop = new ControllerLoop(lastVoter, world);
     }
   }
 

@@ -125,7 +125,7 @@ final class Parliament {
       ClusterConfig clusterConfig = configStore.clusterConfig();
       if (voter != null && !voter.decidesAfter(clusterConfig)) {
         voter.close();
-        voter = null;
+        voter = clusterConfig.voters().contains(self) ? voter.successor(clusterConfig) : null;
       }
       if (voter == null && clusterConfig.voters().contains(self)) {
         voter =

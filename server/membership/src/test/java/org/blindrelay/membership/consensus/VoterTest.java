@@ -92,6 +92,26 @@ class VoterTest {
     assertThat(decidesAgain(house)).isTrue();
   }
 
+  @Test
+  void oneOfTwoReturnsEmptyThoughItDiedTheMomentThatTheyWereNamed() {
+    Parliament house = new Parliament(1, CLUSTERS.get(0));
+    house.loop.run(5000);
+    house.seats = 2;
+    house.voterChanges = 1;
+    while (house.decided.lastEntry().getValue().voters().size() > 2) {
+      house.loop.run(1);
+    }
+    house.voterChanges = 0;
+    ClusterConfig named = house.decided.lastEntry().getValue();
+    int stays = named.voters().get(0);
+    house.members.get(stays).configStore.learn(named);
+    List.of(0, 1, 2).stream().filter(node -> node != stays).forEach(house::kill);
+
+    house.start(named.voters().get(1), house.emptyDisk());
+
+    assertThat(decidesAgain(house)).isTrue();
+  }
+
   private static Parliament ofTwo() {
     Parliament house =
         new Parliament(1, new ClusterConfig(CLUSTERS.get(0).map(), List.of(0, 1), 1, 0, List.of()));
