@@ -116,7 +116,7 @@ final class RestoredHeldWork {
             place,
             steps,
             history);
-    if (made == null || rightful == null
+    if ((made == null || rightful == null)
         ? (made == null) != (rightful == null)
         : !Json.equal(made, rightful)) {
       disputes.add(new Dispute(place, undo, rightful));
