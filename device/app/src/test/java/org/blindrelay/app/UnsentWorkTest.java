@@ -182,6 +182,25 @@ class UnsentWorkTest extends OpenSurvey {
   }
 
   @Test
+  void restoringOvertakesAPhotoThatHasYetToBeRefused() throws IOException {
+    browser.driver.executeScript(
+        """
+        const plain = window.fetch;
+        const released = new Promise((resolve) => (window.release = resolve));
+        window.fetch = async (url, options) => {
+          if (options?.method === 'PUT') await released;
+          return plain(url, options);
+        };
+        """);
+    addPhotos(List.of(Files.writeString(dir.resolve("keel.raw"), "Keel")));
+    ship.theirs(SURVEY).delete();
+    ship.meet();
+    browser.press("Restore report");
+    browser.driver.executeScript("window.release()");
+    browser.awaitText(".photo", "keel.raw");
+  }
+
+  @Test
   void theOpenReportIsKeptAcrossAReloadButNotItsName() {
     browser.driver.navigate().refresh();
     assertThat(value(browser.field("/notes"))).isEqualTo("Bow sound. Stern dry.");

@@ -24,6 +24,8 @@ export class Outbox {
   isBusy = false;
   #sending = false;
   #current = null;
+  /** Whether `unblock` was called while the current write was on its way. */
+  #wasUnblocked = false;
   #lingering;
   #send;
   #onChange;
@@ -48,6 +50,7 @@ export class Outbox {
 
   /** Sends a write that removes the cause of a refusal, and then the rest. */
   unblock(write) {
+    this.#wasUnblocked = true;
     this.#change([write, ...this.writes]);
     this.flush();
   }
@@ -57,6 +60,7 @@ export class Outbox {
     this.#sending = true;
     while (!this.isEmpty) {
       const write = (this.#current = this.#next());
+      this.#wasUnblocked = false;
       const patience = SLOW_MS + (write.photo?.size ?? 0) / SLOW_BYTES_PER_MS;
       const timer = setTimeout(() => this.#report(SLOW), patience);
       const problem = await this.#send(write).then(
@@ -66,7 +70,7 @@ export class Outbox {
       clearTimeout(timer);
       if (problem === null) this.#change(this.writes.filter((other) => other !== write));
       else if (mayBeMade(problem)) write.doubtful = true;
-      this.#report(this.writes.includes(write) ? problem : null);
+      this.#report(this.writes.includes(write) && !this.#wasUnblocked ? problem : null);
       if (this.isRefused) break;
       if (this.problem) await new Promise((resume) => setTimeout(resume, RETRY_MS));
     }
