@@ -6,6 +6,8 @@
 
 **Fix.** Such a withdrawal stops new signing, and `status` names the approver until an admin appoints or withdraws her. It voids no sign-off, or a thief could, as in [muster-20](muster-20-a-revoked-admin-appoints-approvers.md).
 
+`approver remove` had two more silent ways to do nothing. It now saves the withdrawal at once, and fails for an admin, who can still sign.
+
 **Test.** `SignOffTest.aWithdrawalThatFailsVoidsNothingButStopsSigningUntilAnAdminDecides` failed before.
 
 **Cost.** A removed admin can stop an approver until she is appointed again.

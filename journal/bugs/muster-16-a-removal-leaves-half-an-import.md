@@ -6,6 +6,7 @@
 
 **Fix.** A piece counts only with its end. `StrandedPieces` is that rule, for the present value, past versions, the history, conflicts, previews and exports. No snapshot is published of such a document, since its replay cannot look ahead.
 Having the removal hold the first bundles too was rejected, since they also have other saved edits.
+`space admit` could make the opposite half, an end without its start, and now refuses that (`LargeImportTest.itsEndIsNotAdmittedWithoutItsStart`).
 
 **Test.** `LargeImportTest.withItsEndHeldNoneOfItShowsAnywhere` failed before.
 

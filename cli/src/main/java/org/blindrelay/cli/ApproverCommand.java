@@ -1,6 +1,7 @@
 package org.blindrelay.cli;
 
 import java.util.List;
+import org.blindrelay.access.Role;
 import org.blindrelay.format.BlindrelayException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +42,14 @@ final class ApproverCommand {
                 "could not sync, so saved sign-offs might stop counting; try again, or pass --offline");
           }
           device.space(space).withdrawApprover(name);
+          String next = first.syncAgain(device);
+          if (device.space(space).members().stream()
+              .anyMatch(each -> each.name().equals(name) && each.role() == Role.ADMIN)) {
+            throw new BlindrelayException(
+                name
+                    + " is an admin, and so can still sign. Give it the role writer with 'space add'.");
+          }
+          Output.note(name + " is no approver." + next);
         });
   }
 

@@ -313,7 +313,7 @@ public final class Space implements Searchable {
 
   /** Gives effect to held bundles, on every device. Needs the admin role. */
   public void admit(Collection<Hash> bundles) {
-    core.run(() -> membership().admit(bundles));
+    core.run(() -> core.workspace().admit(id, bundles));
   }
 
   /** How many bundles, access records and snapshots have arrived on this device. */

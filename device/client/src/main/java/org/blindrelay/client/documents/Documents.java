@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -110,6 +111,11 @@ public final class Documents {
       SyncHost host, Hash space, String document, Hash signOff) {
     return new StoredSignOffs(new StoredDocument(this, host, space, document), this, host, space)
         .roots(signOff);
+  }
+
+  /** See {@link DocumentSource#heldPiecesBefore}. */
+  public Set<Hash> heldPiecesBefore(Address document, Set<Hash> bundles) {
+    return new DocumentSource(shared, document).heldPiecesBefore(bundles);
   }
 
   /** A document's id. It takes the host's lock. */

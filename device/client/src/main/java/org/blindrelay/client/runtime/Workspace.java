@@ -1,8 +1,12 @@
 package org.blindrelay.client.runtime;
 
 import java.time.Instant;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.access.Organization;
@@ -10,6 +14,7 @@ import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
 import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.maintenance.Erasing;
 import org.blindrelay.client.maintenance.Erasure;
 import org.blindrelay.client.maintenance.ErasureOrders;
@@ -110,5 +115,25 @@ public final class Workspace extends AuthContext {
   public void reload() {
     super.reload();
     documents.reload();
+  }
+
+  /** Gives effect to held bundles. Throws if that would show only the later part of an import. */
+  public void admit(Hash space, Collection<Hash> bundles) {
+    membership(space).admit(bundles);
+    Set<Hash> admitted = new HashSet<>(bundles);
+    Set<Topic> topics = new TreeSet<>();
+    for (Hash bundle : admitted) {
+      Item item = verifiedStore.item(space, verifiedStore.store().space(space).position(bundle));
+      topics.addAll(item == null ? List.of() : item.topics());
+    }
+    for (Topic topic : topics) {
+      Set<Hash> earlier = documents.heldPiecesBefore(new Address(space, topic), admitted);
+      if (!earlier.isEmpty()) {
+        throw new BlindrelayException(
+            "That would show part of an import, so nothing was admitted. Admit bundle "
+                + earlier.iterator().next().brief()
+                + " too, or all by its author.");
+      }
+    }
   }
 }

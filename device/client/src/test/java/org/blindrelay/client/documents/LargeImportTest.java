@@ -19,6 +19,7 @@ import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.lines.Importer;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.UndoRefusedException;
@@ -254,5 +255,27 @@ class LargeImportTest {
     office.admitAll(admin);
     office.settle(admin, tablet.core);
     assertThat(tablet.report().read().getAsJsonArray("rows")).hasSize(300);
+  }
+
+  @Test
+  void itsEndIsNotAdmittedWithoutItsStart() {
+    Core admin = office.admin;
+    admin.remove(office.space, "laptop");
+    load(laptop, report(300, "x".repeat(1000)));
+    office.carry(laptop.core, admin);
+    List<Hash> all = laptop.bundles().stream().map(Bundle::id).toList();
+
+    assertThatThrownBy(
+            () ->
+                admin.run(
+                    () ->
+                        admin
+                            .workspace()
+                            .admit(office.space, all.subList(all.size() - 1, all.size()))))
+        .hasMessageContaining("part of an import");
+    assertThat(admin.transact(() -> admin.keyring().heldBundles(office.space))).isEqualTo(all);
+
+    all.forEach(bundle -> admin.run(() -> admin.workspace().admit(office.space, List.of(bundle))));
+    assertThat(office.report(admin).json()).isEqualTo(laptop.report().json());
   }
 }

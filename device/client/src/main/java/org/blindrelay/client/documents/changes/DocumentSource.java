@@ -2,11 +2,14 @@ package org.blindrelay.client.documents.changes;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
@@ -19,6 +22,7 @@ import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.PieceMark;
 import org.blindrelay.merge.crdt.StrandedPieces;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ChangeCipher;
@@ -155,6 +159,35 @@ public final class DocumentSource {
   /** The changes in bundles that have effect, which are held with the end of their edit. */
   public Set<Hash> strandedPieces() {
     StrandedPieces search = new StrandedPieces();
+    forEachByHeldAuthors((bundle, change) -> search.add(change));
+    return search.ids();
+  }
+
+  /** The held bundles that have an earlier piece of an edit which goes on in one of these. */
+  public Set<Hash> heldPiecesBefore(Set<Hash> bundles) {
+    Map<Hash, Hash> held = new HashMap<>();
+    Set<Hash> inEffect = new HashSet<>();
+    Set<Hash> needed = new HashSet<>();
+    forEachByHeldAuthors(
+        (bundle, change) -> {
+          if (bundles.contains(bundle)) {
+            change.dependencies().stream().filter(held::containsKey).forEach(needed::add);
+          }
+          if (PieceMark.isIn(change)) {
+            if (change.held()) {
+              held.put(change.id(), bundle);
+            } else {
+              inEffect.add(change.id());
+            }
+          }
+        });
+    needed.removeAll(inEffect);
+    held.keySet().retainAll(needed);
+    return new TreeSet<>(held.values());
+  }
+
+  /** Gives each change, with its bundle, of the authors who have a held one. */
+  private void forEachByHeldAuthors(BiConsumer<Hash, org.blindrelay.merge.Change> action) {
     Set<PublicKey> authors = new HashSet<>();
     if (accessVersion().length > 0) {
       forEachSlice(
@@ -168,11 +201,11 @@ public final class DocumentSource {
       forEachSlice(
           slice -> {
             if (authors.contains(slice.header().context().author())) {
-              keys.decryptKnown(slice.changes(), isHeld(slice)).forEach(search::add);
+              keys.decryptKnown(slice.changes(), isHeld(slice))
+                  .forEach(change -> action.accept(slice.bundle(), change));
             }
           });
     }
-    return search.ids();
   }
 
   private void forEachSlice(Consumer<Slice> action) {
