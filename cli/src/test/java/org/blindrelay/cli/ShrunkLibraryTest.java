@@ -28,7 +28,7 @@ class ShrunkLibraryTest {
   private static final Pattern LIBRARY =
       Pattern.compile(
           "(blindrelay-(client|sync|merge|secrets|transport|reconcile|store|store-sqlite|access|format)"
-              + "|bc[a-z]+-jdk18on|gson|json-schema|commons-(csv|io|codec)|protobuf-javalite|sqlite-jdbc|jspecify|error_prone_annotations)-[0-9.]+\\.jar");
+              + "|bc[a-z]+-jdk18on|gson|json-schema|re2j|commons-(csv|io|codec)|protobuf-javalite|sqlite-jdbc|jspecify|error_prone_annotations)-[0-9.]+\\.jar");
 
   @Test
   void itSyncsWithTheClusterAShipmateAndAFile(@TempDir Path dir) throws IOException {
