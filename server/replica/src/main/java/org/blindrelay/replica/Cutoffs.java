@@ -152,8 +152,13 @@ final class Cutoffs {
         (age == Age.LATE ? late : missed).add(id);
       }
     }
-    return Frame.newBuilder()
-        .setCutoff(Cutoff.newBuilder().setLate(Wire.bytes(late)).setMissed(Wire.bytes(missed)));
+    Cutoff.Builder answer =
+        Cutoff.newBuilder().setLate(Wire.bytes(late)).setMissed(Wire.bytes(missed));
+    if (missed.isEmpty()
+        && late.stream().allMatch(id -> replica.fencing.cameWhileInSync(space, id))) {
+      answer.setLateUnderFence(replica.fencing.since());
+    }
+    return Frame.newBuilder().setCutoff(answer);
   }
 
   /** How much of the log can hold nothing of the device's that the asker lacks. */

@@ -4,11 +4,16 @@ import static org.blindrelay.reconcile.Quorums.NEWCOMER;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Fences;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Incarnation;
 import org.blindrelay.wire.ReplicaHeader;
@@ -32,6 +37,9 @@ final class Fencing {
   private List<Incarnation> registered = List.of();
   private long inSyncUnder;
   private long latestHeardOf;
+
+  /** By space, a position from which this process has filled the log while it was in sync. */
+  private final Map<Hash, Long> firstInSync = new HashMap<>();
 
   Fencing(Replica replica) {
     this.replica = replica;
@@ -62,6 +70,9 @@ final class Fencing {
     for (Fences.Registration one : fences.registeredIn(replica.partition)) {
       registered.set(
           members.indexOf(one.node()), Incarnations.incarnation(one.incarnation(), one.process()));
+    }
+    if (since != before) {
+      firstInSync.clear();
     }
     return since != before;
   }
@@ -120,6 +131,19 @@ final class Fencing {
       replica.shard.disk.write(store.putMeta(new Batch(), IN_SYNC, note));
       replica.report();
     }
+  }
+
+  void added(Item item) {
+    if (isInSync() && !firstInSync.containsKey(item.space())) {
+      SpaceStore space = store.space(item.space());
+      // An item that is only mended keeps its earlier place.
+      firstInSync.put(item.space(), space.end().position() + 1);
+    }
+  }
+
+  /** If so, no ack of the item rests on the fenced replica. */
+  boolean cameWhileInSync(SpaceStore space, Hash item) {
+    return space.position(item) >= firstInSync.getOrDefault(space.id(), Long.MAX_VALUE);
   }
 
   boolean hasRevocationsOf(ReplicaHeader peer) {

@@ -192,7 +192,16 @@ final class Redating {
             .forEach(id -> marks().date(id, Age.EARLY));
         undated.retainAll(notEarly);
       }
-      ask(peer + 1);
+      ask(sparesLastPeer(peer, reply.getCutoff()) ? peers.size() : peer + 1);
+    }
+
+    /** The fenced replica is not waited for if it can have acked none of what is left. */
+    private boolean sparesLastPeer(int asked, Cutoff answer) {
+      int slot = replica.quorums().members().indexOf(peers.get(peers.size() - 1));
+      return asked + 2 == peers.size()
+          && replica.absentPeer.isWaived(slot)
+          && replica.fencing.isFenced(slot)
+          && answer.getLateUnderFence() == replica.fencing.since();
     }
 
     private SpaceStore space() {

@@ -8,10 +8,12 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.access.Role;
 import org.blindrelay.format.Hash;
 import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.replica.PartitionReport.Phase;
@@ -135,6 +137,26 @@ class FenceStoriesTest {
 
     assertThat(within(30, () -> !dead.isMember() && isIn(Phase.VOTING, rebooted))).isTrue();
     assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFencedReplicaIsAskedForADateOnlyIfItMayHaveAckedTheItem(boolean fencedFirst) {
+    if (fencedFirst) {
+      dieAndBeFenced();
+    }
+    Quay.core(quay.admin).grant(space, Map.of(quay.anna.name, Role.READER));
+    quay.meet(quay.admin, quay.ben);
+    quay.upToDate(quay.ben);
+    quay.edit(quay.anna, space, 1);
+    quay.sync(quay.anna);
+    if (!fencedFirst) {
+      dieAndBeFenced();
+    }
+
+    rebooted.replaceDisk(quay.world.newDisk(), 0);
+
+    assertThat(within(20, () -> isIn(Phase.VOTING, rebooted))).isEqualTo(fencedFirst);
   }
 
   @Test
