@@ -9,6 +9,6 @@
 | vault-9 | The scrub ran only when nothing waited to move. | It has a turn after each moved pack, of 3 s in a full pass. | `aBucketIsFilledWhileALargeFileMoves` |
 | vault-10 | One pass followed a new label, and none a new name. | Names count too, and full passes recur at doubling intervals. | `aBucketThatLosesItsLabelBeforeItsPacksIsFilledAgain` |
 
-`cold_scrub_age_seconds` now counts from the last clean pass, and is the manual's sign. The simulation's seeds missed all four, since their scrubs repeated within 10 s.
+`cold_scrub_age_seconds` now counts from the last clean pass, and is the manual's sign. The simulation's seeds missed all four, since their scrubs repeated within 10 s. Seeds from 500,000,000 use the real 90 days, and 500000002 fails with the old `ColdScrub` and `Leftover`.
 
 **Cost.** After a change of buckets each replica reads every pack, where it read a third, and does so again each time that the time since the change doubles, until the gap reaches `scrub_every_days`. `scrub_mib_per_second` still bounds that. The upgrade makes one full pass, which mends what 0.4.0 left out. Each partition stores one more row.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.ErasurePlan;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.simulation.check.Edits;
@@ -120,12 +121,24 @@ final class Erasures {
         (run, done) -> {
           if (run.tablet().equals(world.tablets.get(0))) {
             world.spaces.stream()
-                .filter(space -> Reader.isMember(run, space) && erase(run, space, List.of()))
+                .filter(space -> Reader.isMember(run, space) && needsAnotherRound(run, space))
                 .forEach(followedUp::add);
           }
           done.run();
         });
     return !followedUp.isEmpty();
+  }
+
+  /** The plan may be the first to read a rotten item, and then rightly asks for a sync. */
+  private boolean needsAnotherRound(Tablet.Run run, Hash space) {
+    try {
+      return erase(run, space, List.of());
+    } catch (BlindrelayException e) {
+      if (world.rottedOnTablets.isEmpty() || !e.toString().contains("is damaged here; sync")) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   private void search(Calm calm, Hash space, Set<Topic> erased, List<ByteString> texts) {
