@@ -337,7 +337,7 @@ final class Acks {
    * A quorum has been read since these acks, so saved cursors now cover their items, but for
    * bundles if only access records were read. No cursor covers a notice, so those stay while a
    * grant may yet go up. Nor does any cover a space that the device has left, or the bundles of one
-   * that it does not follow. There a whole sync's receipts are the quorum's word.
+   * that it does not follow.
    */
   void retireConfirmed(boolean bundlesToo) {
     List<Entry> retired = confirmed.isEmpty() ? new ArrayList<>() : host.outbox().entries();
@@ -346,12 +346,7 @@ final class Acks {
     Coverage coverage = host.following().coverage();
     Set<Hash> left = retired.isEmpty() ? Set.of() : spacesLeft();
     if (bundlesToo) {
-      List<Entry> unread = new ArrayList<>(retired);
-      unread.removeIf(
-          entry ->
-              !isConfirmed(entry)
-                  || (coverage.isFollowed(entry.space()) && !left.contains(entry.space())));
-      host.outbox().saved().vouch(unread);
+      vouchInSpacesUnread();
     }
     retired.removeIf(
         entry ->
@@ -361,6 +356,22 @@ final class Acks {
                 || (entry.isContent() && !(bundlesToo && coverage.isFollowed(entry.space()))));
     retire(retired);
     retired.forEach(entry -> confirmed.remove(entry.id()));
+  }
+
+  /** No read covers those, so there the receipts of a whole sync are the quorum's word. */
+  void vouchInSpacesUnread() {
+    Set<Hash> unread = confirmed.isEmpty() ? Set.of() : spacesUnread();
+    for (Hash space : unread) {
+      List<Entry> entries = host.outbox().entries(space);
+      entries.removeIf(entry -> !isConfirmed(entry));
+      host.outbox().saved().vouch(entries);
+    }
+  }
+
+  /** Whether receipts for an item have come over this connection. */
+  boolean isReceipted(Hash space, long position) {
+    return position != 0
+        && confirmed.contains(host.verifiedStore().store().space(space).entry(position).id());
   }
 
   /** The spaces that the device was removed from. */

@@ -74,6 +74,16 @@ final class ClusterAttachments implements AttachmentDownload.Events {
     download.spaces().stream()
         .filter(read -> !read.isReadInFull() || !read.copies().isEmpty())
         .forEach(read -> sound.remove(read.space()));
+    download
+        .unchanged()
+        .forEach(
+            level -> sound.put(level.id(), PositionSet.upTo(level.length(), new PositionSet())));
+    download.spaces().stream()
+        .filter(read -> read.isAllListed() && read.copies().isEmpty())
+        .forEach(
+            read ->
+                sound.putIfAbsent(
+                    read.space(), PositionSet.upTo(read.lengthWhenAsked(), new PositionSet())));
     return (space, position) -> sound.getOrDefault(space, new PositionSet()).contains(position);
   }
 
@@ -85,7 +95,7 @@ final class ClusterAttachments implements AttachmentDownload.Events {
   /** {@code then} follows, perhaps at once. */
   void fetch(List<Row> chosen, Runnable then) {
     done = then;
-    running = new AttachmentDownload(host, findings.covered, this);
+    running = new AttachmentDownload(host, findings.confirmed(), this);
     running.start(chosen, this::sourcesOf);
   }
 

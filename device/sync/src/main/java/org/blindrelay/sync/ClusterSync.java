@@ -397,6 +397,10 @@ public final class ClusterSync {
     acks.forgetRejections();
     host.afterDownload();
     if (!hasRoom()) {
+      if (!options.accessOnly()) {
+        acks.vouchInSpacesUnread();
+        host.outbox().cache().trim(findings.confirmed());
+      }
       tally.makeDurable(); // The pass may fail, and must not take the acks with it.
     }
     if (round.gatewayCutOff) {

@@ -71,6 +71,12 @@ final class Findings {
     }
   }
 
+  /** What a quorum has listed or receipted over the present connection. */
+  Covered confirmed() {
+    return (space, position) ->
+        covered.includes(space, position) || acks.isReceipted(space, position);
+  }
+
   /** A removed device cannot fetch what is damaged, and is up to date without it. */
   List<Store.Damage> damageIn(Set<Hash> spaces) {
     Set<Hash> open = new LinkedHashSet<>(spaces);

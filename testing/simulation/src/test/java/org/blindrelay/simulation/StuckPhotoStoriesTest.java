@@ -148,6 +148,52 @@ class StuckPhotoStoriesTest {
     assertThat(results.get(0).problems()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aSpaceThatIsNoLongerReadMakesRoomDuringTheDownload(boolean isRemoved) {
+    setAnnasBudget(20 * MEGABYTE);
+    photograph(other);
+    quay.upToDate(quay.anna);
+    if (isRemoved) {
+      core(quay.admin).remove(other, quay.anna.name);
+      quay.upToDate(quay.admin);
+    } else {
+      annaUnfollowsTheOther();
+    }
+    photograph(space);
+
+    quay.upToDate(quay.anna);
+
+    assertThat(core(quay.anna).outbox().attachments().heldBytes()).isLessThan(23L * MEGABYTE);
+  }
+
+  @Test
+  void anUnfollowedSpaceIsFreedOnTheReceiptsOfASyncThatAFullDiskStopped() {
+    quay.attach(quay.ben, space, MEGABYTE);
+    quay.upToDate(quay.ben);
+    quay.edit(quay.anna, other, 1);
+    annaUnfollowsTheOther();
+    quay.anna.image().disk().fullUntil(Long.MAX_VALUE);
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), result -> {});
+    quay.scheduler.sleep(10 * SECOND);
+
+    core(quay.anna).run(() -> core(quay.anna).workspace().eviction(other).run());
+
+    assertThat(core(quay.anna).documents().hasOnlyAccessRecords(other)).isTrue();
+  }
+
+  private void annaUnfollowsTheOther() {
+    core(quay.anna).run(() -> core(quay.anna).following().coverage().setFollowed(other, false));
+  }
+
+  private void photograph(Hash where) {
+    for (int i = 0; i < 17; i++) {
+      Reader.open(quay.ben.run(), new Edits.Place(where, "hull"))
+          .attach("photo" + i, quay.scheduler.bytes(MEGABYTE));
+    }
+    quay.upToDate(quay.ben);
+  }
+
   private void throttleAnna() {
     quay.throttle(
         quay.anna, new Line(quay.scheduler, 1000, SECOND), new Line(quay.scheduler, 1000, SECOND));
