@@ -18,3 +18,5 @@ The revocation list had the same mistake: three nodes with no list agreed on an 
 **Tests.** `DoubleLossStoriesTest.threeEmptyStoresAreNoNewPartition`, and `EmptyStoresTest` on real nodes. In the seeded runs every replaced disk now lacks its permit.
 
 **Cost.** One more command when a cluster is installed on other hosts.
+
+**Left.** Two nodes that start from seeds still take the revocations of a third, which may have been away, once the operator has confirmed. Making them wait for the administrator too left five seeds of the simulation without progress, so that was taken back.
