@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.IntStream;
 import org.blindrelay.app.App;
 import org.blindrelay.app.Browser;
 import org.blindrelay.app.Caller;
@@ -67,9 +66,7 @@ class AppStatusTest {
       browser.awaitText(".held-work", "by " + leaver.name() + ". Their author was removed");
 
       app.sync().setOnline(false);
-      port.cluster.down();
-      IntStream.range(0, 3).forEach(port.cluster::wipe);
-      port.cluster.up();
+      port.loseAllStores();
       app.sync().setOnline(true);
       browser.press("Up to date · see notice");
       browser.awaitText(".sync-details", "The host lacks data");

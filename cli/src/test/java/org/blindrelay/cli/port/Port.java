@@ -1,6 +1,7 @@
 package org.blindrelay.cli.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,13 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.LocalCluster;
+import org.blindrelay.server.NodeDirectory;
 
 /** Three server processes, an administrator, and real devices in one directory. */
 public final class Port implements AutoCloseable {
@@ -108,6 +112,18 @@ public final class Port implements AutoCloseable {
         sync(device);
       }
     }
+  }
+
+  /** Empties every node. The operator accepts the loss, and the administrator opens the cluster. */
+  void loseAllStores() {
+    cluster.down();
+    IntStream.range(0, 3).forEach(cluster::wipe);
+    assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
+    new Confirmation(new NodeDirectory(cluster.dataDir(0).getParent()))
+        .naming(admin.id())
+        .give(null);
+    cluster.up();
+    sync(admin);
   }
 
   @Override

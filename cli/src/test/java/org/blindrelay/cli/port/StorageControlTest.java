@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.AttachmentPolicy;
 import org.blindrelay.client.Device;
@@ -307,9 +306,7 @@ class StorageControlTest extends WithPort {
     sync(author);
     metered.setMetered(true);
     sync(metered);
-    port.cluster.down();
-    IntStream.range(0, 3).forEach(port.cluster::wipe);
-    port.cluster.up();
+    port.loseAllStores();
 
     metered.space("heal").document("own").put("{\"n\": 1}");
     SyncResult bare = metered.sync(SYNC);
