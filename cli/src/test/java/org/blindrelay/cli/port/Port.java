@@ -123,7 +123,7 @@ public final class Port implements AutoCloseable {
         .naming(admin.id())
         .give(null);
     cluster.up();
-    sync(admin);
+    assertThat(admin.sync(SYNC.withAccessOnly(true)).problems()).isEmpty();
   }
 
   @Override
