@@ -9,7 +9,7 @@ That write also swallowed every other increment that it saw, which is [weave-3](
 So a write cancels both or neither, in any order of arrival. A redo corrects the same change again.
 
 **What we rejected.** Making equal writes a conflict: in weave-3 neither figure is right. Tying the correction to the number's write: keeping a rival container removes a write and leaves the counter, so two orders of arrival would have differed.
-So an undo that writes a number back adds an increment of 0 with it, which stands for those that the number includes.
+We then let an undo that writes a number back add an increment of 0, for later corrections to name. That caused [stamp-2](stamp-2-an-undo-comes-off-a-rival.md), and is gone.
 
 **Wrong guess.** We kept the refusal for a number that had been written again. The random test showed that it is needless while the increment still counts.
 
@@ -17,4 +17,6 @@ So an undo that writes a number back adds an increment of 0 with it, which stand
 Its case of a shipmate's 20 expected a conflict of 5 and 20. It now demands 20 alone, which is the count had the increment never been made.
 
 **Cost.** A new form of operation, which 0.4.0 cannot read. So bundles, founding records and Upgrade records have new kinds, and a device with 0.4.0 stops and asks for an upgrade.
-An increment inside a number that an undo of 0.4.0 wrote can no longer be undone. A number that an undo writes back is a write like any other, so a shipmate's crossing undo of an increment inside it takes nothing off.
+
+**Still open (stamp-1).** A number that an undo writes back swallows the increments in it. A shipmate's crossing undo of one then takes nothing off, with no conflict, where 0.4.0 showed one.
+And two undos of increments inside such numbers are writes, which can still count as one.

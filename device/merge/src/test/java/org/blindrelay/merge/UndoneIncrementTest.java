@@ -54,17 +54,17 @@ class UndoneIncrementTest extends TwoDevices {
     assertCounts(5 + keptByA + keptByB);
   }
 
+  // stamp-2
   @Test
-  void anIncrementIsUndoneInANumberThatAnUndoWroteAgain() {
-    start("{'n':5}");
-    Map<Device, Hash> added = Map.of(a, add(a, 1), b, add(b, 1));
+  void anUndoInANumberThatAnUndoWroteAgainLeavesAShipmatesFigureWhole() {
+    start("{'n':500}");
+    Hash increment = add(a, 4);
     merged();
-    added.forEach(
-        (device, increment) -> {
-          device.undo(device.patch("{'op':'remove','path':'/n'}"));
-          device.undo(increment);
-        });
-    assertCounts(5);
+    a.undo(a.patch("{'op':'add','path':'/n','value':1}"));
+    a.undo(increment);
+    b.patch("{'op':'add','path':'/n','value':5000}");
+    merged();
+    assertThat(Device.offers(a.conflicts())).containsOnly("/n 500", "/n 5000");
   }
 
   static IntStream seeds() {

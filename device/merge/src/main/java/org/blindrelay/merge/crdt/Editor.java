@@ -170,13 +170,16 @@ public final class Editor {
 
   /**
    * Adds to what a change added to a number. If an undo has written that number again since, it
-   * adds to the increment that came with that write.
+   * writes the sum, which a shipmate's figure then meets as a rival.
    */
   public void correctIncrement(Location number, int node, BigDecimal by) {
-    Slot slot = number.slot();
-    int corrected = slot.counter().has(node) ? node : slot.winner().node();
-    Value amount = Value.number(ExactNumber.format(by));
-    emit(Kind.INCREMENT, number.path, Place.START, Ids.of(corrected, 0), amount);
+    if (number.slot().counter().has(node)) {
+      Value amount = Value.number(ExactNumber.format(by));
+      emit(Kind.INCREMENT, number.path, Place.START, Ids.of(node, 0), amount);
+    } else {
+      BigDecimal sum = new BigDecimal(number.toJson().getAsString()).add(by);
+      set(number.path, Value.number(ExactNumber.format(sum)).toJson());
+    }
   }
 
   public void insert(Location list, int index, JsonElement json) {

@@ -1,13 +1,11 @@
 package org.blindrelay.merge.undo;
 
 import java.math.BigDecimal;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.merge.ExactNumber;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.crdt.Path;
-import org.blindrelay.merge.crdt.Slot;
 import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.undo.Excerpt.Scalar;
 import org.jspecify.annotations.Nullable;
@@ -57,12 +55,8 @@ record IncrementInverse(long write, Map<Integer, BigDecimal> corrections) implem
         number.writes(), Value.number(ExactNumber.format(sum)).toJson(), number.increments());
   }
 
-  /** Whether the number has a change's increments, or one that an undo wrote in their place. */
+  /** Whether the number has a change's increments, or an undo has written it again with them. */
   private boolean counts(int node, Scalar number) {
-    List<Slot.Write> writes = number.writes().all();
-    return number.increments().containsKey(node)
-        || (number.writes().id() == write
-            && !writes.isEmpty()
-            && number.increments().containsKey(writes.get(writes.size() - 1).node()));
+    return number.increments().containsKey(node) || number.writes().id() == write;
   }
 }

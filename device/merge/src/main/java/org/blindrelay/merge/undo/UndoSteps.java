@@ -18,7 +18,6 @@ import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.undo.Excerpt.Item;
 import org.blindrelay.merge.undo.Excerpt.Members;
 import org.blindrelay.merge.undo.Excerpt.Rows;
-import org.blindrelay.merge.undo.Excerpt.Scalar;
 import org.blindrelay.merge.undo.Undo.Listener;
 
 /** The steps of an undo, which are kept until all of it is known to be possible. */
@@ -149,9 +148,6 @@ final class UndoSteps {
       for (int i = 0; i < list.items().size(); i++) {
         writeRow(pointer, i, list.items().get(i), listener);
       }
-    } else if (value instanceof Scalar number && !number.increments().isEmpty()) {
-      // It stands for the increments that the number includes, so that they can still be undone.
-      listener.step(edit -> edit.increment(pointer, BigDecimal.ZERO));
     }
   }
 }

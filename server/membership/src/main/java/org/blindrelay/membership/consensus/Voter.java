@@ -272,7 +272,7 @@ public final class Voter {
             quietUntil = now();
           } else if (acceptance.turn(self).equals(own)
               && (diskIsCurrent
-                  || pledges.values().stream().noneMatch(Pledge::getUnmet)
+                  || pledges.values().stream().noneMatch(this::mayBeUnmet)
                   || hasHeardOutsiders(excused))
               && (pledges.size() >= othersToReturn()
                   || allElseExcused(pledges.keySet(), excused))) {
@@ -281,6 +281,11 @@ public final class Voter {
             retryMillis = FIRST_RETRY_MILLIS;
           }
         });
+  }
+
+  /** A release before 0.5.0 does not say, and its silence proves nothing. */
+  private boolean mayBeUnmet(Pledge pledge) {
+    return pledge.hasUnmet() ? pledge.getUnmet() : voters.size() == 2;
   }
 
   /** If not, it asks them. A reply brings any newer charter. */

@@ -1,0 +1,11 @@
+# ballast-1: an old voter's silence counted as proof
+
+**Found** by the tester of the servers' fixes. In mid-upgrade, `cluster vouch --stopped` unseats a voter that runs 0.4.0, and a report is acked. That voter and an old disk of the other then said "up to date" without it.
+
+**Cause.** The fix of ledger-2 needs the stopped voter to say that it has not met the other. 0.4.0 lacks that field, and its absence read as "met".
+
+**Fix.** Of two voters, one that does not say counts as unmet.
+
+**Cost.** Beside a fenced node and a voter on 0.4.0, a rebooted voter waits for the fenced node, or for a vouch.
+
+**Test.** Only the tester's script so far, so the bug stays among the known issues. A snapshot that takes the other voter back to 0.4.0 too is not covered.

@@ -1,0 +1,9 @@
+# ballast-2: backups of empty stores displaced the good ones
+
+**Found** by the tester of the servers' fixes. All nodes lose their volumes, and start from their seeds. `backup create` took the empty stores, and seven such backups deleted the only good one.
+
+**Cause.** The fix of vault-5 refuses a lost store, but did not know the state that the fix of ledger-12 added beside it.
+
+**Fix.** A store whose emptiness nobody has explained is refused too. So a new cluster has no backup before `cluster begin`.
+
+**Test.** `BackupsTest.norIsAStoreThatBeganEmptyForNoKnownReason`.
