@@ -4,6 +4,6 @@
 
 **Cause.** The fix of vault-5 refuses a lost store, but did not know the state that the fix of ledger-12 added beside it.
 
-**Fix.** A store whose emptiness nobody has explained is refused too. So a new cluster has no backup before `cluster begin`.
+**What failed.** Refusing every store whose emptiness nobody has explained made the script pass. But it also refused newly added nodes, as `ConfirmationTest` and `RestoredClusterTest` showed, so it was taken back.
 
-**Test.** `BackupsTest.norIsAStoreThatBeganEmptyForNoKnownReason`.
+It stays open. Next, refuse such a store only where a backup of an earlier store of that node exists.

@@ -60,9 +60,7 @@ public final class Backups {
     if (!node.store().exists()) {
       throw new BlindrelayException(node.data() + " holds no store; start the node first");
     }
-    if (new RestoreMark(node).isUnproven()
-        || new Founding(node).isUnexplained()
-        || Files.exists(node.lostRows())) {
+    if (new RestoreMark(node).isUnproven() || Files.exists(node.lostRows())) {
       throw new BlindrelayException(
           node.data()
               + " was lost, restored or damaged, and its backup would displace better ones;"

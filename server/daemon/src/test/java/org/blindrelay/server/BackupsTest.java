@@ -70,15 +70,6 @@ class BackupsTest {
     assertThat(backups.list()).map(Backups.Backup::id).containsExactly(2);
   }
 
-  // ballast-2
-  @Test
-  void norIsAStoreThatBeganEmptyForNoKnownReason() {
-    backUp(1);
-    new Founding(node).beginsEmpty();
-    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
-    assertThat(backups.list()).map(Backups.Backup::id).containsExactly(1);
-  }
-
   @Test
   void whatAKilledRestoreLeftIsNoPartOfTheNext() {
     backUp(7);
