@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.fleet.bench.Sandbox;
 import org.blindrelay.format.BlindrelayException;
@@ -21,6 +23,7 @@ final class LiveHostView {
   private static final int NODE = 0;
   private static final int SHOWN_CHANGES = 12;
   private static final int SHOWN_BYTES = 48;
+  private static final int TRIES = 20;
 
   record Stored(int number, String document, String author, int bytes, String ciphertext) {}
 
@@ -32,7 +35,7 @@ final class LiveHostView {
   private final Sandbox sandbox;
   private final Hash space;
   private final Path copy;
-  private List<Long> sizes = List.of();
+  private Map<Path, Long> sizes = Map.of();
   private List<Change> changes = List.of();
 
   LiveHostView(Sandbox sandbox, Hash space, Path copy) {
@@ -74,25 +77,39 @@ final class LiveHostView {
   private List<Change> changes() {
     synchronized (sandbox) {
       Path store = sandbox.cluster().dataDir(NODE);
-      List<Path> files = Disk.tree(store).stream().filter(Files::isRegularFile).toList();
-      List<Long> now = files.stream().map(file -> file.toFile().length()).toList();
-      // Once the store is deleted, opening an empty copy would make its folders again.
-      if (!files.isEmpty() && !now.equals(sizes)) {
-        changes = readCopy(store, files);
-        sizes = now;
+      for (int tries = 0; tries < TRIES; tries++) {
+        Map<Path, Long> now = sizes(store);
+        // Once the store is deleted, opening an empty copy would make its folders again.
+        if (now.isEmpty() || now.equals(sizes) || readCopy(store, now)) {
+          return changes;
+        }
       }
-      return changes;
+      throw new BlindrelayException("the server's store changes too fast to copy; try again");
     }
   }
 
-  private List<Change> readCopy(Path store, List<Path> files) {
+  private static Map<Path, Long> sizes(Path store) {
+    return Disk.tree(store).stream()
+        .filter(Files::isRegularFile)
+        .collect(Collectors.toMap(file -> file, file -> file.toFile().length()));
+  }
+
+  /** False if the store changed meanwhile, since the copy may then be torn. */
+  private boolean readCopy(Path store, Map<Path, Long> before) {
     try {
-      for (Path file : files) {
+      for (Path file : before.keySet()) {
         Path target = copy.resolve(store.relativize(file));
         Files.createDirectories(target.getParent());
         Files.copy(file, target);
       }
-      return HostDisks.changes(sandbox.cluster(), copy, space);
+      if (!sizes(store).equals(before)) {
+        return false;
+      }
+      changes = HostDisks.changes(sandbox.cluster(), copy, space);
+      sizes = before;
+      return true;
+    } catch (NoSuchFileException deletedByTheServer) {
+      return false;
     } catch (IOException e) {
       throw new BlindrelayException("cannot copy the server's store (" + e + "); try again", e);
     } finally {

@@ -9,15 +9,19 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.FileVisitor;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 
 /** File operations whose failures name the file. */
@@ -142,16 +146,34 @@ public final class Disk {
     }
   }
 
-  /** A folder and all in it, or nothing if it does not exist. */
+  /** A folder and all in it. What does not exist, or goes while it is listed, is left out. */
   public static List<Path> tree(Path root) {
-    return attempt(
-        "list",
-        root,
-        () -> {
-          try (Stream<Path> paths = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
-            return paths.toList();
+    List<Path> paths = new ArrayList<>();
+    FileVisitor<Path> lister =
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
+            return visitFile(folder, attributes);
           }
-        });
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            paths.add(file);
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+            if (e instanceof NoSuchFileException) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw e;
+          }
+        };
+    if (Files.exists(root)) {
+      attempt("list", root, () -> Files.walkFileTree(root, lister));
+    }
+    return paths;
   }
 
   /** Makes a file's content durable, or the creation and renaming of a folder's files. */
