@@ -1,5 +1,6 @@
 package org.blindrelay.cli.demo;
 
+import java.nio.file.NoSuchFileException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
