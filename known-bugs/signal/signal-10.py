@@ -1,4 +1,4 @@
-"""An edit with an id counts twice if it is sent again to a restored device that has not yet synced.
+"""A row that an edit with an id adds shows twice, as a conflict, if it is sent again to a restored device that has not yet synced.
 
 Control: the restored device syncs before the retry.
 """
@@ -7,7 +7,7 @@ from signallib import *
 with Rig() as rig:
     t1 = rig.device("t1")
     app = App(t1)
-    seen = app.put("tank", {"defects": 0})
+    seen = app.put("tank", {"defects": []})
     app.sync()
     app.online(False)
     app.stop()
@@ -15,7 +15,7 @@ with Rig() as rig:
     restore = rig.backup(t1.home)
 
     def send():
-        return app.edit("tank", {"op": "increment", "path": "/defects", "by": 1}, seen=[seen], id="one-defect")
+        return app.edit("tank", {"op": "add", "path": "/defects/-", "value": "crack"}, seen=[seen], id="one-defect")
 
     app.start()
     app.online(True)
@@ -31,5 +31,5 @@ with Rig() as rig:
     app.online(True)
     app.sync()
     now = app.get("tank")
-    verdict(now["value"] == {"defects": 1}, f"one increment, sent twice with one id, gives {now['value']}: {now['status']}, "
+    verdict(now["value"] == {"defects": ["crack"]}, f"one row, sent twice with one id, gives {now['value']}: {now['status']}, "
             f"conflicts {now['conflicts']}, warnings {now['warnings']}; the same change: {first == again}")

@@ -161,10 +161,19 @@ public final class Committer {
     return cache.with(address, document -> prepare(request, context, document)).get(0).get();
   }
 
-  /** Makes an edit that is too large for one change, split on a copy. Returns its last change. */
-  Hash commitInPieces(Address address, Function<Document, List<Consumer<Transaction>>> split) {
+  /**
+   * Makes an edit that is too large for one change, split on a copy. Returns its last change, which
+   * ends with {@code mark}.
+   */
+  Hash commitInPieces(
+      Address address,
+      Function<Document, List<Consumer<Transaction>>> split,
+      Consumer<Transaction> mark) {
+    List<Consumer<Transaction>> edits =
+        new ArrayList<>(cache.withCopy(address, copy -> split.apply(copy.replay().merged())));
+    edits.add(edits.remove(edits.size() - 1).andThen(mark));
     List<Request> pieces =
-        cache.withCopy(address, copy -> split.apply(copy.replay().merged())).stream()
+        edits.stream()
             .map(piece -> new Request(address, piece, List.of(), true, null))
             .collect(Collectors.toList());
     List<Hash> changes = new ArrayList<>();

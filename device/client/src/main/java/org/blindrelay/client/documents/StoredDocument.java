@@ -22,6 +22,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.AttachmentPolicy;
@@ -183,12 +184,23 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash editAt(List<Hash> seen, String id, Consumer<Transaction> edit) {
-    String tag = WriteMark.tagOf(id);
+    if (edit instanceof Tries.Asked asked) {
+      String tag = WriteMark.tagOf(id, asked.request());
+      return locked(() -> earlierTry(seen, tag::equals)).orElseGet(() -> editOnce(seen, tag, edit));
+    }
+    return editOnce(seen, WriteMark.tagOf(id), edit);
+  }
+
+  private Optional<Hash> earlierTry(List<Hash> seen, Predicate<@Nullable String> isTag) {
+    return Tries.find(past(), host.signer().publicKey(), base(seen, null).heads(), isTag);
+  }
+
+  private Hash editOnce(List<Hash> seen, String tag, Consumer<Transaction> edit) {
     try {
       return editTagged(seen, tag, edit);
-    } catch (TooLargeException e) {
+    } catch (TooLargeException | SeenVersion.Unknown e) {
       // That version cannot be rebuilt, but another try is still known by its id.
-      return locked(() -> Tries.find(past(), host.signer().publicKey(), base(seen, tag)))
+      return locked(() -> earlierTry(seen, other -> WriteMark.haveOneId(tag, other)))
           .orElseThrow(() -> e);
     }
   }
@@ -316,17 +328,17 @@ final class StoredDocument implements Document {
   /** A refusal is thrown outside the transaction, which must commit the dropping of its step. */
   private Hash reverse(
       Function<UndoLog, List<Hash>> choice, @Nullable Encoder request, String ifNone) {
-    Supplier<Hash> write =
-        () -> {
+    Function<Consumer<Transaction>, Hash> write =
+        mark -> {
           requireHistory();
           viewWhole(merged -> merged);
-          return new Undoer(documents, source()).takeBack(choice, ifNone);
+          return new Undoer(documents, source()).takeBack(choice, mark, ifNone);
         };
     Supplier<Hash> outcome =
         locked(
             () -> {
               try {
-                Hash change = request == null ? write.get() : Tries.once(source(), request, write);
+                Hash change = request == null ? write.apply(unmarked -> {}) : once(request, write);
                 return () -> change;
               } catch (UndoRefusedException refusal) {
                 return () -> {
@@ -365,21 +377,26 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash resolve(String conflict, int choice) {
-    return locked(() -> choose(new Resolution(conflict, choice, past())));
+    return locked(() -> choose(new Resolution(conflict, choice, past()), unmarked -> {}));
   }
 
   @Override
   public Hash resolve(String conflict, int choice, String id) {
     Encoder request = new Encoder().string(id).string(conflict).fixed(choice, Integer.BYTES);
-    return locked(() -> Tries.once(source(), request, () -> resolve(conflict, choice)));
+    return locked(
+        () -> once(request, mark -> choose(new Resolution(conflict, choice, past()), mark)));
+  }
+
+  private Hash once(Encoder request, Function<Consumer<Transaction>, Hash> write) {
+    return Tries.once(withHistory(), host.signer().publicKey(), request, write);
   }
 
   /** In pieces, if the chosen value is too large for one change. */
-  private Hash choose(Resolution choice) {
+  private Hash choose(Resolution choice, Consumer<Transaction> mark) {
     try {
-      return commit(choice, List.of(), true);
+      return commit(choice.andThen(mark), List.of(), true);
     } catch (Edit.TooLong | Draft.Full e) {
-      return documents.committer.commitInPieces(address(), copy -> Pieces.of(choice, copy));
+      return documents.committer.commitInPieces(address(), copy -> Pieces.of(choice, copy), mark);
     }
   }
 
@@ -520,12 +537,18 @@ final class StoredDocument implements Document {
   public Consumer<Transaction> backTo(List<Hash> changes) {
     History history = historyFor(changes);
     List<Hash> heads = headsOf(changes);
-    return new Rollback(history.at(heads, spelling()::equals), history.upTo(heads)::forEach);
+    return goingBack(
+        changes, new Rollback(history.at(heads, spelling()::equals), history.upTo(heads)::forEach));
   }
 
   @Override
   public Consumer<Transaction> backToDespiteConflicts(List<Hash> changes) {
-    return Rollback.confirmed(historyFor(changes).at(headsOf(changes), spelling()::equals));
+    return goingBack(
+        changes, Rollback.confirmed(historyFor(changes).at(headsOf(changes), spelling()::equals)));
+  }
+
+  private static Consumer<Transaction> goingBack(List<Hash> version, Rollback edit) {
+    return new Tries.Asked(new Encoder().ids(version).hash(), edit);
   }
 
   private History historyFor(List<Hash> version) {

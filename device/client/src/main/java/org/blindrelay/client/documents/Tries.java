@@ -5,19 +5,20 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.StoredPast;
-import org.blindrelay.client.documents.history.SeenVersion;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Past;
+import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.Draft;
 import org.blindrelay.merge.crdt.WriteMark;
 import org.blindrelay.store.Batch;
@@ -30,6 +31,14 @@ import org.jspecify.annotations.Nullable;
  * without is taken for an equal one of the same version only if it is sent as a repeat.
  */
 final class Tries {
+  /** An edit that is known by what was asked, since what it does depends on what is held. */
+  record Asked(Hash request, Consumer<Transaction> edit) implements Consumer<Transaction> {
+    @Override
+    public void accept(Transaction transaction) {
+      edit.accept(transaction);
+    }
+  }
+
   private Tries() {}
 
   /**
@@ -53,29 +62,44 @@ final class Tries {
     return null;
   }
 
-  /** The change that this device made of a version under its tag. It reads the past in pieces. */
-  static Optional<Hash> find(Past past, PublicKey self, SeenVersion.Base base) {
+  /** The change that this device made after these heads under such a tag, held or not. */
+  static Optional<Hash> find(
+      Past past, PublicKey self, Set<Hash> heads, Predicate<@Nullable String> isTag) {
     List<Hash> found = new ArrayList<>();
     past.forEach(
         change -> {
           if (change.author().equals(self)
-              && change.dependencies().containsAll(base.heads())
-              && Objects.equals(WriteMark.read(change), base.tag())) {
+              && change.dependencies().containsAll(heads)
+              && isTag.test(WriteMark.read(change))) {
             found.add(change.id());
           }
         });
     return found.stream().findFirst();
   }
 
-  /** Makes a write that names no version, unless a row says that this very request has made it. */
-  static Hash once(DocumentSource source, Encoder request, Supplier<Hash> write) {
+  /**
+   * Makes a write that names no version, unless this very request has made it. The change's mark
+   * says so. So does a row, which outlasts a salvage of the change, and is all that 0.4.0 kept.
+   *
+   * @param write takes the step that marks its last change
+   */
+  static Hash once(
+      DocumentSource source,
+      PublicKey self,
+      Encoder request,
+      Function<Consumer<Transaction>, Hash> write) {
     Engine engine = source.shared.verifiedStore().store().engine();
     byte[] key = source.address.begin(PrivateRow.REQUEST).id(request.hash()).toBytes();
     byte[] made = engine.get(PRIVATE, key);
     if (made != null) {
       return requireInHistory(source, Hash.fromBytes(made));
     }
-    Hash change = write.get();
+    String tag = WriteMark.tagOf(request.hash().toString());
+    Optional<Hash> marked = find(new StoredPast(source, false), self, Set.of(), tag::equals);
+    if (marked.isPresent()) {
+      return marked.get();
+    }
+    Hash change = write.apply(edit -> WriteMark.add(edit, tag));
     engine.write(new Batch().put(PRIVATE, key, change.toBytes()));
     return change;
   }
@@ -105,11 +129,12 @@ final class Tries {
       }
       return false;
     }
-    if (tag.equals(otherTag) && !WriteMark.doTheSame(ours, other)) {
+    boolean hasOurId = WriteMark.haveOneId(tag, otherTag);
+    if (hasOurId && !WriteMark.doTheSame(ours, other)) {
       throw new BlindrelayException(
           "another edit of this version had that id, so this one was not made; give each write an"
               + " id of its own");
     }
-    return tag.equals(otherTag);
+    return hasOurId;
   }
 }

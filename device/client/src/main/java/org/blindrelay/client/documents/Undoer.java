@@ -1,6 +1,7 @@
 package org.blindrelay.client.documents;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.Edit;
@@ -12,6 +13,7 @@ import org.blindrelay.client.documents.snapshots.SnapshotShelf.Use;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.merge.crdt.Draft;
 import org.blindrelay.merge.edit.Document;
@@ -31,7 +33,7 @@ final class Undoer {
   }
 
   /** Returns the new change, or drops the chosen step and throws {@link UndoRefusedException}. */
-  Hash takeBack(Function<UndoLog, List<Hash>> choice, String ifNone) {
+  Hash takeBack(Function<UndoLog, List<Hash>> choice, Consumer<Transaction> mark, String ifNone) {
     UndoLog log = new UndoLog(source);
     List<Hash> step = choice.apply(log);
     if (step.isEmpty()) {
@@ -42,7 +44,7 @@ final class Undoer {
       Undo undo =
           documents.cache.with(
               source.address, now -> Undo.of(historyOf(step, now.merged().heads()), step));
-      Hash change = commit(undo);
+      Hash change = commit(undo, mark);
       log.record(change, step);
       links.add(change, documents.show(source.address, true, undo::links));
       return change;
@@ -67,17 +69,18 @@ final class Undoer {
     return new UndoHistory(Document::new, History.of(source).upTo(heads), past, links::of);
   }
 
-  private Hash commit(Undo undo) {
+  private Hash commit(Undo undo, Consumer<Transaction> mark) {
     List<Hash> version = undo.base();
     SeenVersion.Base base = version == null ? null : SeenVersion.Base.asHeldNow(version);
     try {
       return documents.committer.commit(
-          new Committer.Request(source.address, undo, List.of(), true, base));
+          new Committer.Request(source.address, undo.andThen(mark), List.of(), true, base));
     } catch (Edit.TooLong | Draft.Full e) {
       if (base != null) {
         throw new TooLargeException("an undo beside that conflict", "choose a version there");
       }
-      return documents.committer.commitInPieces(source.address, copy -> Pieces.of(undo, copy));
+      return documents.committer.commitInPieces(
+          source.address, copy -> Pieces.of(undo, copy), mark);
     }
   }
 }

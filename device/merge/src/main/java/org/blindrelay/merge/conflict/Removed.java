@@ -19,6 +19,7 @@ import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.PathHistory;
 import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Slot;
+import org.blindrelay.merge.crdt.Twins;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
@@ -243,9 +244,11 @@ record Removed(
 
   static Slot replay(Path place, List<Step> steps, History history) {
     Slot slot = new Slot();
+    Twins twins = new Twins();
     for (Step step : steps) {
       Operation operation = step.operation();
       Context context = Context.of(history, step.node(), step.held());
+      context.meet(twins, step.write());
       if (operation.path().length >= place.length) {
         slot.apply(operation, place.length, context);
       } else if (step.clears(place)) {

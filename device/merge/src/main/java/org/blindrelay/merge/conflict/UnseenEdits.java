@@ -349,7 +349,7 @@ final class UnseenEdits {
             return step;
           }
           Value empty = needed == ValueType.NUMBER ? Value.number("0") : Value.mark(needed);
-          return new Step(write.withValue(empty), step.node(), step.held());
+          return new Step(write.withValue(empty), step.node(), step.held(), step.write());
         });
     return changed;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.graph.History;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,11 @@ public final class Context {
   /** That of the list items that it inserts. */
   public Origin origin = Origin.NONE;
 
+  /** What the change shares with its twins, if it may have any. */
+  @Nullable Hash write;
+
+  private @Nullable Twins twins;
+
   private Context(History history, int node, boolean held, @Nullable List<Runnable> undo) {
     this.history = history;
     this.node = node;
@@ -56,6 +62,24 @@ public final class Context {
 
   static Context trial(History history) {
     return new Context(history, history.size(), false, new ArrayList<>());
+  }
+
+  /** Notes the change among those that came before it. Call it before any operation. */
+  public void meet(Twins earlier, @Nullable Hash itsWrite) {
+    twins = earlier;
+    write = itsWrite;
+    if (itsWrite != null && !held) {
+      earlier.add(itsWrite, node);
+    }
+  }
+
+  boolean knowsTwins() {
+    return twins != null && twins.hasPairs();
+  }
+
+  /** As {@link Twins#of}. */
+  List<Integer> twinsOf(int change) {
+    return twins == null ? List.of() : twins.of(change);
   }
 
   /** Whether that node is this change or lies in its past. */

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An undo corrects an increment by another that is kept under the first one's change. So a write
  * cancels both or neither.
+ *
+ * <p>{@link Twins} each keep their increments, and all but the first also the opposite. A write
+ * that saw any of them cancels them all.
  */
 final class Counter implements Container {
   private record Increment(int node, BigDecimal amount) {}
@@ -81,9 +84,27 @@ final class Counter implements Container {
 
   void apply(Operation increment, Context context) {
     int node = increment.correctsIncrement() ? Ids.node(increment.subject()) : context.node;
-    if (!increment.correctsIncrement() || has(node)) {
-      add(node, new BigDecimal(increment.value().text()), context);
+    BigDecimal amount = new BigDecimal(increment.value().text());
+    int twin = context.write == null ? context.node : firstTwin(context);
+    if (increment.correctsIncrement()) {
+      boolean isOwn = context.write != null && node == context.node;
+      if (twin == context.node && !isOwn && has(node)) {
+        add(node, amount, context);
+      }
+    } else if (twin == node) {
+      add(node, amount, context);
+    } else if (has(twin)) {
+      add(node, amount, context);
+      add(context.isAfter(twin) ? node : twin, amount.negate(), context);
     }
+  }
+
+  /** The first of the change's twins in the total order, or itself if it has none. */
+  private static int firstTwin(Context context) {
+    return context.twinsOf(context.node).stream()
+        .filter(other -> other != context.node)
+        .min(context.history::compare)
+        .orElse(context.node);
   }
 
   boolean has(int node) {
@@ -129,13 +150,15 @@ final class Counter implements Container {
       Chains<Increment> all =
           survivors != null ? survivors : new Chains<>(context.history, add -> {});
       old.get().forEach(increment -> all.add(increment, increment.node()));
-      for (Increment seen : all.removeSeen(context)) {
+      List<Increment> cancelled = all.removeSeen(context);
+      for (Increment seen : cancelled) {
         sum = sum.subtract(seen.amount());
         if (changes != null) {
           changes.remove(seen.node());
         }
       }
-      survivors = all.isEmpty() ? null : all;
+      Chains<Increment> left = context.knowsTwins() ? cancelTwins(cancelled, all, context) : all;
+      survivors = left.isEmpty() ? null : left;
     }
     increments = Lazy.of(new ArrayList<>());
     context.onUndo(
@@ -145,6 +168,29 @@ final class Counter implements Container {
           sum = oldSum;
           changes = null;
         });
+  }
+
+  /**
+   * Returns what is left. A twin that overwrites its own increments leaves the other's last ones.
+   */
+  private Chains<Increment> cancelTwins(
+      List<Increment> cancelled, Chains<Increment> others, Context context) {
+    List<Increment> left = new ArrayList<>();
+    others.forEach(left::add);
+    Set<Integer> twins = new HashSet<>();
+    int own = firstTwin(context);
+    for (Increment seen : cancelled) {
+      if (seen.node() != context.node) {
+        twins.addAll(context.twinsOf(seen.node()));
+      } else if (!context.isAfter(own)) {
+        left.remove(new Increment(own, seen.amount().negate()));
+      }
+    }
+    left.removeIf(increment -> twins.contains(increment.node()));
+    sum = left.stream().map(Increment::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
+    changes = null;
+    return new Chains<>(
+        context.history, add -> left.forEach(each -> add.accept(each, each.node())));
   }
 
   private List<Increment> all() {

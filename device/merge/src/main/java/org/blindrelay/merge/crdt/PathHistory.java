@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.crdt.Operation.Kind;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * was removed, and only a conflict needs it again. Once read, this follows new changes.
  */
 public final class PathHistory {
-  /** An operation, and its change. */
-  public record Step(Operation operation, int node, boolean held) {
+  /** An operation, and its change, whose {@code write} is that of {@link Twins#writeOf}. */
+  public record Step(Operation operation, int node, boolean held, @Nullable Hash write) {
     /** The key or list item that it writes, removes, inserts, moves or edits. */
     public Path target() {
       return switch (operation.kind()) {
@@ -45,7 +46,9 @@ public final class PathHistory {
       List<Step> changed = new ArrayList<>(steps);
       changed.replaceAll(
           step ->
-              step.held || !isHeld.test(step) ? step : new Step(step.operation, step.node, true));
+              step.held || !isHeld.test(step)
+                  ? step
+                  : new Step(step.operation, step.node, true, step.write));
       return changed;
     }
 
@@ -99,7 +102,7 @@ public final class PathHistory {
 
   /** Takes an operation of a change that has just been applied. */
   void follow(Operation operation, Context context) {
-    Step step = new Step(operation, context.node, context.held);
+    Step step = new Step(operation, context.node, context.held, context.write);
     if (add(step)) {
       bytes += footprint(step);
     }

@@ -23,6 +23,7 @@ public final class State {
   private static final int HAS_VEILED = 16;
   private static final int MAY_BE_SIGNED = 64;
   private static final int HAS_UNDOS = 128;
+  private static final int MAY_HAVE_TWINS = 256;
 
   public final SharedMap value;
   final SharedMap attachments;
@@ -37,6 +38,7 @@ public final class State {
   public final MarkedPlaces veiled = new MarkedPlaces();
 
   public final ReopenedPlaces reopened = new ReopenedPlaces();
+  public final Twins twins = new Twins();
   private final Slot deletions;
   private final Predicate<String> isName;
   private @Nullable String name;
@@ -71,7 +73,8 @@ public final class State {
                 | HAS_HELD
                 | HAS_VEILED
                 | MAY_BE_SIGNED
-                | HAS_UNDOS);
+                | HAS_UNDOS
+                | MAY_HAVE_TWINS);
     this.exists = (flags & EXISTS) != 0;
     if ((flags & HAS_BLIND_EDITS) != 0) {
       blind.decode(in.root.string());
@@ -84,6 +87,9 @@ public final class State {
     }
     if ((flags & HAS_REOPENED) != 0) {
       reopened.readFrom(in);
+    }
+    if ((flags & MAY_HAVE_TWINS) != 0) {
+      twins.readFrom(in);
     }
     String claimed = in.root.string();
     this.name = !claimed.isEmpty() && isName.test(claimed) ? claimed : null;
@@ -99,6 +105,7 @@ public final class State {
             | (reopened.isEmpty() ? 0 : HAS_REOPENED)
             | (hasHeld ? HAS_HELD : 0)
             | (hasUndos ? HAS_UNDOS : 0)
+            | (twins.isEmpty() ? 0 : MAY_HAVE_TWINS)
             | (mayBeSigned ? MAY_BE_SIGNED : 0)
             | (veiled.isEmpty() ? 0 : HAS_VEILED));
     if (!blind.isEmpty()) {
@@ -109,6 +116,9 @@ public final class State {
     }
     if (!reopened.isEmpty()) {
       reopened.write(out);
+    }
+    if (!twins.isEmpty()) {
+      twins.write(out);
     }
     out.root.string(name == null ? "" : name);
     deletions.write(out);
@@ -223,6 +233,7 @@ public final class State {
         + attachments.footprint()
         + blind.footprint()
         + veiled.footprint()
+        + twins.footprint()
         + reopened.footprint();
   }
 

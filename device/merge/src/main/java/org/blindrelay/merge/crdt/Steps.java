@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Past;
 import org.blindrelay.merge.crdt.PathHistory.Step;
@@ -27,11 +28,13 @@ public interface Steps {
               int node = nodeOf(change, concerns, history);
               if (node != ChangeIds.ABSENT) {
                 List<Step> steps = new ArrayList<>();
-                OperationReader.read(
+                List<Operation> operations =
+                    OperationReader.read(
                         change.plaintext(),
                         node,
-                        (distance, rank) -> history.resolve(node, distance, rank))
-                    .forEach(operation -> steps.add(new Step(operation, node, change.held())));
+                        (distance, rank) -> history.resolve(node, distance, rank));
+                Hash write = Twins.writeOf(change, operations);
+                operations.forEach(each -> steps.add(new Step(each, node, change.held(), write)));
                 if (!steps.isEmpty()) {
                   action.accept(steps);
                 }

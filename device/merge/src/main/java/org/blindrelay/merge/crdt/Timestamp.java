@@ -48,6 +48,11 @@ public final class Timestamp {
     return plaintext.length > start + WIDTH && plaintext[start] == TAG ? 1 + WIDTH : 0;
   }
 
+  /** Where the operations begin. */
+  static int end(byte[] plaintext) {
+    return start(plaintext) + length(plaintext);
+  }
+
   private static int start(byte[] plaintext) {
     return OperationReader.hasHint(plaintext) ? 1 : 0;
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntBinaryOperator;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.Operation.Kind;
@@ -22,9 +23,25 @@ public final class WriteMark {
 
   private WriteMark() {}
 
-  /** The tag of a caller's id. */
+  /** The tag of a caller's id. Up to 0.4.0, it had no space at its end. */
   public static String tagOf(String id) {
-    return UndoMark.tag(new Encoder().string(id).hash());
+    return UndoMark.tag(new Encoder().string(id).hash()) + " ";
+  }
+
+  /** The same, for a request whose operations may differ from one try to the next. */
+  public static String tagOf(String id, Hash request) {
+    return tagOf(id) + UndoMark.tag(request);
+  }
+
+  public static boolean haveOneId(String tag, @Nullable String other) {
+    return other != null && tag.split(" ", -1)[0].equals(other.split(" ", -1)[0]);
+  }
+
+  /**
+   * Whether it lets its change have {@link Twins}. Versions of earlier releases keep their sums.
+   */
+  static boolean countsOnce(Operation operation) {
+    return is(operation) && String.valueOf(operation.path().key).indexOf(' ', PREFIX.length()) >= 0;
   }
 
   /** Marks an edit that is complete, but for its {@link SeenMark}. */

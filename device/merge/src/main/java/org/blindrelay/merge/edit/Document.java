@@ -40,6 +40,7 @@ import org.blindrelay.merge.crdt.SeenMark;
 import org.blindrelay.merge.crdt.State;
 import org.blindrelay.merge.crdt.StateReader;
 import org.blindrelay.merge.crdt.StateWriter;
+import org.blindrelay.merge.crdt.Twins;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Numbering;
 import org.blindrelay.merge.graph.WaitingChanges;
@@ -192,11 +193,15 @@ public final class Document {
       List<Operation> operations = OperationReader.read(change.plaintext(), context.node, resolver);
       context.seenTags = SeenMark.readNewest(operations, history);
       context.origin = Origin.of(operations);
+      Hash write = Twins.writeOf(change, operations);
+      context.meet(state.twins, write);
       if (context.seenTags != null && !change.held()) {
         state.blind.add(context.seenTags);
       }
       for (int i = 0; i < operations.size(); i++) {
-        context.isDoomed = deadValueFilter.dooms(change.id(), i);
+        // A removal finds a twin's increments by way of these.
+        boolean isKept = write != null && operations.get(i).kind() == Operation.Kind.INCREMENT;
+        context.isDoomed = !isKept && deadValueFilter.dooms(change.id(), i);
         apply(deadValueFilter.shortened(change.id(), i, operations.get(i)), context);
       }
       state.hasHeld |= change.held();

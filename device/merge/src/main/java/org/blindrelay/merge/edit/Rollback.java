@@ -118,7 +118,8 @@ public final class Rollback implements Consumer<Transaction> {
     Set<Path> written = new HashSet<>();
     editor
         .operations()
-        .forEach(each -> written.add(new PathHistory.Step(each, editor.node(), false).target()));
+        .forEach(
+            each -> written.add(new PathHistory.Step(each, editor.node(), false, null).target()));
     for (String pointer : unsettled) {
       if (written.contains(editor.root().require(pointer).path)) {
         throw new ConflictedVersionException(pointer);

@@ -1,6 +1,7 @@
 package org.blindrelay.merge.undo;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.merge.ExactNumber;
@@ -14,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * Subtracts what an edit added to the number that one write made. Others' increments stay.
  *
  * @param corrections what to add to each change's increments, by node
+ * @param left the increments that the edit left
  */
-record IncrementInverse(long write, Map<Integer, BigDecimal> corrections) implements Inverse {
+record IncrementInverse(
+    long write, Map<Integer, BigDecimal> corrections, Map<Integer, BigDecimal> left)
+    implements Inverse {
   static @Nullable Inverse between(Scalar before, Scalar after) {
     if (Json.equal(before.value(), after.value())) {
       return null;
@@ -25,7 +29,7 @@ record IncrementInverse(long write, Map<Integer, BigDecimal> corrections) implem
         .increments()
         .forEach((node, amount) -> corrections.merge(node, amount.negate(), BigDecimal::add));
     corrections.values().removeIf(amount -> amount.signum() == 0);
-    return new IncrementInverse(after.writes().id(), corrections);
+    return new IncrementInverse(after.writes().id(), corrections, after.increments());
   }
 
   private static BigDecimal numberIn(Scalar scalar) {
@@ -44,8 +48,11 @@ record IncrementInverse(long write, Map<Integer, BigDecimal> corrections) implem
       throw target.changed();
     }
     BigDecimal sum = numberIn(number);
+
     for (Map.Entry<Integer, BigDecimal> correction : corrections.entrySet()) {
-      if (!counts(correction.getKey(), number)) {
+      List<Integer> twins = target.twins().of(correction.getKey());
+      boolean twinWasUndone = sumOf(twins, left).compareTo(sumOf(twins, number.increments())) != 0;
+      if (!counts(correction.getKey(), number) || twinWasUndone) {
         throw target.changed();
       }
       target.steps().correctIncrement(target.pointer(), correction.getKey(), correction.getValue());
@@ -53,6 +60,12 @@ record IncrementInverse(long write, Map<Integer, BigDecimal> corrections) implem
     }
     return new Scalar(
         number.writes(), Value.number(ExactNumber.format(sum)).toJson(), number.increments());
+  }
+
+  private static BigDecimal sumOf(List<Integer> changes, Map<Integer, BigDecimal> increments) {
+    return changes.stream()
+        .map(node -> increments.getOrDefault(node, BigDecimal.ZERO))
+        .reduce(BigDecimal.ZERO, BigDecimal::add);
   }
 
   /** Whether the number has a change's increments, or an undo has written it again with them. */

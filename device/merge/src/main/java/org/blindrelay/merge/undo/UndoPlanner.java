@@ -143,7 +143,8 @@ final class UndoPlanner {
    * @param isPresent false if the history was cut short, at {@link #versionWithoutRivals}
    */
   Undo plan(boolean isPresent) {
-    UndoTarget root = new UndoTarget(Path.ROOT, "", conflicts(), new UndoSteps(copy.history));
+    UndoTarget root =
+        new UndoTarget(Path.ROOT, "", conflicts(), new UndoSteps(copy.history), copy.state().twins);
     VersionExcerpt result = present;
     for (DocumentInverse inverse : inverses) {
       result = inverse.apply(result, root);

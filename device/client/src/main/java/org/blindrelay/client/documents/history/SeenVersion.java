@@ -46,6 +46,17 @@ public final class SeenVersion {
     }
   }
 
+  /** The device has no note of what a version's name means. */
+  public static final class Unknown extends BlindrelayException {
+    private static final long serialVersionUID = 1;
+
+    private Unknown() {
+      super(
+          "this device cannot tell which edits were held in that version, so the edit was not"
+              + " made; read the document again, and make it there");
+    }
+  }
+
   public final Document merged;
 
   /** The changes that have no effect in it. */
@@ -88,9 +99,7 @@ public final class SeenVersion {
     }
     if ((heldThen == null && base.held != null && !base.held.equals(VersionNames.tokenOf(held)))
         || endsBlindly(base)) {
-      throw new BlindrelayException(
-          "this device cannot tell which edits were held in that version, so the edit was not"
-              + " made; read the document again, and make it there");
+      throw new Unknown();
     }
   }
 

@@ -1,0 +1,115 @@
+package org.blindrelay.client.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.function.Function;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A write with an id is sent again after a restore, a freeing or a removal. */
+class LateRetryTest {
+  private final Office office = new Office(1);
+  private final Tablet ada = Tablet.join(office, "ada");
+  private final Tablet bo = Tablet.join(office, "bo");
+
+  @BeforeEach
+  void start() {
+    ada.count(0);
+    bo.pullFrom(ada);
+  }
+
+  private int sentAgainBeforeASync(Function<Document, Hash> request) {
+    Tablet restored = ada.backup();
+    assertThat(request.apply(ada.report())).isNotEqualTo(request.apply(restored.report()));
+    restored.pullFrom(ada);
+    assertThat(restored.report().conflicts()).isEmpty();
+    return restored.report().read().get("n").getAsInt();
+  }
+
+  // signal-10
+  @Test
+  void anIncrementCountsOnceAcrossARestore() {
+    List<Hash> seen = ada.report().heads();
+    assertThat(sentAgainBeforeASync(doc -> doc.editAt(seen, "id", e -> e.increment("/n", 1))))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void soDoesItsUndo() {
+    ada.count(2);
+    List<Hash> last = ada.report().heads();
+    assertThat(sentAgainBeforeASync(doc -> doc.undo(last, "id"))).isEqualTo(1);
+  }
+
+  private Hash buildOnBosEdit() {
+    bo.report().edit(edit -> edit.set("/n", 4));
+    ada.pullFrom(bo);
+    return ada.report().edit(edit -> edit.set("/grade", "B"));
+  }
+
+  private void removeBo() {
+    office.admin.remove(office.space, "bo");
+    ada.pullFrom(bo);
+    assertThat(ada.report().held()).isNotEmpty();
+  }
+
+  // signal-2
+  @Test
+  void goingBackIsKnownAfterItsTargetHasChanged() {
+    Document report = ada.report();
+    List<Hash> first = report.heads();
+    List<Hash> target = List.of(buildOnBosEdit());
+    List<Hash> seen = List.of(report.edit(edit -> edit.set("/grade", "C")));
+    Hash made = report.editAt(seen, "id", report.backTo(target));
+    removeBo();
+
+    assertThat(report.editAt(seen, "id", report.backTo(target))).isEqualTo(made);
+    assertThatThrownBy(() -> report.editAt(seen, "id", report.backTo(first)))
+        .hasMessageContaining("another edit of this version had that id");
+  }
+
+  @Test
+  void anEditIsKnownThoughItsVersionsNameIsForgotten() {
+    buildOnBosEdit();
+    removeBo();
+    Tablet restored = ada.backup();
+    List<Hash> seen = ada.report().heads();
+    Hash made = ada.report().editAt(seen, "id", edit -> edit.increment("/n", 1));
+    office.carry(ada.core, office.admin);
+    office.admitAll(office.admin);
+    restored.pullFrom(ada);
+
+    assertThat(restored.report().editAt(seen, "id", edit -> edit.increment("/n", 1)))
+        .isEqualTo(made);
+  }
+
+  private void assertKnownWithoutItsRow(Function<Document, Hash> request) {
+    Tablet restored = ada.backup();
+    Hash made = request.apply(ada.report());
+    restored.pullFrom(ada);
+    ada.freeRows(office.space);
+    assertThat(request.apply(ada.report())).isEqualTo(made);
+    assertThat(request.apply(restored.report())).isEqualTo(made);
+  }
+
+  // signal-8
+  @Test
+  void anUndoIsKnownAfterAFreeingOrARestore() {
+    List<Hash> edit = List.of(ada.report().edit(e -> e.set("/n", 4)));
+    assertKnownWithoutItsRow(report -> report.undo(edit, "id"));
+  }
+
+  @Test
+  void soIsAChoice() {
+    ada.report().edit(edit -> edit.set("/n", 4));
+    bo.report().edit(edit -> edit.set("/n", 5));
+    ada.pullFrom(bo);
+    String conflict = ada.report().conflicts().get(0).id();
+    assertKnownWithoutItsRow(report -> report.resolve(conflict, 1, "id"));
+  }
+}
