@@ -133,7 +133,10 @@ final class QueryOptions {
       }
       home.run(
           device -> {
-            Space space = device.space(spaceName);
+            if (!(IndexCommand.scope(device, spaceName) instanceof Space space)) {
+              throw new Exit.UsageException(
+                  "--csv takes one space. Name it, or use --json for all.");
+            }
             space
                 .spreadsheets()
                 .exportQuery(query.where(also.apply(space)), Output.RESULTS)

@@ -210,6 +210,7 @@ class DocCommandTest {
             "amended /readings/0/measured: 11.5 -> 7.9",
             "\n\"hull\",",
             "Verified hull of Tidewater");
+    shell.fails(Exit.USAGE, HOME + "blindrelay query '*' --csv", "--csv takes one space");
     shell.fails(
         Exit.FAILED,
         HOME + "blindrelay doc sign s hull $(cat version) --reason x",

@@ -6,10 +6,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import org.blindrelay.client.Roster;
 import org.blindrelay.format.Mutations;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
+  @Test
+  void aHeadingMayBeBrokenOverLines() {
+    assertThat(
+            RosterFile.parseWithPeople("person,\"Staff\nnumber\",device,space,role\nAnna,7,t1,,"))
+        .extracting(RosterFile.Row::line)
+        .containsExactly(3L);
+  }
+
+  @Test
+  void anySpaceInAPersonsNameIsAPlainOne() {
+    for (String name : List.of("海野\u3000一郎", "علی\u200cاکبر", "Inspector\u00a0One")) {
+      assertThat(new Roster.Row(name, "t1", "", "", "", null).person())
+          .isEqualTo(name.replaceAll("[\u3000\u200c\u00a0]", " "));
+    }
+    assertThatThrownBy(() -> new Roster.Row("An\u200cna", "t1", "", "", "", null))
+        .hasMessageContaining("invisible");
+  }
+
   @Test
   void aColumnIsNotMissedForItsHeading() {
     for (String header :

@@ -35,7 +35,7 @@ public record Roster(List<Row> rows) {
 
     /** Refuses a row that states nothing, or that could be read in two ways. */
     public Row {
-      person = person.isEmpty() ? "" : Names.checked("person", person);
+      person = person.isEmpty() ? "" : Names.checked("person", Names.ofPerson(person));
       team = team.isEmpty() ? "" : Names.checked("team", team);
       if (space.isEmpty() != (role == null)) {
         throw new BlindrelayException("A space needs a role, and a role needs a space.");

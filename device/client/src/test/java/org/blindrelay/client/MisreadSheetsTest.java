@@ -50,6 +50,34 @@ class MisreadSheetsTest {
   }
 
   @Test
+  void aHeadingMayBeBrokenOverLines() {
+    CsvResult result = table("Title\r\nref,\"pit\r\n(cm)\"\r\nKeel,4\r\nBow,x", BY_REF);
+    assertThat(survey.json()).contains(json("'pit':4"));
+    assertThat(result.problems()).singleElement().matches(problem -> problem.line() == 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "3 September 2027",
+        "3 Sept 2027",
+        "Sep 3, 2027",
+        "September 3, 2027",
+        "2027.09.03",
+        "3.9.2027",
+        "2027-09-03 00:00:00"
+      })
+  void aDateWithOneMeaningIsReadButNoTimeIsDropped(String date) {
+    Form dated =
+        Form.parse(json("{'$id':'d','properties':{'on':{'type':'string','format':'date'}}}"));
+    space.forms().publish(dated);
+    String file =
+        "ref,on\na,\"%s\"\nb,2027-09-03 10:00:00\nc,03/09/2027\nd,27.09.03".formatted(date);
+    assertThat(documents(dated, file, BY_REF).refused()).isEqualTo(3);
+    assertThat(space.document("a").json()).contains("2027-09-03");
+  }
+
+  @Test
   void aStoredRowKeepsItsIdAndANewOneGetsItsOwn() {
     rows("{'id':'aaaaaaaa','ref':'Bow'},{'id':2,'ref':'Keel'}");
     assertThat(table("id,ref\naaaaaaaa,Copy\n2,Deck\n3,Keel", BY_REF).added()).isEqualTo(2);

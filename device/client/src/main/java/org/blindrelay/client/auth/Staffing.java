@@ -249,7 +249,7 @@ public final class Staffing {
   }
 
   public void rename(String given, String proposed) {
-    String newName = Names.checked("person", proposed);
+    String newName = Names.checked("person", Names.ofPerson(proposed));
     Personnel now = whole();
     if (now.has(newName)) {
       throw new BlindrelayException(
@@ -269,11 +269,11 @@ public final class Staffing {
   }
 
   private String existing(String name) {
-    if (!whole().has(Names.normalized(name))) {
+    if (!whole().has(Names.ofPerson(name))) {
       throw new BlindrelayException(
           "Nobody is called " + Names.shown(name) + ". 'people list' shows who is.");
     }
-    return Names.normalized(name);
+    return Names.ofPerson(name);
   }
 
   private void state(Map<Fact, String> changes) {

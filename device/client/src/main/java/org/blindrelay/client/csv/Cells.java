@@ -43,8 +43,12 @@ final class Cells {
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
           .appendPattern("[uuuu-M-d][uuuu/M/d][d.M.uuuu][d MMM uuuu][d-MMM-uuuu]")
+          .appendPattern("[uuuu.M.d][d MMMM uuuu][MMMM d, uuuu][MMM d, uuuu]")
           .toFormatter(Locale.ENGLISH)
           .withResolverStyle(ResolverStyle.STRICT);
+
+  /** How programs write a date that has no time. Any other time would be lost, so is refused. */
+  private static final Pattern MIDNIGHT = Pattern.compile("[ T]0?0:00(:00(\\.0+)?)?$");
 
   private static final Pattern LOOSE_NUMBER =
       Pattern.compile("[-+]?[0-9]{0,100}\\.?[0-9]{1,100}([eE][-+]?[0-9]{1,2})?");
@@ -147,7 +151,8 @@ final class Cells {
 
   private static JsonElement date(String cell) {
     try {
-      return new JsonPrimitive(LocalDate.parse(cell, DATES).toString());
+      String day = MIDNIGHT.matcher(cell).replaceFirst("").replaceFirst("(?i)\\bSept\\b", "Sep");
+      return new JsonPrimitive(LocalDate.parse(day, DATES).toString());
     } catch (DateTimeParseException e) {
       throw new FormatException("is not a date such as 2027-01-31; format the column so", e);
     }

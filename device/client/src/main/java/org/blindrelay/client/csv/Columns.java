@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
@@ -26,6 +27,7 @@ final class Columns {
   static final String ID = "id";
 
   private static final int MAX_QUOTED_CHARACTERS = 40;
+  private static final Pattern WHITE_SPACE = Pattern.compile("\\s+");
 
   /** {@code path} is empty for a column with no heading. */
   private record Column(String heading, List<String> path, @Nullable Field field) {}
@@ -57,7 +59,7 @@ final class Columns {
     Field field = null;
     for (String step : steps) {
       field = named(step, candidates);
-      path.add(field != null ? field.key() : step.equalsIgnoreCase(key) ? key : step);
+      path.add(field != null ? field.key() : readsAs(step, key) ? key : step);
       candidates = field != null && field.kind() == Kind.SECTION ? field.fields() : List.of();
     }
     return new Column(heading, path, field);
@@ -67,14 +69,20 @@ final class Columns {
     List<Field> meant = fields.stream().filter(each -> each.key().equals(word)).collect(toList());
     if (meant.isEmpty()) {
       for (Field each : fields) {
-        if (word.equalsIgnoreCase(each.key())
-            || word.equalsIgnoreCase(each.title())
-            || word.equalsIgnoreCase(each.title() + " (" + each.unit() + ")")) {
+        if (readsAs(word, each.key())
+            || readsAs(word, each.title())
+            || readsAs(word, each.title() + " (" + each.unit() + ")")) {
           meant.add(each);
         }
       }
     }
     return meant.size() == 1 ? meant.get(0) : null;
+  }
+
+  /** In any case, and with a line break in place of a space. */
+  private static boolean readsAs(String heading, String name) {
+    return heading.equalsIgnoreCase(name)
+        || WHITE_SPACE.matcher(heading).replaceAll(" ").equalsIgnoreCase(name);
   }
 
   /** Where a line has the key's heading, or -1. */

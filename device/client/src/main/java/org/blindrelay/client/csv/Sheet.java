@@ -32,6 +32,7 @@ public record Sheet(List<String> header, char separator, String body, long first
   public static final int MAX_BYTES = 4 << 20;
 
   private static final int MAX_LINES_BEFORE_HEADER = 50;
+  private static final int MAX_LINES_IN_HEADER = 1000;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
   static String decode(InputStream in) {
@@ -51,22 +52,26 @@ public record Sheet(List<String> header, char separator, String body, long first
   public static Optional<Sheet> find(String text, Predicate<List<String>> isHeader) {
     List<String> lines = Arrays.asList(text.replaceFirst("^\uFEFF", "").split("\r\n?|\n", -1));
     for (int line = 0; line < Math.min(lines.size(), MAX_LINES_BEFORE_HEADER); line++) {
+      int end = Math.min(lines.size(), line + MAX_LINES_IN_HEADER);
+      String ahead = String.join("\n", lines.subList(line, end));
       for (char separator : SEPARATORS) {
-        List<String> cells = cellsOf(lines.get(line), separator);
-        if (isHeader.test(cells)) {
-          String body = String.join("\n", lines.subList(line + 1, lines.size()));
-          return Optional.of(new Sheet(cells, separator, body, line + 2L));
+        Optional<CSVRecord> header =
+            firstRecord(ahead, separator).filter(record -> isHeader.test(cells(record)));
+        if (header.isPresent()) {
+          int next = line + String.join("", header.get()).split("\n", -1).length;
+          String body = String.join("\n", lines.subList(next, lines.size()));
+          return Optional.of(new Sheet(cells(header.get()), separator, body, next + 1L));
         }
       }
     }
     return Optional.empty();
   }
 
-  private static List<String> cellsOf(String line, char separator) {
-    try (CSVParser parser = CSVParser.parse(line, format(separator))) {
-      return parser.stream().findFirst().map(Sheet::cells).orElse(List.of());
+  private static Optional<CSVRecord> firstRecord(String text, char separator) {
+    try (CSVParser parser = CSVParser.parse(text, format(separator))) {
+      return parser.stream().findFirst();
     } catch (IOException | UncheckedIOException e) {
-      return List.of(); // Not a row with this separator.
+      return Optional.empty(); // Not a row with this separator.
     }
   }
 

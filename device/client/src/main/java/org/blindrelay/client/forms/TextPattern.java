@@ -19,6 +19,7 @@ final class TextPattern {
   private static final int MAX_SIZE = 5000;
 
   private static final int MAX_DEPTH = 32;
+  private static final int MAX_PROPERTIES = 100;
 
   private static final String SPACE =
       "\\t-\\r \\xa0\\x{1680}\\x{2000}-\\x{200a}\\x{2028}\\x{2029}\\x{202f}\\x{205f}\\x{3000}\\x{feff}-\\x{feff}";
@@ -33,6 +34,7 @@ final class TextPattern {
   private final String source;
   private final Deque<Long> sizesAtGroups = new ArrayDeque<>();
   private boolean isInClass;
+  private int properties;
   private long size;
   private long sizeAtAtom;
 
@@ -76,7 +78,7 @@ final class TextPattern {
     return switch (token) {
       case "\\s" -> SPACE;
       case "\\S" -> NOT_SPACE;
-      default -> plain(token);
+      default -> isProperty(token) ? ranges(token) : plain(token);
     };
   }
 
@@ -88,8 +90,18 @@ final class TextPattern {
       case "." -> "[^\\n\\r\\x{2028}\\x{2029}]";
       case "\\s" -> "[" + SPACE + "]";
       case "\\S" -> "[" + NOT_SPACE + "]";
-      default -> plain(token);
+      default -> isProperty(token) ? "[" + ranges(token) + "]" : plain(token);
     };
+  }
+
+  private static boolean isProperty(String token) {
+    return token.regionMatches(true, 0, "\\p{", 0, 3);
+  }
+
+  private String ranges(String property) {
+    check(++properties <= MAX_PROPERTIES, "it has \\p over " + MAX_PROPERTIES + " times");
+    // An empty class comes first, so that a hyphen before it cannot start a range.
+    return "\\P{Any}" + UnicodeProperty.ranges(property);
   }
 
   private void measure(String token) {
@@ -118,8 +130,7 @@ final class TextPattern {
     check(token.length() > 2 && !token.matches("\\\\u[dD][89a-fA-F].."), "it has " + token);
     return switch (token.charAt(1)) {
       case 'c' -> "\\x{" + Integer.toHexString(token.charAt(2) % 32) + "}";
-      case 'u' -> "\\x{" + token.substring(2) + "}";
-      default -> token.replaceFirst("\\{(General_Category|gc|Script|sc)=", "{");
+      default -> "\\x{" + token.substring(2) + "}";
     };
   }
 }

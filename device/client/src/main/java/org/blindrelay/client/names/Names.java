@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FixedBytes;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class Names {
   public static final int MAX_BYTES = 100;
   private static final char QUALIFIER = '~';
+  private static final Pattern OTHER_SPACE =
+      Pattern.compile("\\p{Zs}|(?<=\\p{InArabic})\\u200c(?=\\p{InArabic})");
 
   /** Unicode's default ignorables that are no format characters, and the blank Braille cell. */
   private static final int[][] BLANKS = {
@@ -50,6 +53,14 @@ public final class Names {
       throw new BlindrelayException("That " + what + " name " + problem + ". Choose another.");
     }
     return normalized(name);
+  }
+
+  /**
+   * People do not choose their names, so any kind of space in one, the Persian half space too,
+   * stands for a plain space.
+   */
+  public static String ofPerson(String name) {
+    return normalized(OTHER_SPACE.matcher(name).replaceAll(" "));
   }
 
   /** Spells out invisible and control characters, as in a pasted name or an old one. */
