@@ -8,4 +8,4 @@
 
 **Test.** `IssuedReportTest.theOrganizationsFileNamesARevokedSignerOrGrantor`, which needs the fix to compile. The tester's script failed before.
 
-**Cost.** The only time in a file is the signer's. So a leaver's honest reports, and all from a space whose founder is revoked, are refused too under a newer `org.json`. The message says that they are unaltered, and to have them issued again and compare. Under the `org.json` of their day they verify.
+**Second fix.** That refused a leaver's honest reports too, and all from a space whose founder is revoked: [stamp-5](stamp-5-a-leavers-true-report-is-refused.md).

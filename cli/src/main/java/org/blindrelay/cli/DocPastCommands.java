@@ -6,9 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.blindrelay.access.Organization;
+import org.blindrelay.access.PublicFile;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.IssuedReport;
 import org.blindrelay.client.Revision;
@@ -141,14 +142,14 @@ final class DocPastCommands {
     }
 
     private int show(IssuedReport issued) throws IOException {
-      List<PublicKey> revoked = issued.revokedIn(checkOrganization(issued.organization()));
+      List<PublicKey> revoked = issued.disownedBy(checkOrganization(issued.organization()));
       if (!revoked.isEmpty()) {
         throw new BlindrelayException(
             ("the report is unaltered, but the organization has revoked "
                     + (revoked.contains(issued.device())
                         ? "the device that signed it"
                         : "an admin's device on which its signer's right rests"))
-                + ", and the file cannot show that it was made before. Ask them to issue it again: the files must be equal. Its seal is "
+                + ", and its public file does not uphold this report. Ask them for their newest public file, or about the seal "
                 + issued.seal());
       }
       JsonObject outcome = Report.toTree(issued);
@@ -170,18 +171,17 @@ final class DocPastCommands {
     }
 
     /** Returns the organization's file. */
-    private String checkOrganization(Organization named) throws IOException {
+    private PublicFile checkOrganization(Organization named) throws IOException {
       if (organizationFile == null) {
         Output.warn("anyone can found an organization of that name; pass --org to check it");
-        return named.toJson();
+        return new PublicFile(named, Set.of(), Set.of());
       }
-      var given =
-          Input.parse(organizationFile, json -> Map.entry(json, Organization.fromJson(json)));
-      if (!given.getValue().toJson().equals(named.toJson())) {
+      PublicFile given = Input.parse(organizationFile, PublicFile::fromJson);
+      if (!given.organization().toJson().equals(named.toJson())) {
         throw new BlindrelayException(
             "the file belongs to another organization than " + organizationFile + " describes");
       }
-      return given.getKey();
+      return given;
     }
   }
 

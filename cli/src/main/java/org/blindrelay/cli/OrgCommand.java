@@ -54,9 +54,19 @@ final class OrgCommand {
     }
   }
 
-  @Command(description = "Print the organization's public description again.")
+  @Command(
+      description =
+          "Print the organization's public file, for those who verify its reports. Sync first.")
   void show() {
-    Output.print(home.get(Device::organizationJson));
+    Output.print(
+        home.get(
+                device ->
+                    device.publicFile(
+                        gap ->
+                            Output.warn(
+                                "true reports of revoked devices may not verify with this file: "
+                                    + gap)))
+            .toJson());
   }
 
   @Command(description = "Pin the host's cluster. Devices enrolled afterwards inherit it.")

@@ -220,9 +220,15 @@ final class SignOffCommands {
     @Mixin DocCommand.Target target;
     @Mixin Choice choice;
 
+    @Option(
+        names = "--first-layout",
+        description = "Draw tables as 0.4.0 did, to compare with its file.")
+    boolean firstLayout;
+
     @Override
     public void run() {
-      choice.use(parent, target, (all, id) -> all.issue(id, Output.RESULTS));
+      SignOffs.Layout layout = firstLayout ? SignOffs.Layout.FIRST : SignOffs.Layout.WHOLE;
+      choice.use(parent, target, (all, id) -> all.issue(id, layout, Output.RESULTS));
     }
   }
 }

@@ -1,9 +1,6 @@
 package org.blindrelay.access;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -14,7 +11,7 @@ import org.blindrelay.format.Verifier;
 
 /** The public root of trust, which the host and every device hold. Thread-safe. */
 public final class Organization {
-  private static final String KIND = "organization";
+  static final String KIND = "organization";
 
   /** More devices than one gateway meets between a first sync and the next, in a storm. */
   private static final int MAX_REMEMBERED_CERTIFICATES = 4096;
@@ -51,29 +48,14 @@ public final class Organization {
   }
 
   public String toJson() {
-    return toJson(List.of());
+    return toForm().print();
   }
 
-  /** The same with the devices that are revoked, for those who verify its reports. */
-  public String toJson(Collection<PublicKey> revoked) {
-    JsonForm form =
-        JsonForm.of(KIND)
-            .with("name", name)
-            .with("root", recovery.encode(new Encoder()).toBytes())
-            .with("directory", directory.toBytes());
-    Encoder ids = new Encoder();
-    revoked.forEach(ids::id);
-    return (revoked.isEmpty() ? form : form.with("revoked", ids.toBytes())).print();
-  }
-
-  public static List<PublicKey> revokedIn(String json) {
-    JsonForm form = JsonForm.parse(KIND, json);
-    List<PublicKey> revoked = new ArrayList<>();
-    Decoder in = new Decoder(form.has("revoked") ? form.bytes("revoked") : new byte[0]);
-    while (in.remaining() > 0) {
-      revoked.add(in.publicKey());
-    }
-    return revoked;
+  JsonForm toForm() {
+    return JsonForm.of(KIND)
+        .with("name", name)
+        .with("root", recovery.encode(new Encoder()).toBytes())
+        .with("directory", directory.toBytes());
   }
 
   public static Organization decode(Decoder in) {

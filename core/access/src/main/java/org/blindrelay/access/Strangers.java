@@ -29,7 +29,14 @@ public final class Strangers {
 
   /** In order of id. Revoked devices are not among them. */
   public static Set<PublicKey> in(SpaceAccess access, RevocationList list) {
-    return list.entries().isEmpty() ? Set.of() : new Strangers(access, list).find();
+    Set<PublicKey> members = ever(access, list);
+    members.removeIf(device -> !access.isMember(device));
+    return members;
+  }
+
+  /** The same with those that have left the space. */
+  public static Set<PublicKey> ever(SpaceAccess access, RevocationList list) {
+    return list.entries().isEmpty() ? new TreeSet<>() : new Strangers(access, list).find();
   }
 
   private Set<PublicKey> find() {
@@ -49,7 +56,7 @@ public final class Strangers {
       }
     }
     doubted.removeAll(known);
-    doubted.removeIf(device -> list.isRevoked(device) || !access.isMember(device));
+    doubted.removeIf(list::isRevoked);
     return doubted;
   }
 

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.blindrelay.access.PublicFile;
 import org.blindrelay.client.auth.RecoveryFile;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.coverage.Attachments;
@@ -230,12 +232,19 @@ public final class Device implements AutoCloseable {
     return new OrganizationView(core);
   }
 
-  /**
-   * The organization's public file, which its host needs. It names the devices known here to be
-   * revoked.
-   */
+  /** The organization's public file, as its host needs it. */
   public String organizationJson() {
-    return core.with(parts -> parts.organization.toJson(parts.revocations.list().revoked()));
+    return core.organization().toJson();
+  }
+
+  /**
+   * The same for those who {@linkplain IssuedReport#disownedBy verify its reports}. It names the
+   * revoked devices, and those of their grants and seals that count here, so sync first.
+   *
+   * @param gaps is told of each space or document whose seals it may lack
+   */
+  public PublicFile publicFile(Consumer<String> gaps) {
+    return new UpheldWork(core, gaps).in(spaces());
   }
 
   /** Pins the cluster that this file describes. Later invites carry it. */

@@ -4,7 +4,11 @@ import com.google.gson.JsonObject;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.blindrelay.access.Organization;
+import org.blindrelay.access.PublicFile;
 import org.blindrelay.client.issue.IssuedReader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -14,11 +18,11 @@ import org.blindrelay.format.PublicKey;
  * that the organization had made an approver or admin of the space.
  *
  * <p>The signer's name and the time are the signer's word. A file cannot tell whether the report
- * was amended afterwards, or whether its signer had lost the right, so ask {@link #revokedIn} too.
+ * was amended afterwards, or whether its signer had lost the right, so ask {@link #disownedBy} too.
  *
  * @param organization the root of trust that the file names; compare it with your own
  * @param seal names the sign-off, as the file prints it
- * @param grantors the admins on whose word the signer's right rests, from the space's founder on
+ * @param grantors the records on which the signer's right rests, each with its author
  */
 public record IssuedReport(
     Organization organization,
@@ -27,7 +31,7 @@ public record IssuedReport(
     Hash seal,
     String signer,
     PublicKey device,
-    List<PublicKey> grantors,
+    Map<Hash, PublicKey> grantors,
     Instant signedAt,
     String reason,
     JsonObject value,
@@ -38,13 +42,20 @@ public record IssuedReport(
   }
 
   /**
-   * Those of its signer and grantors that the organization's {@linkplain Device#organizationJson
-   * public file} calls revoked. With any, a thief could have made it: have it issued again, and
-   * compare.
+   * Those of its signer and grantors that the organization has revoked, without upholding their
+   * part in this report. With any, a thief could have made it.
    */
-  public List<PublicKey> revokedIn(String organizationJson) {
-    List<PublicKey> revoked = Organization.revokedIn(organizationJson);
-    revoked.removeIf(each -> !each.equals(device) && !grantors.contains(each));
-    return revoked;
+  public List<PublicKey> disownedBy(PublicFile file) {
+    Set<PublicKey> disowned = new TreeSet<>();
+    grantors.forEach(
+        (grant, author) -> {
+          if (file.disowns(author, grant)) {
+            disowned.add(author);
+          }
+        });
+    if (file.disowns(device, seal)) {
+      disowned.add(device);
+    }
+    return List.copyOf(disowned);
   }
 }

@@ -64,5 +64,17 @@ public interface SignOffs {
    * IssuedReport#verify}. It does not close the stream. Here and above, an {@link
    * IssuedReport#seal} names its sign-off too.
    */
-  void issue(Hash signOff, OutputStream out);
+  default void issue(Hash signOff, OutputStream out) {
+    issue(signOff, Layout.WHOLE, out);
+  }
+
+  /** The same in a chosen layout, to compare it with a file that was issued in that one. */
+  void issue(Hash signOff, Layout layout, OutputStream out);
+
+  /** How an issued file draws tables. Most reports come out the same in both. */
+  enum Layout {
+    /** As 0.4.0 did: it hides the rows' own ids, and lets a wide table run off the paper. */
+    FIRST,
+    WHOLE
+  }
 }

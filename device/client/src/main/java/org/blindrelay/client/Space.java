@@ -120,9 +120,13 @@ public final class Space implements Searchable {
 
   @Override
   public List<String> warnings() {
-    List<String> warnings = new ArrayList<>(queries.warnings(id));
+    List<String> warnings = new ArrayList<>(missingEdits());
     warnings.addAll(queries.hiddenEdits(id));
     return warnings;
+  }
+
+  List<String> missingEdits() {
+    return queries.warnings(id);
   }
 
   @Override

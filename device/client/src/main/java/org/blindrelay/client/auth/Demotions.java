@@ -42,10 +42,16 @@ public final class Demotions {
         .forEach(
             (device, kept) -> {
               List<AccessRecord> grants = access.rights().allGrants(device);
+              AccessRecord grant = grants.get(grants.size() - 1);
+              if (grant.gives(device, Role.WRITER) && !DemotionNotes.holdsBundles(access, grant)) {
+                Notes.record(auth.recorder, auth.organization, space, DemotionNotes.holding(grant));
+              }
               if (!kept.isEmpty()) {
-                Hash grant = grants.get(grants.size() - 1).id();
                 Notes.record(
-                    auth.recorder, auth.organization, space, Notes.about(grant, device).ids(kept));
+                    auth.recorder,
+                    auth.organization,
+                    space,
+                    Notes.about(grant.id(), device).ids(kept));
               }
             });
   }

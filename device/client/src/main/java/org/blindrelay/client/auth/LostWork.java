@@ -20,6 +20,7 @@ import org.blindrelay.client.auth.quarantine.LateBundles;
 import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.client.auth.quarantine.Quarantine;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
+import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Hash;
@@ -139,22 +140,23 @@ public final class LostWork {
   private Map<Hash, List<OpenCase>> heldBundles() {
     Map<Hash, List<OpenCase>> bundles = new LinkedHashMap<>();
     for (Hash id : holds.held(space)) {
-      ChangeContext context = StoredBundles.contextOf(store(), id);
-      if (context != null
-          && !holds.hasOpenCase(access, context.author())
-          && holds.cases(access).against(context.grant()).isEmpty()) {
-        bundles.put(id, ifAllMarked(settledAgainst(id, context)));
+      BundleHeader header = StoredBundles.headerOf(store(), id);
+      if (header != null
+          && !holds.hasOpenCase(access, header.context().author())
+          && holds.cases(access).against(header.context().grant()).isEmpty()) {
+        bundles.put(id, ifAllMarked(settledAgainst(id, header)));
       }
     }
     return bundles;
   }
 
   /** For each removal that holds a bundle, the cases that it has marked. */
-  private List<List<OpenCase>> settledAgainst(Hash bundle, ChangeContext context) {
+  private List<List<OpenCase>> settledAgainst(Hash bundle, BundleHeader header) {
+    ChangeContext context = header.context();
     List<List<OpenCase>> byRemoval = new ArrayList<>();
     for (AccessRecord removal : access.rights().endings(context.author(), context.grant())) {
       if (!holds.kept.keeps(space, removal.id(), bundle)) {
-        byRemoval.add(settledBy(removal, open -> concerns(open, bundle, context)));
+        byRemoval.add(settledBy(removal, open -> concerns(open, bundle, header)));
       }
     }
     // A writer of 0.3.0 spoke for the work under a grant, and not for the grant.
@@ -184,10 +186,10 @@ public final class LostWork {
   }
 
   /** What a decision's author had seen is traced only while its case is open. */
-  private boolean concerns(OpenCase open, Hash bundle, ChangeContext context) {
+  private boolean concerns(OpenCase open, Hash bundle, BundleHeader header) {
     open.kept(access)
         .forEach(head -> holds.kept.trace(store(), requireNonNull(open.record()), head));
-    return holds.concerns(access, open, bundle, context);
+    return holds.concerns(access, open, bundle, header);
   }
 
   private @Nullable PublicKey authorOf(Hash id) {

@@ -204,6 +204,7 @@ public final class RevokedMembers implements Removals {
     cases.addAll(OpenCase.in(access, access.rightsWithout(late)));
     return cases.stream()
         .filter(open -> open.record() != null && open.device().equals(revoked.device()))
+        .filter(open -> !open.sparesOldBundles(access))
         .map(open -> new Due(revoked.space(), open.device(), open.record()))
         .collect(toList());
   }

@@ -14,7 +14,7 @@ import org.blindrelay.client.auth.quarantine.LateBundles.Belief;
 import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.client.auth.quarantine.OpenCases;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
-import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.reconcile.CutoffProof;
@@ -53,8 +53,8 @@ final class Witnessing {
 
   /** An item that cannot be read here may be. */
   private boolean isAtStake(OpenCase open, Hash item) {
-    ChangeContext bundle = StoredBundles.contextOf(auth.verifiedStore.store().space(space), item);
-    return bundle == null || open.reaches(access(), bundle.grant());
+    BundleHeader bundle = StoredBundles.headerOf(auth.verifiedStore.store().space(space), item);
+    return bundle == null || open.reaches(access(), bundle);
   }
 
   /** Call it once the replicas have answered. An admin's closing will itself name the work. */

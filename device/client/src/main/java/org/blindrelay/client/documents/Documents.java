@@ -33,6 +33,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.SnapshotException;
@@ -111,6 +112,12 @@ public final class Documents {
       SyncHost host, Hash space, String document, Hash signOff) {
     return new StoredSignOffs(new StoredDocument(this, host, space, document), this, host, space)
         .roots(signOff);
+  }
+
+  /** The seals by these devices that could be issued here. It takes the host's lock. */
+  public List<Hash> sealsBy(SyncHost host, Hash space, String document, Set<PublicKey> devices) {
+    return new StoredSignOffs(new StoredDocument(this, host, space, document), this, host, space)
+        .sealsBy(devices);
   }
 
   /** See {@link DocumentSource#heldPiecesBefore}. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.NoSuchAttachmentException;
+import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.issue.Content;
@@ -79,7 +80,7 @@ record FixedVersion(
         content);
   }
 
-  void issue(Seals.Entry signOff, OutputStream target) throws IOException {
+  void issue(Seals.Entry signOff, SignOffs.Layout layout, OutputStream target) throws IOException {
     Content content = content();
     Evidence evidence = documents.locked(host, () -> evidence(signOff, content));
     OutputStream out =
@@ -94,7 +95,7 @@ record FixedVersion(
             attachment(file.name(), base64);
           }
         };
-    IssuedPage.draw(evidence, out, embedder);
+    IssuedPage.draw(evidence, layout, out, embedder);
     out.flush();
   }
 

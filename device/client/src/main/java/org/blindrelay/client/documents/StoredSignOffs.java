@@ -306,7 +306,7 @@ final class StoredSignOffs implements SignOffs {
   }
 
   @Override
-  public void issue(Hash signOff, OutputStream out) {
+  public void issue(Hash signOff, Layout layout, OutputStream out) {
     Seals.Entry entry = find(signOff);
     Seal seal = entry.seal();
     if (entry.standing() == Approvals.Standing.UNKNOWN) {
@@ -314,16 +314,32 @@ final class StoredSignOffs implements SignOffs {
     } else if (!entry.counts()) {
       throw refusal("was signed by a device whose right was withdrawn; have it signed again");
     }
-    String name = Names.base(nameOf(seal.device()));
-    if (!seal.signer().equals(name) && !seal.signer().endsWith(" (" + name + ")")) {
+    if (!bearsItsSignersName(seal)) {
       throw refusal(
           "was signed by " + nameOf(seal.device()) + " under another name; sign it again");
     }
     try {
-      rebuild(seal).issue(entry, out);
+      rebuild(seal).issue(entry, layout, out);
     } catch (IOException e) {
       throw new BlindrelayException("could not write out the report: " + e, e);
     }
+  }
+
+  private boolean bearsItsSignersName(Seal seal) {
+    String name = Names.base(nameOf(seal.device()));
+    return seal.signer().equals(name) || seal.signer().endsWith(" (" + name + ")");
+  }
+
+  List<Hash> sealsBy(Set<PublicKey> devices) {
+    if (!document.viewWhole(merged -> merged.mayBeSigned())) {
+      return List.of();
+    }
+    return seals().all().stream()
+        .filter(Seals.Entry::counts)
+        .map(Seals.Entry::seal)
+        .filter(seal -> devices.contains(seal.device()) && bearsItsSignersName(seal))
+        .map(Seal::id)
+        .collect(toList());
   }
 
   private List<Change> upTo(List<Hash> heads) {

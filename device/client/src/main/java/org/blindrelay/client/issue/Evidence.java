@@ -1,10 +1,11 @@
 package org.blindrelay.client.issue;
 
-import static java.util.stream.Collectors.toList;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
@@ -56,11 +57,13 @@ public record Evidence(
   }
 
   /** Call it once it is verified. */
-  List<PublicKey> grantors(Hash space) {
-    return grants.stream()
-        .map(encoded -> ((Statement) Item.parseStored(space, encoded)).author())
-        .distinct()
-        .collect(toList());
+  Map<Hash, PublicKey> grantors(Hash space) {
+    Map<Hash, PublicKey> authors = new LinkedHashMap<>();
+    for (byte[] encoded : grants) {
+      Statement grant = (Statement) Item.parseStored(space, encoded);
+      authors.put(grant.id(), grant.author());
+    }
+    return authors;
   }
 
   private boolean entitles(AccessRecord authority, Seal seal) {

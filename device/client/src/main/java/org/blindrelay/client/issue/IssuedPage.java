@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
+import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.forms.FormParser;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.crdt.Attachments;
@@ -104,7 +105,8 @@ public final class IssuedPage {
   }
 
   /** Verifies the evidence, and then draws it. */
-  public static void draw(Evidence evidence, OutputStream out, Embedder embedder)
+  public static void draw(
+      Evidence evidence, SignOffs.Layout layout, OutputStream out, Embedder embedder)
       throws IOException {
     Seal seal = evidence.verify();
     OutputStream nowhere =
@@ -117,7 +119,9 @@ public final class IssuedPage {
         };
     IssuedPage trial = new IssuedPage(nowhere, file -> {}, 1);
     trial.drawAfterEvidence(seal, evidence.content());
-    IssuedPage page = new IssuedPage(out, embedder, trial.needsVersion2 ? 2 : 1);
+    IssuedPage page =
+        new IssuedPage(
+            out, embedder, trial.needsVersion2 && layout == SignOffs.Layout.WHOLE ? 2 : 1);
     page.put(START + page.version + AFTER_VERSION);
     page.put(Base64.getEncoder().encodeToString(evidence.encode()) + '"');
     page.drawAfterEvidence(seal, evidence.content());

@@ -54,7 +54,7 @@ public final class Office {
     return enrol(admin, name);
   }
 
-  Core enrol(Core by, String name) {
+  public Core enrol(Core by, String name) {
     Core device = Core.request(new MemoryEngine(), fork(), BUNDLE_LIMIT, name);
     device.join(by.enroll(device.enrolmentRequest()));
     return device;
@@ -72,7 +72,7 @@ public final class Office {
   }
 
   /** What an administrator does at the end of a sync in which the replicas call nothing late. */
-  static void finishSync(Core by) {
+  public static void finishSync(Core by) {
     by.run(
         () -> {
           by.removals().matchDirectory();
@@ -105,7 +105,7 @@ public final class Office {
   }
 
   /** Enrols and promotes a second administrator of the organization. */
-  Core administrator(String name) {
+  public Core administrator(String name) {
     Core device = enrol(name);
     admin.with(parts -> parts.administration.promote(name));
     carryDirectory(admin, device);

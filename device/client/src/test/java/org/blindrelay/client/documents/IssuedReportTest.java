@@ -12,11 +12,14 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import org.blindrelay.access.PublicFile;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.IssuedReport;
+import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
@@ -111,6 +114,11 @@ class IssuedReportTest {
     assertThat(verify(issued).value()).isEqualTo(report.read());
     assertThat(new String(issued, UTF_8).contains(id)).isEqualTo(shows);
     assertThat(new String(issued, UTF_8)).contains("blindrelay-report-" + (shows ? 2 : 1));
+
+    ByteArrayOutputStream first = new ByteArrayOutputStream();
+    report.signOffs().issue(verify(issued).seal(), SignOffs.Layout.FIRST, first);
+    assertThat(verify(first.toByteArray()).value()).isEqualTo(report.read());
+    assertThat(first.toString(UTF_8)).contains("blindrelay-report-1").doesNotContain(id);
   }
 
   @Test
@@ -127,9 +135,11 @@ class IssuedReportTest {
     Function<String, List<PublicKey>> afterRevoking =
         name -> {
           Office.revoke(office.admin, name);
-          return issued.revokedIn(
+          return issued.disownedBy(
               office.admin.with(
-                  parts -> parts.organization.toJson(parts.revocations.list().revoked())));
+                  parts ->
+                      new PublicFile(
+                          parts.organization, parts.revocations.list().revoked(), Set.of())));
         };
 
     assertThat(afterRevoking.apply("ben")).isEmpty();

@@ -3,10 +3,13 @@ package org.blindrelay.client.auth.quarantine;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.Notes;
 import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
@@ -24,6 +27,23 @@ public final class DemotionNotes {
             Decoder::hashes)
         .forEach(seen::addAll);
     return seen;
+  }
+
+  /**
+   * Whether a grant that makes an admin a writer was made to hold its late bundles, as none was
+   * before 0.5.0. In an older space, its author says so in a note.
+   */
+  public static boolean holdsBundles(SpaceAccess access, AccessRecord grant) {
+    Action.Found founding = (Action.Found) access.record(access.space()).action();
+    return founding.version().compareTo(FormatVersion.V0_5) >= 0
+        || !Notes.read(
+                access, note -> note.author().equals(grant.author()), holding(grant), in -> true)
+            .isEmpty();
+  }
+
+  /** The text of that note. */
+  public static Encoder holding(AccessRecord grant) {
+    return Notes.about(new Encoder().id(grant.id()).string("holds bundles").hash(), grant.author());
   }
 
   /**

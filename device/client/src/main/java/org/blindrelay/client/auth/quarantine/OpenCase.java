@@ -11,6 +11,8 @@ import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Suspension;
+import org.blindrelay.format.BundleHeader;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +91,20 @@ public record OpenCase(Kind kind, PublicKey device, @Nullable Hash record) {
         || (!access.follows(grant, record)
             && (access.record(grant).gives(device, Role.ADMIN)
                 || !access.record(record).gives(device, Role.WRITER)));
+  }
+
+  /** The same of a bundle. What an earlier release wrote, and went on showing, stays. */
+  public boolean reaches(SpaceAccess access, BundleHeader bundle) {
+    return reaches(access, bundle.context().grant())
+        && !(bundle.version().compareTo(FormatVersion.V0_5) < 0 && sparesOldBundles(access));
+  }
+
+  /** Whether it makes an admin a writer under rules by which that held no bundle. */
+  public boolean sparesOldBundles(SpaceAccess access) {
+    return kind == Kind.DEMOTED
+        && record != null
+        && access.record(record).gives(device, Role.WRITER)
+        && !DemotionNotes.holdsBundles(access, access.record(record));
   }
 
   /** The bundles that the decision's author had seen, which are never late. */

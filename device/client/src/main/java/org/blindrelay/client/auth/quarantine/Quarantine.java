@@ -139,10 +139,11 @@ public final class Quarantine {
 
   public boolean isHeld(Hash bundle, BundleHeader header) {
     SpaceAccess access = verifiedStore.access(header.context().space());
-    return !isPlain(access) && isHeld(access, view(access), bundle, header.context());
+    return !isPlain(access) && isHeld(access, view(access), bundle, header);
   }
 
-  private boolean isHeld(SpaceAccess access, View<?> view, Hash bundle, ChangeContext context) {
+  private boolean isHeld(SpaceAccess access, View<?> view, Hash bundle, BundleHeader header) {
+    ChangeContext context = header.context();
     // A grant that is not here is damaged; the version changes once it is mended.
     if (!access.has(context.grant()) || view.admitted.contains(bundle)) {
       return false;
@@ -156,8 +157,7 @@ public final class Quarantine {
         || view.cases.of(context.author()).stream()
             .anyMatch(
                 open ->
-                    concerns(access, open, bundle, context)
-                        && holds.test(view.cases.verdict(open)));
+                    concerns(access, open, bundle, header) && holds.test(view.cases.verdict(open)));
   }
 
   /** Whether its grant only looks late after a restore, and a writer of 0.3.0 spoke for it. */
@@ -176,9 +176,9 @@ public final class Quarantine {
   }
 
   /** Whether a case against its author would hold a bundle that came late. */
-  public boolean concerns(SpaceAccess access, OpenCase open, Hash bundle, ChangeContext context) {
+  public boolean concerns(SpaceAccess access, OpenCase open, Hash bundle, BundleHeader header) {
     Hash record = open.record();
-    return open.reaches(access, context.grant())
+    return open.reaches(access, header)
         && !(record != null && kept.keeps(access.space(), record, bundle));
   }
 
@@ -193,7 +193,7 @@ public final class Quarantine {
     }
 
     public boolean covers(Hash bundle, BundleHeader header) {
-      return isHeld(access, view, bundle, header.context());
+      return isHeld(access, view, bundle, header);
     }
 
     public Set<Hash> lateRecordsOf(PublicKey device) {
@@ -281,7 +281,7 @@ public final class Quarantine {
     }
     return removals.stream().anyMatch(removal -> !kept.keeps(access.space(), removal.id(), bundle))
         || cases(access).of(context.author()).stream()
-            .anyMatch(open -> awaitsDating(access, open, bundle, context))
+            .anyMatch(open -> awaitsDating(access, open, bundle, header))
         || access.lineOf(context.grant()).stream().anyMatch(grant -> awaitsDating(access, grant));
   }
 
@@ -295,9 +295,9 @@ public final class Quarantine {
   }
 
   private boolean awaitsDating(
-      SpaceAccess access, OpenCase open, Hash bundle, ChangeContext context) {
+      SpaceAccess access, OpenCase open, Hash bundle, BundleHeader header) {
     LateBundles.Belief belief = late.belief(access.space(), open);
-    return concerns(access, open, bundle, context)
+    return concerns(access, open, bundle, header)
         && !cases(access).verdict(open).isDated()
         && !cases(access).verdict(open).proves(bundle, false)
         && (belief.mayBeLate(bundle)
@@ -431,6 +431,9 @@ public final class Quarantine {
         if (!kept.trace(store, requireNonNull(open.record()), head)) {
           awaited.add(head);
         }
+      }
+      if (open.sparesOldBundles(access)) {
+        inEffect.add(requireNonNull(open.record()));
       }
       inEffect.addAll(sources.apply(cases.verdict(open)));
       awaited.addAll(missing.apply(cases.verdict(open)));

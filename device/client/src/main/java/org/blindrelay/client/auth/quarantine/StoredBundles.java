@@ -41,9 +41,13 @@ public final class StoredBundles {
 
   /** Null unless the item is a bundle that can be read here. */
   public static @Nullable ChangeContext contextOf(SpaceStore store, Hash id) {
+    BundleHeader header = headerOf(store, id);
+    return header == null ? null : header.context();
+  }
+
+  /** Null likewise. */
+  public static @Nullable BundleHeader headerOf(SpaceStore store, Hash id) {
     byte[] body = store.body(id);
-    return body == null || !Bundle.isBundle(body)
-        ? null
-        : BundleHeader.ofStored(store.id(), body).context();
+    return body == null || !Bundle.isBundle(body) ? null : BundleHeader.ofStored(store.id(), body);
   }
 }

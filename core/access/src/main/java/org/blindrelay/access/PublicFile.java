@@ -1,0 +1,54 @@
+package org.blindrelay.access;
+
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/**
+ * An organization's public file, with what those who verify its reports need. It is their root of
+ * trust, so nothing in it is signed.
+ *
+ * @param upheld the access records and seals of revoked devices that still count
+ */
+public record PublicFile(Organization organization, Set<PublicKey> revoked, Set<Hash> upheld) {
+  public static PublicFile fromJson(String json) {
+    Organization organization = Organization.fromJson(json);
+    JsonForm form = JsonForm.parse(Organization.KIND, json);
+    return new PublicFile(
+        organization, ids(form, "revoked", Decoder::publicKey), ids(form, "upheld", Decoder::hash));
+  }
+
+  private static <T extends Comparable<? super T>> Set<T> ids(
+      JsonForm form, String key, Function<Decoder, T> read) {
+    Set<T> ids = new TreeSet<>();
+    Decoder in = new Decoder(form.has(key) ? form.bytes(key) : new byte[0]);
+    while (in.remaining() > 0) {
+      ids.add(read.apply(in));
+    }
+    return ids;
+  }
+
+  public String toJson() {
+    if (revoked.isEmpty()) {
+      return organization.toJson();
+    }
+    Encoder devices = new Encoder();
+    new TreeSet<>(revoked).forEach(devices::id);
+    Encoder work = new Encoder();
+    new TreeSet<>(upheld).forEach(work::id);
+    return organization
+        .toForm()
+        .with("revoked", devices.toBytes())
+        .with("upheld", work.toBytes())
+        .print();
+  }
+
+  /** Whether a record or a seal by that device may be a thief's. */
+  public boolean disowns(PublicKey author, Hash signed) {
+    return revoked.contains(author) && !upheld.contains(signed);
+  }
+}

@@ -1,0 +1,107 @@
+package org.blindrelay.client;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.PublicFile;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.access.Strangers;
+import org.blindrelay.client.auth.AuthContext;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/**
+ * Finds the grants and seals of revoked devices that count on this one. An issued file cannot show
+ * that it is older than a revocation, so the public file says it.
+ */
+final class UpheldWork {
+  private final Core core;
+  private final Consumer<String> gaps;
+  private final Set<PublicKey> revoked;
+  private final Set<Hash> upheld = new TreeSet<>();
+
+  UpheldWork(Core core, Consumer<String> gaps) {
+    this.core = core;
+    this.gaps = gaps;
+    this.revoked = core.with(parts -> parts.revocations.list().revoked());
+  }
+
+  PublicFile in(List<Space> spaces) {
+    if (!revoked.isEmpty()) {
+      OrganizationView organization = new OrganizationView(core);
+      if (organization.isAdministrator()) {
+        organization.spacesOutOfReach().forEach(gaps);
+        addStrangers(spaces, organization.devices());
+      } else {
+        gaps.accept("only an administrator's device has every space");
+      }
+      for (Space space : spaces) {
+        if (core.with(parts -> addRecords(parts, space.id()))) {
+          attempt(space, () -> addSeals(space));
+        }
+      }
+    }
+    return new PublicFile(core.organization(), revoked, upheld);
+  }
+
+  /** A thief can give a role to a key that was never enrolled, and that nobody can revoke. */
+  private void addStrangers(List<Space> spaces, List<EnrolledDevice> enrolled) {
+    Set<PublicKey> strangers = new TreeSet<>();
+    for (Space space : spaces) {
+      strangers.addAll(
+          core.with(
+              parts ->
+                  Strangers.ever(
+                      parts.verifiedStore.access(space.id()), parts.revocations.list())));
+    }
+    enrolled.stream().filter(each -> !each.revoked()).forEach(each -> strangers.remove(each.id()));
+    revoked.addAll(strangers);
+  }
+
+  /**
+   * Takes every note, so as not to tell which are appointments. Returns whether the space can have
+   * seals to uphold.
+   */
+  private boolean addRecords(AuthContext auth, Hash space) {
+    if (auth.trust.doubts(space)) {
+      return false;
+    }
+    SpaceAccess access = auth.verifiedStore.access(space);
+    for (AccessRecord record : access.records()) {
+      if (revoked.contains(record.author())
+          && (!record.grants().isEmpty() || record.action() instanceof Action.Note)
+          && (record.founds() || auth.holds.cases(access).counts(record))) {
+        upheld.add(record.id());
+      }
+    }
+    return !Collections.disjoint(revoked, access.rights().everGranted());
+  }
+
+  /** It reads the feed, which has the deleted documents too. */
+  private void addSeals(Space space) {
+    Changes page = null;
+    do {
+      page = space.changes(page == null ? null : page.token(), Changes.MAX_LIMIT);
+      for (DocumentChange each : page.documents()) {
+        attempt(
+            space,
+            () -> upheld.addAll(core.documents().sealsBy(core, space.id(), each.name(), revoked)));
+      }
+    } while (page.more());
+    space.missingEdits().forEach(warning -> gaps.accept(space.name() + ": " + warning));
+  }
+
+  private void attempt(Space space, Runnable read) {
+    try {
+      read.run();
+    } catch (BlindrelayException e) {
+      gaps.accept(space.name() + ": " + e.getMessage());
+    }
+  }
+}

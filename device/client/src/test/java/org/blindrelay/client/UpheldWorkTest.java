@@ -1,0 +1,101 @@
+package org.blindrelay.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.blindrelay.access.PublicFile;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.auth.Approvals;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.query.Queries;
+import org.blindrelay.client.runtime.Core;
+import org.junit.jupiter.api.Test;
+
+class UpheldWorkTest {
+  private final Office office = new Office(1);
+  private final Core admin = office.admin;
+  private final Core rita = office.member("rita", Role.WRITER);
+  private final Core ben = office.member("ben", Role.WRITER);
+  private final Core chief = office.administrator("chief");
+  private final List<String> gaps = new ArrayList<>();
+
+  @Test
+  void aLeaversEarlierReportsVerifyThoughDeletedAndNoLaterOneDoes() {
+    appoint(rita);
+    List<IssuedReport> earlier = List.of(issue(rita, "kept"), issue(rita, "deleted"));
+    office.carry(rita, admin);
+    admin.documents().document(admin, office.space, "deleted").delete();
+    Office.revoke(admin, "rita");
+    IssuedReport later = issue(rita, "forged");
+    office.carry(rita, admin);
+
+    PublicFile whileOpen = publicFile();
+    assertThat(earlier).allMatch(each -> each.disownedBy(whileOpen).isEmpty());
+    assertThat(later.disownedBy(whileOpen)).containsExactly(rita.identity().id());
+    assertThat(gaps).isEmpty();
+  }
+
+  @Test
+  void aRevokedAdminsEarlierAppointmentCoversReportsThatAreNewerThanTheFile() {
+    appoint(rita);
+    office.carry(chief, admin);
+    Office.revoke(admin, "chief");
+    Office.finishSync(admin);
+    appoint(ben);
+    office.carry(chief, admin);
+    PublicFile file = publicFile();
+
+    assertThat(issue(rita, "true").disownedBy(file)).isEmpty();
+    assertThat(issue(ben, "forged").disownedBy(file)).containsExactly(chief.identity().id());
+  }
+
+  @Test
+  void aKeyThatAThiefLetInBeforeTheRevocationSignsNothingMore() {
+    Core own = office.enrol(chief, "own");
+    chief.grant(office.space, Map.of("own", Role.ADMIN));
+    office.carry(chief, own);
+    Office.revoke(admin, "chief");
+    office.carry(chief, admin);
+    Office.finishSync(admin);
+    admin.remove(office.space, "own");
+
+    assertThat(issue(own, "forged").disownedBy(publicFile())).contains(own.identity().id());
+  }
+
+  @Test
+  void aSpaceThatIsNotFollowedIsNamed() {
+    Office.revoke(admin, "rita");
+    admin.run(() -> admin.keyring().setFollowed(office.space, false));
+    publicFile();
+
+    assertThat(gaps).anyMatch(gap -> gap.contains("aurora"));
+  }
+
+  private void appoint(Core approver) {
+    chief.run(
+        () -> Approvals.set(chief.workspace(), office.space, approver.identity().name(), true));
+    office.carry(chief, approver);
+  }
+
+  private IssuedReport issue(Core signer, String name) {
+    Document report = signer.documents().document(signer, office.space, name);
+    report.put("{}");
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    report.signOffs().issue(report.signOffs().sign(report.heads(), "").id(), out);
+    return IssuedReport.verify(new ByteArrayInputStream(out.toByteArray()));
+  }
+
+  private PublicFile publicFile() {
+    try (Queries queries = new Queries(admin)) {
+      List<Space> spaces =
+          admin.with(parts -> parts.spaces().list()).stream()
+              .map(state -> new Space(admin, queries, state))
+              .toList();
+      return PublicFile.fromJson(new UpheldWork(admin, gaps::add).in(spaces).toJson());
+    }
+  }
+}
