@@ -53,3 +53,14 @@ Number 16: `export` exited with 1 "if it had to leave any out", but with 0 besid
 could exit with 1. But an export is of present values, and those are not among them, any more than the history is. And
 [held work cannot be dismissed](hidden-edits.md), so every later export of such a space would fail, and hide real failures. It
 warns of both. `commands.md` now says that 1 means something could not be read.
+
+## The list for 0.4.0
+
+Another reader listed 35 more: 16 on servers and 19 in the guides. The finds are that reader's. Most were a summary that left out a condition
+which the detailed page gives, and the summary now has it or links to it. These were judged by the pages and the code, not by new runs.
+
+Those where the product is the weaker side are bugs, and keep the stronger words: a revoked device that is served (keys-1, capstan-2), and the
+remedy for a node that was taken over (K36). The README says which of them are still open.
+
+Three stand as they were. "A loss is found out" is silent on losses while replicas disagree on their incarnations, when the device uploads
+again without a warning. "Text never waits for photos" is silent on the limit of three overtaken rounds. "A file holds all work" is silent on attachments that a courier has saved.
