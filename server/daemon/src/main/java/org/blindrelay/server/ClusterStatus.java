@@ -133,7 +133,8 @@ public record ClusterStatus(
       } else if (failureDetector.hasOtherKeys(node) && !map.isGone(node)) {
         state = State.OTHER_KEYS;
       }
-      ready += condition.getSeatValue() >= Condition.Seat.READY_VALUE ? 1 : 0;
+      boolean knowsVoters = reply.getVersion() >= clusterConfig.votersSince();
+      ready += knowsVoters && condition.getSeatValue() >= Condition.Seat.READY_VALUE ? 1 : 0;
       members.add(
           new Member(
               node,

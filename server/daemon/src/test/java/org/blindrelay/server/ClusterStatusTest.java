@@ -46,14 +46,28 @@ class ClusterStatusTest {
         .isFalse();
   }
 
+  @Test
+  void aSeatAmongTheFormerVotersIsNoneAmongTheNew() {
+    assertThat(status(2, condition -> condition).votersReady()).isZero();
+  }
+
   private ClusterStatus status(UnaryOperator<Condition.Builder> restarted) {
+    return status(1, restarted);
+  }
+
+  private ClusterStatus status(long votersSince, UnaryOperator<Condition.Builder> restarted) {
     List<Host> hosts =
         Stream.of(1, 2, 3)
             .map(port -> "127.0.0.1:" + port)
             .map(at -> new Host(at, at, ""))
             .toList();
     ClusterLayout.create(dir, hosts, LocalClusterTest.ORGANIZATION);
-    ClusterConfig clusterConfig = CharterFile.read(dir);
+    ClusterConfig founding = CharterFile.read(dir);
+    ClusterConfig clusterConfig =
+        votersSince == 1
+            ? founding
+            : new ClusterConfig(
+                founding.map().edit().build(), List.of(0, 2), votersSince, 0, List.of());
     List<PartitionReport> voting =
         IntStream.range(0, clusterConfig.map().partitions().size())
             .mapToObj(

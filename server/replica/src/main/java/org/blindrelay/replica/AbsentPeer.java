@@ -55,6 +55,10 @@ final class AbsentPeer {
     this.startedAt = replica.shard.loop.nowMillis();
   }
 
+  @Nullable Waiver waiver() {
+    return waiver;
+  }
+
   boolean isWaived(int slot) {
     return waiver != null && waiver.slot == slot;
   }

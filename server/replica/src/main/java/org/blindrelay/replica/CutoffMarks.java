@@ -7,7 +7,7 @@ import org.blindrelay.store.SpaceStore;
 
 /**
  * What a replica has noted in one log of one revoked device: where its first late item lies, where
- * the first that it could not date does, and its peers' word for single items between the two.
+ * the first that it could not date does, and its peers' word for single items after either.
  */
 final class CutoffMarks implements Dates {
   private final SpaceStore space;
@@ -42,10 +42,10 @@ final class CutoffMarks implements Dates {
   @Override
   public Age ageOf(Hash item) {
     long position = space.position(item);
-    if (position >= positionOf(term)) {
-      return Age.LATE;
-    } else if (position < positionOf(undated) || space.cursor(markOf(item, Age.EARLY)) != null) {
+    if (position <= early() || space.cursor(markOf(item, Age.EARLY)) != null) {
       return Age.EARLY;
+    } else if (position >= positionOf(term)) {
+      return Age.LATE;
     }
     return space.cursor(markOf(item, Age.LATE)) != null ? Age.LATE : Age.UNDATED;
   }

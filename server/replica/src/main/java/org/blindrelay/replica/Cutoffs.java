@@ -152,13 +152,12 @@ final class Cutoffs {
         (age == Age.LATE ? late : missed).add(id);
       }
     }
-    Cutoff.Builder answer =
-        Cutoff.newBuilder().setLate(Wire.bytes(late)).setMissed(Wire.bytes(missed));
-    if (missed.isEmpty()
-        && late.stream().allMatch(id -> replica.fencing.cameWhileInSync(space, id))) {
-      answer.setLateUnderFence(replica.fencing.since());
-    }
-    return Frame.newBuilder().setCutoff(answer);
+    return Frame.newBuilder()
+        .setCutoff(
+            Cutoff.newBuilder()
+                .setLate(Wire.bytes(late))
+                .setMissed(Wire.bytes(missed))
+                .setDatedUnderFence(replica.fencing.inSyncUnder()));
   }
 
   /** How much of the log can hold nothing of the device's that the asker lacks. */

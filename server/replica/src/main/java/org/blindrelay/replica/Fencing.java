@@ -4,16 +4,11 @@ import static org.blindrelay.reconcile.Quorums.NEWCOMER;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Fences;
-import org.blindrelay.format.Hash;
-import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Incarnation;
 import org.blindrelay.wire.ReplicaHeader;
@@ -23,11 +18,15 @@ import org.blindrelay.wire.ReplicaHeader;
  *
  * <p>While it knows of a fence, it signs nothing that agrees with the fenced replica. Once the
  * third does likewise and all that it holds is here, this one is <em>in sync</em>: every item or
- * revocation that is acked, or will be before the fence is lifted, is on this disk.
+ * revocation that is acked, or will be before the fence is lifted, is on this disk, and no such
+ * item is dated later here than it was acked.
  */
 final class Fencing {
   private static final String IN_SYNC = "in-sync";
   private static final int NOBODY = -1;
+
+  /** Ends the note. One from 0.4.0 lacks it, and the dates. */
+  private static final int WITH_DATES = 1;
 
   private final Replica replica;
   private final Store store;
@@ -37,9 +36,7 @@ final class Fencing {
   private List<Incarnation> registered = List.of();
   private long inSyncUnder;
   private long latestHeardOf;
-
-  /** By space, a position from which this process has filled the log while it was in sync. */
-  private final Map<Hash, Long> firstInSync = new HashMap<>();
+  private long copiedUnder;
 
   Fencing(Replica replica) {
     this.replica = replica;
@@ -50,7 +47,10 @@ final class Fencing {
   void start() {
     byte[] noted = store.meta(IN_SYNC);
     if (noted != null && replica.isResumed()) {
-      inSyncUnder = new Decoder(noted).varint();
+      Decoder note = new Decoder(noted);
+      long fence = note.varint();
+      inSyncUnder = note.remaining() > 0 ? fence : 0;
+      copiedUnder = inSyncUnder;
     } else if (noted != null) {
       replica.shard.disk.write(store.deleteMeta(new Batch(), IN_SYNC));
     }
@@ -70,9 +70,6 @@ final class Fencing {
     for (Fences.Registration one : fences.registeredIn(replica.partition)) {
       registered.set(
           members.indexOf(one.node()), Incarnations.incarnation(one.incarnation(), one.process()));
-    }
-    if (since != before) {
-      firstInSync.clear();
     }
     return since != before;
   }
@@ -107,7 +104,7 @@ final class Fencing {
   /** Whether it must read this peer's feed to its end once more to be in sync. */
   boolean lacksCopyFrom(int slot) {
     return since != 0
-        && inSyncUnder != since
+        && copiedUnder != since
         && replica.isVoting()
         && Math.max(slot, replica.slot()) < NEWCOMER
         && !isFenced(slot)
@@ -126,24 +123,26 @@ final class Fencing {
         && latest
         && peer.getFence() == since
         && hasRevocationsOf(peer)) {
-      inSyncUnder = since;
-      byte[] note = new Encoder().varint(since).toBytes();
-      replica.shard.disk.write(store.putMeta(new Batch(), IN_SYNC, note));
-      replica.report();
+      copiedUnder = since;
+      replica.cutoffs.redating.levelWith(replica.quorums().members().get(slot), this::beInSync);
     }
   }
 
-  void added(Item item) {
-    if (isInSync() && !firstInSync.containsKey(item.space())) {
-      SpaceStore space = store.space(item.space());
-      // An item that is only mended keeps its earlier place.
-      firstInSync.put(item.space(), space.end().position() + 1);
-    }
+  /** It says so only once a resumed process would too. */
+  private void beInSync() {
+    long fence = since;
+    byte[] note = new Encoder().varint(fence).u8(WITH_DATES).toBytes();
+    replica.shard.disk.write(store.putMeta(new Batch(), IN_SYNC, note));
+    replica.whenDurable(
+        () -> {
+          inSyncUnder = fence;
+          replica.report();
+        });
   }
 
-  /** If so, no ack of the item rests on the fenced replica. */
-  boolean cameWhileInSync(SpaceStore space, Hash item) {
-    return space.position(item) >= firstInSync.getOrDefault(space.id(), Long.MAX_VALUE);
+  /** The last fence under which it got in sync, or zero. */
+  long inSyncUnder() {
+    return inSyncUnder;
   }
 
   boolean hasRevocationsOf(ReplicaHeader peer) {

@@ -561,7 +561,6 @@ final class Replica implements ColdKeeper.Owner {
     shard.watchers.added(verifiedStore, item);
     feed.grew();
     announcer.added(item);
-    fencing.added(item);
     cutoffs.added(item);
     keptErasures.added(item);
     if (!tidyDue) {

@@ -160,7 +160,9 @@ final class Startup {
 
   List<Integer> waitsFor() {
     Stream<Integer> peers = followers.stream().filter(this::waitsFor).map(Follower::node);
-    return Stream.concat(peers, outsiders.stream()).toList();
+    Stream<Integer> others =
+        Stream.concat(outsiders.stream(), replica.cutoffs.redating.overdue().stream());
+    return Stream.concat(peers, others).distinct().toList();
   }
 
   private boolean waitsFor(Follower follower) {

@@ -141,22 +141,71 @@ class FenceStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aFencedReplicaIsAskedForADateOnlyIfItMayHaveAckedTheItem(boolean fencedFirst) {
+  void nobodyWaitsForAFencedReplicaToDateALateItem(boolean fencedFirst) {
     if (fencedFirst) {
       dieAndBeFenced();
     }
-    Quay.core(quay.admin).grant(space, Map.of(quay.anna.name, Role.READER));
-    quay.meet(quay.admin, quay.ben);
-    quay.upToDate(quay.ben);
+    demoteAnna();
     quay.edit(quay.anna, space, 1);
     quay.sync(quay.anna);
     if (!fencedFirst) {
       dieAndBeFenced();
     }
 
+    source.kill(0);
     rebooted.replaceDisk(quay.world.newDisk(), 0);
 
-    assertThat(within(20, () -> isIn(Phase.VOTING, rebooted))).isEqualTo(fencedFirst);
+    assertThat(within(20, () -> isIn(Phase.VOTING, rebooted))).isTrue();
+    quay.syncPatiently(quay.ben);
+    assertThat(Quay.core(quay.ben).status().heldChanges()).isEqualTo(1);
+  }
+
+  @Test
+  void norForADeadOneOnceTheOperatorHasVouched() {
+    demoteAnna();
+    quay.loses = (from, frame) -> joins(rebooted, from);
+    quay.edit(quay.anna, space, 1);
+    quay.syncPatiently(quay.anna);
+    dead.kill(NEVER);
+    List.of(rebooted, source).forEach(this::reboot);
+    quay.loses = (from, frame) -> false;
+    quay.scheduler.sleep(SECOND);
+
+    List.of(rebooted, source).forEach(Server::vouch);
+
+    assertThat(within(30, () -> isIn(Phase.VOTING, rebooted))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void savedWorkThatTheSourceGotLateIsNotHeldOnceTheOtherIsRebuilt(boolean revoked) {
+    saveWithoutTheSource();
+    quay.loses =
+        (from, frame) ->
+            (joins(source, from) && frame.hasObjects())
+                || (quay.world.tabletOf(from.program()) != null
+                    && (frame.hasLocate() || frame.hasGet() || frame.hasList()))
+                || (quay.world.tabletOf(from.other().program()) != null
+                    && NetworkFaults.carriesItems(frame));
+    if (revoked) {
+      Quay.core(quay.admin).with(parts -> parts.revoker().revoke(quay.anna.name, Erase.NO));
+    } else {
+      Quay.core(quay.admin).grant(space, Map.of(quay.anna.name, Role.READER));
+    }
+    quay.sync(quay.admin);
+    dieAndBeFenced();
+
+    rebooted.replaceDisk(quay.world.newDisk(), 0);
+
+    assertThat(within(20, () -> isIn(Phase.VOTING, rebooted))).isTrue();
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isEqualTo(1);
+    assertThat(Quay.core(quay.ben).status().heldChanges()).isZero();
+  }
+
+  private void demoteAnna() {
+    Quay.core(quay.admin).grant(space, Map.of(quay.anna.name, Role.READER));
+    quay.meet(quay.admin, quay.ben);
+    quay.upToDate(quay.ben);
   }
 
   @Test
