@@ -8,4 +8,4 @@
 
 **Cost.** Beside a fenced node and a voter on 0.4.0, a rebooted voter waits for the fenced node, or for a vouch.
 
-**Test.** Only the tester's script so far, so the bug stays among the known issues. A snapshot that takes the other voter back to 0.4.0 too is not covered.
+**Test.** `VoterTest.whatOneOfTwoDecidedWhileTheOtherWasStoppedOutlivesItsDisk`, with a voter that answers as 0.4.0 does. Without the fix, one version is decided twice. A snapshot that takes the other voter back to 0.4.0 too is not covered.

@@ -6,4 +6,6 @@
 
 **What failed.** Refusing every store whose emptiness nobody has explained made the script pass. But it also refused newly added nodes, as `ConfirmationTest` and `RestoredClusterTest` showed, so it was taken back.
 
-It stays open. Next, refuse such a store only where a backup of an earlier store of that node exists.
+**Fix.** Each store that begins empty gets a random name. Until it is explained, it is backed up only to a folder that has no backups, or only its own.
+
+**Test.** `BackupsTest.aStoreThatBeganEmptyForNoKnownReasonDisplacesOnlyItsOwnBackups`.

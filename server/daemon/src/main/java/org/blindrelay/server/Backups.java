@@ -61,10 +61,7 @@ public final class Backups {
       throw new BlindrelayException(node.data() + " holds no store; start the node first");
     }
     if (new RestoreMark(node).isUnproven() || Files.exists(node.lostRows())) {
-      throw new BlindrelayException(
-          node.data()
-              + " was lost, restored or damaged, and its backup would displace better ones;"
-              + " let the node catch up first, or restore it");
+      throw wouldDisplace(node);
     }
     if (dir.toAbsolutePath().normalize().startsWith(node.path().toAbsolutePath().normalize())) {
       throw new BlindrelayException(dir + " is inside the node's directory; choose another disk");
@@ -75,6 +72,7 @@ public final class Backups {
     Supplier<Backup> copy =
         () -> {
           stores.list().forEach(earlier -> requireSame(earlier.label(), name));
+          guardEarlierStores(node);
           CheckpointRequest request = new CheckpointRequest(node);
           try {
             Path checkpoint = request.make();
@@ -87,6 +85,26 @@ public final class Backups {
           }
         };
     return exclusively(() -> Disk.locked(new CheckpointRequest(node).lock(), "a backup", copy));
+  }
+
+  /** A store that began empty may be an added node's first, or have taken a lost one's place. */
+  private void guardEarlierStores(NodeDirectory node) {
+    String store = new Founding(node).unexplainedAs();
+    Path onlyStore = dir.resolve("only-store");
+    if (store.isEmpty()) {
+      Disk.delete(onlyStore);
+    } else if (stores.list().isEmpty() && !files.exist()) {
+      Disk.write(onlyStore, store);
+    } else if (!Disk.readIfThere(onlyStore).equals(store)) {
+      throw wouldDisplace(node);
+    }
+  }
+
+  private static BlindrelayException wouldDisplace(NodeDirectory node) {
+    return new BlindrelayException(
+        node.data()
+            + " was lost, restored or damaged, and its backup would displace better ones;"
+            + " let the node catch up first, or restore it");
   }
 
   /** Those that lack only what was damaged on the node. They are restored only by their ids. */

@@ -9,8 +9,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+<<<<<<< HEAD
 import java.nio.file.FileVisitResult;
 import java.nio.file.FileVisitor;
+=======
+import java.nio.charset.StandardCharsets;
+>>>>>>> aca69997 (Guard backups against seeded stores, and let an emptied voter return)
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -193,6 +197,17 @@ public final class Disk {
   static void delete(Path file) {
     if (attempt("delete", file, () -> Files.deleteIfExists(file))) {
       sync(requireNonNull(file.toAbsolutePath().getParent()));
+    }
+  }
+
+  /** Empty if there is no such file. Another process may delete it at any moment. */
+  static String readIfThere(Path file) {
+    try {
+      return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    } catch (NoSuchFileException absent) {
+      return "";
+    } catch (IOException e) {
+      throw new BlindrelayException("cannot read " + file + " (" + e + ")", e);
     }
   }
 }

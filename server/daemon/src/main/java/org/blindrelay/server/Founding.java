@@ -3,6 +3,7 @@ package org.blindrelay.server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -46,7 +47,16 @@ public record Founding(NodeDirectory node) {
 
   /** Call it before an empty store is made. */
   void beginsEmpty() {
-    Disk.write(mark(), "This node began empty, and nobody has said that its cluster is new.\n");
+    Disk.write(
+        mark(),
+        "Store "
+            + UUID.randomUUID()
+            + " began empty, and nobody has said that its cluster is new.\n");
+  }
+
+  /** A text that no other store has, or an empty one once it is explained. */
+  String unexplainedAs() {
+    return Disk.readIfThere(mark());
   }
 
   /** Takes the node's permit, if that is in reach. */

@@ -136,6 +136,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
 
   @Override
   public Condition.Builder condition(boolean withLag) {
+    noteIfRecovered(); // So that a node which is seen to serve can be backed up.
     File disk = directory.data().toFile();
     return supervisor
         .node()

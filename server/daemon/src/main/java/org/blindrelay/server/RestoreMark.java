@@ -1,6 +1,5 @@
 package org.blindrelay.server;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -39,23 +38,14 @@ record RestoreMark(NodeDirectory node) {
    * Only an {@link #isUnproven unproven} store keeps its name. Any other gets a new one each time.
    */
   Origin origin() {
-    String text = text(file());
-    text = text.isEmpty() ? text(unproven()) : text;
+    String text = Disk.readIfThere(file());
+    text = text.isEmpty() ? Disk.readIfThere(unproven()) : text;
     Origin.Builder origin = unnamed().setBlank(isUnproven() || node.store().isEmpty());
     NAME.matcher(text)
         .results()
         .forEach(name -> origin.setName(Long.parseUnsignedLong(name.group(1), 16)));
     GONE.matcher(text).results().forEach(gone -> origin.addGone(Integer.parseInt(gone.group(1))));
     return origin.build();
-  }
-
-  /** Empty if there is no such file. A running node may delete it at any moment. */
-  private static String text(Path file) {
-    try {
-      return Files.readString(file);
-    } catch (IOException absent) {
-      return "";
-    }
   }
 
   boolean isSet() {
@@ -69,7 +59,7 @@ record RestoreMark(NodeDirectory node) {
 
   /** Sets it if it is due, and gives one that an earlier release has left a name. */
   void setIfDue() {
-    if (isDue() && !NAME.matcher(text(file())).find()) {
+    if (isDue() && !NAME.matcher(Disk.readIfThere(file())).find()) {
       set(List.of());
     }
   }
@@ -108,7 +98,7 @@ record RestoreMark(NodeDirectory node) {
   /** The map is vouched for. The store stays {@link #isUnproven unproven}. */
   void clear() {
     if (isSet()) {
-      Disk.write(unproven(), text(file()));
+      Disk.write(unproven(), Disk.readIfThere(file()));
       Disk.delete(file());
     }
   }

@@ -71,6 +71,23 @@ class BackupsTest {
   }
 
   @Test
+  void aStoreThatBeganEmptyForNoKnownReasonDisplacesOnlyItsOwnBackups() {
+    Founding founding = new Founding(node);
+    founding.beginsEmpty();
+    backUp(1);
+    backUp(1);
+
+    founding.beginsEmpty();
+    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
+    founding.explained();
+    backUp(1);
+    founding.beginsEmpty();
+    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
+
+    assertThat(backups.list()).map(Backups.Backup::id).containsExactly(3);
+  }
+
+  @Test
   void whatAKilledRestoreLeftIsNoPartOfTheNext() {
     backUp(7);
     NodeDirectory target = new NodeDirectory(dir.resolve("target"));

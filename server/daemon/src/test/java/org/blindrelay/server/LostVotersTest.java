@@ -36,13 +36,7 @@ class LostVotersTest extends WithRestorableCluster {
 
   @Test
   void aFencedNodeTakesTheSeatOfAStoppedVoterWhichCanStillComeBack() {
-    cluster.down();
-    MapEdit edit = cluster.map().edit();
-    for (int partition = 0; partition < cluster.map().partitions().size(); partition++) {
-      edit.fence(partition, 2);
-    }
-    ClusterConfig fenced = new ClusterConfig(edit.build(), List.of(0, 1), 2, 0, List.of());
-    FOUNDERS.forEach(number -> CharterFile.write(node(number).path(), fenced));
+    stopAndFenceTheThird();
     cluster.loseMark(1);
     cluster.start(0);
     cluster.start(2);
@@ -59,6 +53,42 @@ class LostVotersTest extends WithRestorableCluster {
 
     cluster.start(1);
     await(dir, now -> now.serving() == 3 && now.votersReady() == 3);
+  }
+
+  @Test
+  void anEmptiedVoterReturnsByAVouchThoughTheOtherRestartedMeanwhile() {
+    await(dir, now -> !new RestoreMark(node(1)).isNovice());
+    stopAndFenceTheThird();
+    cluster.start(0);
+    cluster.start(1);
+    try (Operator operator = new Operator(dir)) {
+      Administration admin = new Administration(operator, line -> {}, PATIENCE);
+      await(dir, now -> now.node(0).answers() && now.node(1).answers());
+      admin.vouch(List.of());
+      admin.order(Order.newBuilder().setReplaceAfterSeconds(700));
+      await(dir, now -> now.node(2).fenced());
+      cluster.kill(0);
+      cluster.loseMark(0);
+      Disk.deleteTree(node(0).data());
+      cluster.kill(1);
+      cluster.start(1);
+      cluster.start(0);
+      await(dir, now -> now.troubles().stream().anyMatch(each -> each.command().equals("vouch")));
+
+      admin.vouch(List.of());
+    }
+
+    await(dir, now -> now.serving() == 2);
+  }
+
+  private void stopAndFenceTheThird() {
+    cluster.down();
+    MapEdit edit = cluster.map().edit();
+    for (int partition = 0; partition < cluster.map().partitions().size(); partition++) {
+      edit.fence(partition, 2);
+    }
+    ClusterConfig fenced = new ClusterConfig(edit.build(), List.of(0, 1), 2, 0, List.of());
+    FOUNDERS.forEach(number -> CharterFile.write(node(number).path(), fenced));
   }
 
   @Test

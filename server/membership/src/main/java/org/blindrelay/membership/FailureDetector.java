@@ -24,6 +24,7 @@ public final class FailureDetector {
   private final Map<Integer, Usage> usages = new HashMap<>();
   private final Set<Integer> restored = new HashSet<>();
   private final Set<Integer> unready = new HashSet<>();
+  private final Set<Integer> seatsAwaitingVouch = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
   private final Set<Integer> otherKeys = new HashSet<>();
   private final Set<Integer> ofEarlierFormat = new HashSet<>();
@@ -77,6 +78,16 @@ public final class FailureDetector {
   /** Whether the node votes everywhere, has fetched what it missed, and is not stopping. */
   public boolean isReady(int node) {
     return answers(node) && !unready.contains(node);
+  }
+
+  public void setSeatAwaitsVouch(int node, boolean awaits) {
+    set(seatsAwaitingVouch, node, awaits);
+  }
+
+  /** Whether its replica needs only the voters, and a vouch would give it its seat among them. */
+  boolean awaitsOwnSeat(int node, int partition) {
+    PartitionReport report = report(node, partition);
+    return seatsAwaitingVouch.contains(node) && report != null && report.claim() != null;
   }
 
   public void setUsage(int node, Usage usage) {

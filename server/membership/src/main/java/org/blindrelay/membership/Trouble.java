@@ -259,6 +259,15 @@ public record Trouble(
                     + ". A node that is gone for good can be declared lost",
                 lose(dead));
           }
+          if (voting == 1
+              && !areAll(Phase.UNVOUCHED)
+              && behind.stream().anyMatch(one -> failureDetector.awaitsOwnSeat(one, partition))) {
+            return of(
+                reason + ", without which " + name(behind) + " cannot rejoin the voters",
+                ("start " + name(silent) + ". Or vouch that, but for its store, " + name(behind))
+                    + " has the folder that it last had, and not an older copy",
+                "vouch");
+          }
           if (areAll(Phase.UNVOUCHED)) {
             return of(
                 reason + ", without which " + name(behind) + " cannot catch up after a restart",

@@ -88,6 +88,7 @@ public final class Voter {
 
   private final Set<Integer> outsidersHeard = new HashSet<>();
   private boolean diskIsCurrent;
+  private boolean pledgeIsCurrent;
   private boolean asking;
   private boolean mayDecideAlone;
   private boolean closed;
@@ -149,6 +150,19 @@ public final class Voter {
   public void trustDisk() {
     diskIsCurrent = true;
     quietUntil = sure ? quietUntil : now();
+  }
+
+  /**
+   * The operator has vouched, but the node's store is another. That is taken only as word that this
+   * voter has decided nothing alone beyond what it kept. It must still hear from the other.
+   */
+  public void trustPledge() {
+    pledgeIsCurrent |= awaitsVouch();
+  }
+
+  /** Only a sure voter promises a ballot, so a folder that was emptied has none. */
+  public boolean awaitsVouch() {
+    return !sure && voters.size() == 2 && !pledgeIsCurrent && acceptance.promised() > 0;
   }
 
   public boolean isSure() {
@@ -272,6 +286,7 @@ public final class Voter {
             quietUntil = now();
           } else if (acceptance.turn(self).equals(own)
               && (diskIsCurrent
+                  || pledgeIsCurrent
                   || pledges.values().stream().noneMatch(this::mayBeUnmet)
                   || hasHeardOutsiders(excused))
               && (pledges.size() >= othersToReturn()

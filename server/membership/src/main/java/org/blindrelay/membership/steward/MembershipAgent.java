@@ -137,6 +137,7 @@ public final class MembershipAgent implements Callee.Service {
     if (request.hasSurvey()) {
       Condition.Seat seat = controllerLoop == null ? Condition.Seat.NONE : controllerLoop.seat();
       Condition.Builder condition = host.condition(operator).setRestored(!probation.isOver());
+      condition.setSeatAwaitsVouch(controllerLoop != null && controllerLoop.voter().awaitsVouch());
       reply.accept(
           Note.newBuilder().setCondition(condition.setSeat(seat).setNovice(host.isNovice())));
     } else if (!operator
@@ -164,6 +165,9 @@ public final class MembershipAgent implements Callee.Service {
 
   private Note.Builder trustDisk() {
     if (!probation.isOver() || !host.trustDisk()) {
+      if (controllerLoop != null) {
+        controllerLoop.voter().trustPledge();
+      }
       return Calls.failure("node " + self + " knows that its store is restored, new or damaged");
     }
     if (controllerLoop != null) {

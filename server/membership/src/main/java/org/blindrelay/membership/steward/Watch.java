@@ -114,6 +114,7 @@ public final class Watch {
       failureDetector.setRestored(node, reply.getCondition().getRestored());
       failureDetector.setCurrentFormat(node, reply.getCondition().getCurrentFormat());
       failureDetector.setUnready(node, reply.getCondition().getUnready());
+      failureDetector.setSeatAwaitsVouch(node, reply.getCondition().getSeatAwaitsVouch());
       failureDetector.setUsage(node, reply.getCondition().getUsage());
       failureDetector.setHindrance(node, reply.getCondition().getHindrance());
       failureDetector.setUnreachable(node, reply.getCondition().getUnreachableList());

@@ -34,6 +34,9 @@ final class Parliament {
   /** The pairs, from and to, whose messages are lost. */
   final Set<List<Integer>> cuts = new HashSet<>();
 
+  /** The nodes that answer as 0.4.0 does, which does not say whether it has met the other. */
+  final Set<Integer> notUpgraded = new HashSet<>();
+
   double loss;
   double voterChanges;
   boolean business = true;
@@ -121,7 +124,7 @@ final class Parliament {
           : known.version() >= then.version();
     }
 
-    private Voter voter() {
+    Voter voter() {
       ClusterConfig clusterConfig = configStore.clusterConfig();
       if (voter != null && !voter.decidesAfter(clusterConfig)) {
         voter.close();
@@ -208,13 +211,20 @@ final class Parliament {
       }
     }
 
+    private Note.Builder asSent(Note.Builder answer) {
+      if (answer.hasPledge() && notUpgraded.contains(self)) {
+        answer.setPledge(answer.getPledge().toBuilder().clearUnmet());
+      }
+      return answer;
+    }
+
     private void serve(Note request, Consumer<Note.Builder> reply) {
       if (request.hasSurvey()) {
         reply.accept(Note.newBuilder().setCondition(Condition.getDefaultInstance()));
       } else if (voter() == null) {
         reply.accept(Calls.failure("no voter"));
       } else {
-        voter.serve(request, reply);
+        voter.serve(request, answer -> reply.accept(asSent(answer)));
       }
     }
   }

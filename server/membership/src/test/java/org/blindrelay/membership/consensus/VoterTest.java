@@ -13,6 +13,8 @@ import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.Maps;
 import org.blindrelay.membership.consensus.ModelChamber.Image;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VoterTest {
   private static final int SEEDS = Integer.getInteger("seeds", 400);
@@ -58,9 +60,13 @@ class VoterTest {
     assertThat(decidesAgain(house)).isTrue();
   }
 
-  @Test
-  void whatOneOfTwoDecidedWhileTheOtherWasStoppedOutlivesItsDisk() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatOneOfTwoDecidedWhileTheOtherWasStoppedOutlivesItsDisk(boolean otherIsUpgraded) {
     Parliament house = ofTwo();
+    if (!otherIsUpgraded) {
+      house.notUpgraded.add(1);
+    }
     Runnable resume = house.interrupt(1);
     Image old = house.disk(0);
     house.excused.add(1);
@@ -77,6 +83,20 @@ class VoterTest {
 
     house.start(2, house.disk(2));
     assertThat(decidesAgain(house)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVouchBringsOneOfTwoBackBesideAnUnmetOtherOnlyIfItKeptItsPledge(boolean kept) {
+    Parliament house = ofTwo();
+    List.of(2, 0).forEach(house::kill);
+    house.interrupt(1).run();
+    house.start(0, kept ? house.disk(0) : house.emptyDisk());
+    assertThat(decidesAgain(house)).isFalse();
+
+    house.members.get(0).voter().trustPledge();
+
+    assertThat(decidesAgain(house)).isEqualTo(kept);
   }
 
   @Test
