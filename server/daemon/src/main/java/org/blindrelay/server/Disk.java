@@ -9,12 +9,9 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-<<<<<<< HEAD
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitResult;
 import java.nio.file.FileVisitor;
-=======
-import java.nio.charset.StandardCharsets;
->>>>>>> aca69997 (Guard backups against seeded stores, and let an emptied voter return)
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
