@@ -164,6 +164,11 @@ final class RosterFile {
       throw problem(
           line, "it has more cells than the header. Quote cells that hold the separator.");
     }
+    for (int i = 0; hasPeople && i < Math.min(cells.size(), header.size()); i++) {
+      if (header.get(i).isEmpty() && !cells.get(i).isEmpty()) {
+        throw problem(line, "its cell " + (i + 1) + " is under no heading. Give that column one.");
+      }
+    }
     String device = cell(cells, Column.DEVICE);
     String space = cell(cells, Column.SPACE);
     String role = cell(cells, Column.ROLE);

@@ -12,6 +12,12 @@ import org.junit.jupiter.api.Test;
 
 class RosterTest {
   @Test
+  void aFilledColumnNeedsAHeading() {
+    assertThatThrownBy(() -> RosterFile.parseWithPeople("person,,space,role\nAda,t1,aurora,writer"))
+        .hasMessageContaining("cell 2 is under no heading");
+  }
+
+  @Test
   void aHeadingMayBeBrokenOverLines() {
     assertThat(
             RosterFile.parseWithPeople("person,\"Staff\nnumber\",device,space,role\nAnna,7,t1,,"))

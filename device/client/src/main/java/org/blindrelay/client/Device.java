@@ -289,7 +289,8 @@ public final class Device implements AutoCloseable {
 
   /**
    * Says whether bytes cost money now. While they do, syncs with the cluster leave others'
-   * attachments there. The first complete sync afterwards downloads those that fit. It starts as false.
+   * attachments there. The first complete sync afterwards downloads those that fit. It starts as
+   * false.
    */
   public void setMetered(boolean metered) {
     core.run(() -> core.following().coverage().setMetered(metered));

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record SyncOptions(
     @Nullable Duration timeout, boolean accessOnly, boolean leases, SyncListener listener) {
-  /** A whole sync, which goes on until a minute passes without progress, or 15 in a gateway's line. */
+  /**
+   * A whole sync, which goes on until a minute passes without progress, or 15 in a gateway's line.
+   */
   public static SyncOptions defaults() {
     return new SyncOptions(null, false, true, new SyncListener() {});
   }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import stores what a sheet's author meant, or refuses. */
@@ -47,6 +48,36 @@ class MisreadSheetsTest {
   @AfterEach
   void close() {
     device.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-01-05,1/5/2027,2027-05-01",
+    "2027-01-05,05-Jan-27,06-Jan-27",
+    "3-4,4-Mar,4-3",
+    "1/2,2-Jan,1-2",
+    "2027-01-05 22:30,1/5/2027 10:30 PM,1/5/2027 10:31 PM"
+  })
+  void aRespelledDateIsRefusedAndACorrectedOneIsNot(
+      String stored, String respelled, String corrected) {
+    rows("{'ref':'%s'},{'ref':'Bow','serial':'%s'}".formatted(stored, stored));
+    String file = "ref,serial\n%1$s,x\nBow,%1$s";
+    assertThat(table(file.formatted(respelled), BY_REF).refused()).isEqualTo(2);
+    assertThat(table(file.formatted(corrected), BY_REF).refused()).isZero();
+  }
+
+  @Test
+  void aTitleThatIsWiderThanTheHeaderIsNotTakenForIt() {
+    assertThatThrownBy(
+            () -> documents(null, "Sorted by,ref,Printed,5 Jan\nref,name,flag\n9,A,NO", BY_REF))
+        .hasMessageContaining("may be the header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Cracked; ref; see photo", "6E12"})
+  void textThatOnlyLooksLikeAMishapIsRead(String text) {
+    table("ref,serial\nBow,\"" + text + "\"", BY_REF);
+    assertThat(survey.json()).contains(text);
   }
 
   @Test
@@ -75,6 +106,7 @@ class MisreadSheetsTest {
         "ref,on\na,\"%s\"\nb,2027-09-03 10:00:00\nc,03/09/2027\nd,27.09.03".formatted(date);
     assertThat(documents(dated, file, BY_REF).refused()).isEqualTo(3);
     assertThat(space.document("a").json()).contains("2027-09-03");
+    assertThat(documents(dated, file, BY_REF).unchanged()).as("imported again").isEqualTo(1);
   }
 
   @Test

@@ -207,7 +207,9 @@ final class Columns {
 
   private JsonElement value(Column column, String cell, @Nullable JsonElement present) {
     try {
-      Respellings.check(Cells.withPoint(cell, separator), present);
+      if (column.field == null || column.field.kind() != Kind.DATE) { // Dates are read by value.
+        Respellings.check(Cells.withPoint(cell, separator), present);
+      }
       return column.field == null
           ? Cells.readUntyped(cell, present, separator, column.path.equals(keyColumn.path))
           : Cells.read(cell, column.field, separator);

@@ -5,18 +5,25 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Decides which stored row or document each of a file's keys means. */
 final class Keys {
   private final boolean areNumbers;
 
-  /** How often the file has each key that looks like a number. No other has two spellings. */
+  /** How often the file has each key that looks like a number. */
   private final Map<String, Integer> given = new HashMap<>();
 
   /** The stored keys of which a spreadsheet may have made each of those. */
   private final Map<String, List<String>> stored = new HashMap<>();
+
+  /** The keys that look like dates, in the file and in the store, by their parts. */
+  private final Map<String, Set<String>> givenDates = new HashMap<>();
+
+  private final Map<String, Set<String>> storedDates = new HashMap<>();
 
   /** If a form says that they {@code areNumbers}, they are compared by value. */
   Keys(boolean areNumbers) {
@@ -26,20 +33,32 @@ final class Keys {
   void addGiven(String key) {
     if (Cells.decimal(key) != null) {
       given.merge(identity(key), 1, Integer::sum);
+    } else {
+      addDate(key, givenDates);
     }
   }
 
   /** Whether {@link #addStored} can make a difference. */
   boolean needsStored() {
-    return !given.isEmpty();
+    return !given.isEmpty() || !givenDates.isEmpty();
   }
 
   /** Call it once all of the file's keys have been added. */
   void addStored(String key) {
+    if (givenDates.containsKey(DateSpellings.parts(key))) {
+      addDate(key, storedDates);
+    }
     for (String spelling : Respellings.of(key)) {
       if (given.containsKey(spelling)) {
         stored.computeIfAbsent(spelling, unused -> new ArrayList<>(1)).add(key);
       }
+    }
+  }
+
+  private static void addDate(String key, Map<String, Set<String>> dates) {
+    String parts = DateSpellings.parts(key);
+    if (parts != null) {
+      dates.computeIfAbsent(parts, unused -> new HashSet<>()).add(key);
     }
   }
 
@@ -56,11 +75,24 @@ final class Keys {
     check(same.size() < 2, "its key is stored as each of " + same + "; remove all but one");
     boolean isExact = !same.isEmpty() && given.getOrDefault(identity(key), 0) == 1;
     for (String other : alike) {
-      check(
-          isExact || given.containsKey(identity(other)),
-          ("its key may be what a spreadsheet has made of '" + other + "'")
-              + "; format the column as text, and list both if they are two");
+      checkIsNot(other, isExact || given.containsKey(identity(other)));
+    }
+    String parts = DateSpellings.parts(key);
+    Set<String> dates = storedDates.getOrDefault(parts, Set.of());
+    for (String other : dates) {
+      checkIsNot(
+          other,
+          dates.contains(key)
+              || !DateSpellings.isRespelled(key, other)
+              || givenDates.getOrDefault(parts, Set.of()).contains(other));
     }
     return same.isEmpty() ? key : same.get(0);
+  }
+
+  private static void checkIsNot(String other, boolean isSure) {
+    check(
+        isSure,
+        ("its key may be what a spreadsheet has made of '" + other + "'")
+            + "; format the column as text, and list both if they are two");
   }
 }

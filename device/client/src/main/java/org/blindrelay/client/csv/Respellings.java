@@ -1,6 +1,5 @@
 package org.blindrelay.client.csv;
 
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.gson.JsonElement;
@@ -8,9 +7,7 @@ import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.blindrelay.format.FormatException;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +18,6 @@ final class Respellings {
   private static final int SHOWN_DIGITS = 11;
 
   private static final int KEPT_DIGITS = 15;
-  private static final Pattern DATE = Pattern.compile("[0-9]{1,4}([-/.])[0-9]{1,2}\\1[0-9]{1,4}");
   private static final String ADVICE = "; format the column as text, and enter it again";
 
   private Respellings() {}
@@ -30,7 +26,10 @@ final class Respellings {
   static void check(String cell, @Nullable JsonElement present) {
     BigDecimal given = Cells.decimal(cell);
     FormatException.check(
-        given == null || given.scale() >= 0 || given.precision() - given.scale() <= SHOWN_DIGITS,
+        given == null
+            || !cell.matches(".*[eE]\\+.*")
+            || given.scale() >= 0
+            || given.precision() - given.scale() <= SHOWN_DIGITS,
         "may be a long number that a spreadsheet has rounded" + ADVICE);
     if (present instanceof JsonPrimitive stored
         && (isRounded(cell, stored.getAsString())
@@ -73,25 +72,13 @@ final class Respellings {
   }
 
   private static boolean isRespelled(String cell, String stored) {
-    if (DATE.matcher(cell).matches() && DATE.matcher(stored).matches()) {
-      // One that is written in the same way, or with its year first, is someone's correction.
-      return !cell.matches("[0-9]{4}-.*")
-          && stored.matches("[0-9]{4}-.*")
-          && partsOfDate(cell).equals(partsOfDate(stored));
-    }
     return !cell.equals(stored)
         && ((hasExponent(cell) ? shortest(cell) : cell).equals(shortest(stored))
+            || DateSpellings.isRespelled(cell, stored)
             || (cell.matches("TRUE|FALSE") && cell.equalsIgnoreCase(stored)));
   }
 
   private static boolean hasExponent(String number) {
     return number.contains("E");
-  }
-
-  private static List<Integer> partsOfDate(String date) {
-    return Stream.of(date.split("[-/.]", -1))
-        .map(part -> Integer.parseInt(part) % 100)
-        .sorted()
-        .collect(toList());
   }
 }

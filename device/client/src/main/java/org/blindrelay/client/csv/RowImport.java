@@ -56,6 +56,11 @@ final class RowImport {
     sheet.forEachRow(this::survey); // So a broken quotation refuses the whole file, too.
     String top = sheet.body().substring(0, Math.min(sheet.body().length(), MAX_TITLE_CHARACTERS));
     Sheet.find(top, cells -> !cells.equals(sheet.header()) && columns.keyIn(cells) >= 0)
+        // Another separator may only have cut a quoted cell apart.
+        .filter(
+            later ->
+                later.separator() == sheet.separator()
+                    || !String.join("", later.header()).contains("\""))
         .ifPresent(this::checkIsNoHeader);
     columns.checkAll();
   }
@@ -83,7 +88,7 @@ final class RowImport {
     long second = first + later.firstLine() - 1;
     check(
         columns.keyIn(later.header()) != keyColumn
-            && second != firstWholeLine
+            && second > firstWholeLine
             && filled(later.header()) <= filled(sheet.header())
             && sheet.header().stream().noneMatch(heading -> heading.endsWith(":")),
         ("line " + first + " and line " + second + " both have '" + key + "'")

@@ -65,6 +65,22 @@ final class Keywords {
     if (schema.get("patternProperties") instanceof JsonObject rules) {
       rules.keySet().forEach(TextPattern::compile);
     }
+    for (String keyword : WITH_NAMED_SCHEMAS) {
+      if (schema.get(keyword) instanceof JsonObject named) {
+        named.keySet().stream()
+            .filter(name -> name.contains("#"))
+            .forEach(name -> checkNoPatternOfKeys(keyword, name, named.get(name)));
+      }
+    }
+  }
+
+  private static void checkNoPatternOfKeys(String keyword, String name, JsonElement under) {
+    String problem =
+        "\"patternProperties\" cannot have a # in or above it, as in "
+            + name
+            + "; in a pattern, write \\x23";
+    check(!keyword.equals("patternProperties"), problem);
+    forEachSchema(under, schema -> check(!schema.has("patternProperties"), problem));
   }
 
   private static void checkNoReference(JsonObject schema) {

@@ -9,6 +9,7 @@ import java.time.format.DateTimeParseException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -16,7 +17,7 @@ import org.blindrelay.format.FormatException;
 
 /** Dates and patterns as JSON Schema defines them. The validator's own are Java's. */
 final class TextRules {
-  static final EvaluatorFactory KEYWORDS =
+  private static final EvaluatorFactory OURS =
       new EvaluatorFactory.Builder()
           .withKeyword("format", () -> onTexts(TextRules::isDate, "it is no date"))
           .withKeyword(
@@ -25,6 +26,19 @@ final class TextRules {
                   onTexts(matcher(rule.asString()), "it must match " + rule.asString()))
           .withKeyword("patternProperties", TextRules::patternProperties)
           .build();
+
+  /**
+   * The validator cuts an address at a second {@code #}, so only it can reach such a rule. No form
+   * but one that 0.4.0 published has any.
+   */
+  static final EvaluatorFactory KEYWORDS =
+      (schema, keyword, rules) ->
+          keyword.equals("patternProperties")
+                  && rules.isObject()
+                  && rules.asObject().values().stream()
+                      .anyMatch(rule -> rule.getJsonPointer().contains("#"))
+              ? Optional.empty()
+              : OURS.create(schema, keyword, rules);
 
   private TextRules() {}
 

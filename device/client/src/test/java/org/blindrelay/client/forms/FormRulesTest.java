@@ -22,6 +22,17 @@ class FormRulesTest {
       "'$schema':'https://json-schema.org/draft/2019-09/schema','allOf':[{'$recursiveRef':'#'}]";
 
   @Test
+  void aPatternOfKeysMayHaveAnyCharacter() {
+    for (String sign : List.of("#", "%", "%23", "+", " ", "/", "~", "?", "å", "##")) {
+      Form form =
+          FormParser.parse(schema("'patternProperties':{'^[^" + sign + "]':{'maxLength':1}}"));
+      assertThat(List.of(fits(form, "x"), fits(form, "xx"))).as(sign).containsExactly(true, false);
+    }
+    assertThatThrownBy(() -> Form.parse(schema("'patternProperties':{'#':{}}")))
+        .hasMessageContaining("x23");
+  }
+
+  @Test
   void aDateHasNoSignOrOffset() {
     Form form = Form.parse(schema(ofA("'format':'date'")));
     assertThat(
