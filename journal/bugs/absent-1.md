@@ -9,3 +9,6 @@ For text the same checker already kept the two apart: an ack binds syncs that co
 A reader lacked a file with a recorded ack 33 times. The old rule would have reported two of those, and in both the ack came after the reader's completion. The first 17 cases were not judged again.
 
 **Wrong guess:** that a header's receipt skips the leases. `Writes` holds back every receipt alike. The product is unchanged.
+
+**A second recorder** was built by the tester of the cluster, and ties each header's ack to its file. Under 11 faults, all 1,164 photos had an exact ack, and none of 80 absences came after one.
+The old rule would again have reported two, acked 48 and 136 ms after the reader's completion. So this has left the known issues.
