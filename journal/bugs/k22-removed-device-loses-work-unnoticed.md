@@ -1,6 +1,6 @@
 # K22: the host could lose a removed device's acked work unnoticed
 
-Status: fixed, for as long as the device keeps the space. No fix beyond that: one that has erased it has no copy, and a revoked one cannot sync.
+Status: fixed, for as long as the device keeps the space. One that erased it before the restore has no copy, and nothing can mend that.
 Its [photos](album-2-a-removed-tablet-erased-a-lost-photo.md) are offered too, and it [erases only after a complete sync](roots-1-a-failed-sync-erased-the-last-copy.md).
 
 It was left open in an earlier round ([saved-work.md](../saved-work.md)), and the tester of known bugs wrote its script. A removed tablet hands in its
@@ -14,3 +14,12 @@ The cost: a device that has left a space where it wrote, and has not erased it, 
 more round trip, and its files hold those items. A device that stays online offers them once on each connection, not with each edit.
 
 `LostHistoryStoriesTest.aRemovedDevicePutsBackItsWorkThatTheHostLost` shows both cases.
+
+## A revoked device
+
+It cannot sync, so it obeyed `--erase` on receipts from before a restore, and destroyed the last copy. We first thought that it could not know. But the gateway that turns it away can name its map's generation, which each confirmed restore raises.
+If that is past the one of the device's last complete sync, it keeps its spaces, and says why at each sync. Reinstated, it puts the work back. `space erase --force` and the recovery key's `--erase --force` still erase.
+
+The cost: after a restore, wiping a stolen tablet takes the recovery key. So it does for one that has not synced since its upgrade, if the cluster was ever restored. A host that hides a restore, or a gateway before 0.5.0, tells it nothing.
+
+`LastCopyStoriesTest.aRevokedTabletErasesOnlyIfItHasSyncedSinceTheRestore` failed before.

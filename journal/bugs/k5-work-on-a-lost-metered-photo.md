@@ -24,6 +24,7 @@ A receipt for such a bundle does not cover its attachment. The nodes count the p
 refuse as before.
 
 So a device lists such an attachment as `unknown` until it has downloaded it. Release 0.4.0 said `saved`, also of one that was lost.
+Its document is at most `text_saved`, also in queries, until all the files of that bundle are here (`OldAttachmentTest`). So one that is saved may say `text_saved` on a metered link.
 
 ## Tests
 

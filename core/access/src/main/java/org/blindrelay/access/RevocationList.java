@@ -293,6 +293,16 @@ public final class RevocationList {
     return isRevoked(device) || doubts.containsKey(device) || reports.containsKey(device);
   }
 
+  /** The reinstatements of a credential's holder, and of those who enrolled it. */
+  public List<RevocationEntry> reinstatementsOf(Credential credential) {
+    List<PublicKey> chain = new ArrayList<>();
+    credential.certificates().forEach(certificate -> chain.add(certificate.device()));
+    List<RevocationEntry> found = new ArrayList<>(entries());
+    found.removeIf(
+        entry -> !(entry.content() instanceof Reinstate undo && chain.contains(undo.device())));
+    return found;
+  }
+
   public boolean wasReinstated(PublicKey device) {
     return reinstatements.containsKey(device);
   }

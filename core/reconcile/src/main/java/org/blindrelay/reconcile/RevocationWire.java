@@ -23,6 +23,9 @@ public final class RevocationWire {
   private static final int MARK_BYTES = 16;
   private static final int MARK_SPACING = 4;
 
+  /** Half of what a link's first frame may have. */
+  private static final int MAX_GREETING_BYTES = 32 * 1024;
+
   private RevocationWire() {}
 
   public static Revocations.Builder marks(RevocationList list) {
@@ -31,6 +34,19 @@ public final class RevocationWire {
     for (int back = 0; back < size; back = Math.max(1, back * MARK_SPACING)) {
       message.addMarks(
           Place.newBuilder().setPosition(size - back).setHash(mark(list, size - back)));
+    }
+    return message;
+  }
+
+  /** The marks, and what lets the holder back in with a shipmate who knows of a revocation. */
+  public static Revocations.Builder greeting(Credential holder, RevocationList list) {
+    Revocations.Builder message = marks(list);
+    int room = MAX_GREETING_BYTES;
+    for (RevocationEntry entry : list.reinstatementsOf(holder)) {
+      if (entry.encoded().length <= room) {
+        room -= entry.encoded().length;
+        message.addEntries(Wire.bytes(entry.encoded()));
+      }
     }
     return message;
   }
@@ -123,10 +139,16 @@ public final class RevocationWire {
   public static List<RevocationEntry> fromDevice(
       Revocations message, RevocationList list, Verifier verifier) {
     List<RevocationEntry> entries = entries(message, list);
+    entries.replaceAll(list.with(reinstatements(entries, list, verifier))::judged);
+    return verified(entries, list::lacks, list, verifier);
+  }
+
+  /** The new ones among these. Only the recovery key signs them, so anyone may bring them. */
+  public static List<RevocationEntry> reinstatements(
+      List<RevocationEntry> entries, RevocationList list, Verifier verifier) {
     Predicate<RevocationEntry> annuls =
         entry -> entry.content() instanceof RevocationEntry.Reinstate && list.lacks(entry);
-    entries.replaceAll(list.with(verified(entries, annuls, list, verifier))::judged);
-    return verified(entries, list::lacks, list, verifier);
+    return verified(entries, annuls, list, verifier);
   }
 
   public static Credential credential(Hello hello) {

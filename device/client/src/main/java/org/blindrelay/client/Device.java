@@ -321,7 +321,7 @@ public final class Device implements AutoCloseable {
     Hash space = core.spaceId(spaceName);
     Topic document = core.documents().topicOf(core, space, documentName);
     try {
-      new Attachments(core, this::syncer, limit).fetch(space, roots);
+      new Attachments(core, this::syncer, limit).fetch(space, document, roots);
     } catch (FormatException e) {
       boolean isUnsent =
           space(spaceName).document(documentName).attachmentInfo().stream()

@@ -48,7 +48,7 @@ final class BriefRead {
       Function<Hash, @Nullable Topic> topicOf,
       boolean quorumOnly) {
     this.quorumOnly = quorumOnly;
-    boolean areMany = round.host.following().areMany(spaces.size());
+    boolean areMany = !round.asksInFull && round.host.following().areMany(spaces.size());
     Hash inbox = Notice.inboxOf(round.host.signer().publicKey());
     Map<Quorums, List<LevelSpace>> byPartition = new LinkedHashMap<>();
     for (Hash space : spaces) {

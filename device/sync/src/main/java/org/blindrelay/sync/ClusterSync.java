@@ -316,7 +316,9 @@ public final class ClusterSync {
     @Override
     public void late(Round round) {
       currentAsOf = began;
-      if (!rounds.pacing.leaseRanOut(round)) {
+      if (rounds.pacing.triesOneRead(round)) {
+        startPass();
+      } else if (!rounds.pacing.leaseRanOut(round)) {
         if (rounds.pacing.triesNewLink()) {
           connector.drop("its answers come too late");
         } else {

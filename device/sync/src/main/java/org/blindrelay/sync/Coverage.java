@@ -10,12 +10,14 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,6 +195,34 @@ public final class Coverage {
     engine.write(new Batch().delete(PRIVATE, key(bare)));
   }
 
+  /** The bare bundles that change a document. */
+  public static List<Bare> bareIn(Store store, Hash space, Topic document) {
+    List<Bare> found = new ArrayList<>();
+    if (!bareIn(store.engine(), space, 1).isEmpty()) {
+      SpaceStore stored = store.space(space);
+      stored
+          .positions(document, 0, Integer.MAX_VALUE)
+          .forEach(position -> found.add(new Bare(space, stored.entry(position).id())));
+      found.removeIf(bare -> store.engine().get(PRIVATE, key(bare)) == null);
+    }
+    return found;
+  }
+
+  /** The first so many bare bundles of a space, by id. */
+  public static List<Hash> bareIn(Engine engine, Hash space, int limit) {
+    List<Hash> found = new ArrayList<>();
+    engine.scan(
+        PRIVATE,
+        PrivateRow.BARE_BUNDLE.key(space),
+        (key, value) -> found.add(bareOf(key).bundle) && found.size() < limit);
+    return found;
+  }
+
+  private static Bare bareOf(byte[] key) {
+    Decoder in = PrivateRow.BARE_BUNDLE.parse(key);
+    return new Bare(in.hash(), in.hash());
+  }
+
   /** Writes again the unreadable row that says why a space is behind. */
   public static void followAgain(byte[] key, Batch batch) {
     batch.put(PRIVATE, key, new byte[] {FOLLOWED_AGAIN});
@@ -207,8 +237,7 @@ public final class Coverage {
         last == null ? prefix : Keys.after(key(last)),
         Keys.after(prefix),
         (key, value) -> {
-          Decoder in = PrivateRow.BARE_BUNDLE.parse(key);
-          Bare bare = new Bare(in.hash(), in.hash());
+          Bare bare = bareOf(key);
           if (isFollowed(bare.space)) {
             found.add(bare);
           }

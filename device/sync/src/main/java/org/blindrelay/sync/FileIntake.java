@@ -101,6 +101,7 @@ public final class FileIntake {
         host.transact(
             () -> {
               RevocationStore revocations = host.revocations();
+              revocations.takeReinstatements(listed.build());
               if (revocations.list().shutOutBy(writer) == null) {
                 revocations.takeFromShipmate(listed.mergeFrom(pass.getKnownRevocations()).build());
               }
@@ -203,10 +204,9 @@ public final class FileIntake {
             ? record.isAccessRecord()
             : item.isContent() && host.following().wantsDocuments(item.space());
     if (wanted && !verifiedStore.store().space(item.space()).holds(item.id())) {
-      // A suspended device's edits would take effect, where a removed device's are held.
       check(
-          verifiedStore.access(item.space()).rights().suspension(requireNonNull(sender).device())
-              == null,
+          item instanceof Statement
+              || !host.following().isSuspended(requireNonNull(sender).device(), item.space()),
           "the device that wrote the file was removed, and no administrator has let it back in");
       Verified verified = verifiedStore.verifier().verify(item);
       check(

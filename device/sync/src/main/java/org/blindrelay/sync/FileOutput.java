@@ -176,7 +176,7 @@ public final class FileOutput {
 
   private Map<Hash, List<Hash>> savedRemovals() {
     Map<Hash, List<Hash>> records = new LinkedHashMap<>();
-    for (Hash space : host.following().spaces()) {
+    for (Hash space : host.following().spacesToPassOn()) {
       List<Hash> ids = host.verifiedStore().access(space).removalsWithPast();
       if (!ids.isEmpty()) {
         BitSet unsaved = host.outbox().saved().unsavedPositions(space);
@@ -196,10 +196,9 @@ public final class FileOutput {
     entries.removeIf(
         entry ->
             entry.state() == Outbox.State.ACKED
-                && entry.kind() == Outbox.Kind.BUNDLE
+                && entry.isContent()
                 && !followed.contains(entry.space()));
-    entries.removeIf(
-        entry -> entry.state() == Outbox.State.ACKED && entry.kind() == Outbox.Kind.ATTACHMENT);
+    entries.removeIf(host.outbox()::wasDelivered);
     entries.sort(Comparator.comparing(Entry::kind));
     Map<Hash, Set<Long>> positions = new LinkedHashMap<>();
     for (Entry entry : entries) {

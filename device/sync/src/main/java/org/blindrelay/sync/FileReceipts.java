@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,9 @@ public final class FileReceipts {
 
   /** Throws {@link FormatException}, having acked nothing, if any of it is forged or foreign. */
   public FileOutcome read(Supplier<Frames> file) {
-    Set<Hash> awaited = host.transact(() -> unsaved().keySet());
+    Set<Hash> unsaved = host.transact(() -> unsaved().keySet());
+    Set<Hash> awaited = new HashSet<>(unsaved);
+    host.transact(this::queuedAttachments).forEach(entry -> awaited.add(entry.id()));
     ClusterMap known = host.map();
     ClusterMap map = known;
     boolean skipped = false;
@@ -69,7 +72,7 @@ public final class FileReceipts {
         }
       }
     }
-    if (skipped && !awaited.isEmpty()) {
+    if (skipped && awaited.stream().anyMatch(unsaved::contains)) {
       problems.add(
           "some receipts are from a node that has left the cluster or changed its key; sync, or have the file delivered again");
     }
@@ -111,7 +114,18 @@ public final class FileReceipts {
               .count();
       acks.acked(entries, ack.receipts());
     }
+    Set<Hash> delivered = new HashSet<>();
+    found.forEach(ack -> delivered.addAll(ack.items()));
+    queuedAttachments().stream()
+        .filter(entry -> delivered.contains(entry.id()))
+        .forEach(host.outbox()::noteDelivered);
     return tally.changesSent;
+  }
+
+  private List<Entry> queuedAttachments() {
+    List<Entry> entries = host.outbox().entries();
+    entries.removeIf(entry -> entry.kind() != Outbox.Kind.ATTACHMENT);
+    return entries;
   }
 
   /** If so, these may be the very receipts that the host has since broken. */

@@ -74,6 +74,13 @@ public final class Following {
     return new LinkedHashSet<>(current());
   }
 
+  /** Those, and the ones that it was removed from. It may know what a shipmate does not of any. */
+  Set<Hash> spacesToPassOn() {
+    Set<Hash> all = spaces();
+    all.addAll(everGranted(verifiedStore, self));
+    return all;
+  }
+
   private Set<Hash> current() {
     if (listedAtVersion != verifiedStore.accessVersion()) {
       spaces = list();
@@ -144,6 +151,14 @@ public final class Following {
   /** Whether to take a space's documents from a shipmate, and not only its access records. */
   boolean wantsDocuments(Hash space) {
     return isMember(space) && isFollowed(space);
+  }
+
+  /**
+   * Such a device's edits would take effect, where a removed device's are held. So only access
+   * records are taken from it, as by the servers. They may show that it is back in.
+   */
+  boolean isSuspended(PublicKey shipmate, Hash space) {
+    return verifiedStore.access(space).rights().suspension(shipmate) != null;
   }
 
   private boolean isFollowed(Hash space) {

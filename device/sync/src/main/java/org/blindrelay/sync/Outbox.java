@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -464,12 +465,35 @@ public final class Outbox {
   }
 
   Batch put(Batch batch, Entry entry) {
+    return batch.put(PRIVATE, key(entry.space, entry.id), encode(entry).toBytes());
+  }
+
+  /** Notes that a courier has saved an acked attachment. Any later state replaces the note. */
+  void noteDelivered(Entry attachment) {
+    if (state(attachment.space, attachment.id) == State.ACKED) {
+      engine()
+          .write(
+              new Batch()
+                  .put(PRIVATE, key(attachment.space, attachment.id), asDelivered(attachment)));
+    }
+  }
+
+  boolean wasDelivered(Entry entry) {
+    return entry.kind == Kind.ATTACHMENT
+        && Arrays.equals(engine().get(PRIVATE, key(entry.space, entry.id)), asDelivered(entry));
+  }
+
+  private static byte[] asDelivered(Entry attachment) {
+    return encode(attachment.with(State.ACKED)).u8(1).toBytes();
+  }
+
+  private static Encoder encode(Entry entry) {
     Encoder value = new Encoder().string(entry.kind.name()).varint(entry.changes);
     value.u8(STATES.indexOf(entry.state));
     if (entry.kind == Kind.ATTACHMENT) {
       value.varint(entry.attachmentBytes).u8(entry.isPreview ? 1 : 0);
     }
-    return batch.put(PRIVATE, key(entry.space, entry.id), value.toBytes());
+    return value;
   }
 
   /** All entries, grouped by space. */

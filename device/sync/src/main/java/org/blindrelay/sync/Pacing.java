@@ -38,6 +38,8 @@ final class Pacing {
   private int spacesRead;
   private int lateRounds;
   private boolean lastRoundWasPastCap;
+  private boolean asksInFull;
+  private boolean hasAskedInFull;
   private int stalls;
   private boolean atQuota;
 
@@ -66,6 +68,29 @@ final class Pacing {
   /** Whether a lease that was asked for this long ago must still stand at every replica. */
   static boolean stands(int leaseMillis, long elapsedMillis) {
     return elapsedMillis <= (long) (leaseMillis * LEASE_USABLE_SHARE) - LEASE_MARGIN_MILLIS;
+  }
+
+  /**
+   * Whether a late round's link has time for one read in a lease, but not for the two that it made.
+   * Rounds then ask about every space at once, until one of those is late too.
+   */
+  boolean triesOneRead(Round late) {
+    asksInFull =
+        !hasAskedInFull
+            && spacesRead < MANY_SPACES
+            && late.roundTripMillis > QUICK_HANDSHAKE_MILLIS
+            && stands(ReceiptDigests.LEASE_CAP_MILLIS, late.briefReadMillis)
+            && !stands(ReceiptDigests.LEASE_CAP_MILLIS, late.nowMillis() - late.startedAt);
+    if (asksInFull) {
+      hasAskedInFull = true;
+      lastRoundWasPastCap = false;
+      lateRounds++;
+    }
+    return asksInFull;
+  }
+
+  boolean asksInFull() {
+    return asksInFull;
   }
 
   /**

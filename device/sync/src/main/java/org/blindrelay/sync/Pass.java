@@ -66,6 +66,7 @@ final class Pass implements Download.Events {
   private final RevocationRound revocations;
   private final boolean onlyReads;
   private final int leaseMillis;
+  private final long generation;
   private LongSupplier sinceSent = () -> Long.MAX_VALUE;
   private long fetchedBytes;
 
@@ -83,6 +84,7 @@ final class Pass implements Download.Events {
     this.findings = findings;
     this.acks = findings.acks;
     this.events = events;
+    this.generation = host.map().generation();
     host.verifiedStore().mendFromOwnCopies();
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
@@ -93,6 +95,7 @@ final class Pass implements Download.Events {
     onlyReads = pending.isEmpty() && damage.isEmpty();
     leaseMillis =
         onlyReads && request.leases() ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
+    round.asksInFull = leaseMillis > 0 && rounds.pacing.asksInFull();
     Read.Builder options = Read.newBuilder().setLeaseMs(leaseMillis).setWatch(watch);
     download =
         new Download(round, intake, spaces, topic, options.setQuorumOnly(!findings.asksAll), this);
@@ -305,6 +308,9 @@ final class Pass implements Download.Events {
     if (!problems.isEmpty() && findings.sheets.find(spaces, intake)) {
       goOn();
       return;
+    }
+    if (problems.isEmpty() && topic == null) {
+      new Restores(host.verifiedStore().store().engine()).synced(generation);
     }
     round.tally.makeDurable();
     boolean inTime = leaseMillis == 0 || Pacing.stands(leaseMillis, sinceSent.getAsLong());

@@ -7,8 +7,10 @@ import static org.blindrelay.format.FormatException.check;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -22,6 +24,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.reconcile.Calls;
@@ -78,7 +81,10 @@ public final class PeerSync implements Link.Listener {
   private final Deadline deadline;
   private final Calls calls = new Calls();
   private final Calls.Group requests = calls.group(this::send);
-  private final Set<Hash> shared = new HashSet<>();
+
+  /** The spaces offered so far, each with whether the other device then counted as a member. */
+  private final Map<Hash, Boolean> shared = new HashMap<>();
+
   private final Set<Hash> partial = new HashSet<>();
   private final Set<Hash> pulled = new HashSet<>();
   private final Set<Hash> retried = new HashSet<>();
@@ -147,7 +153,8 @@ public final class PeerSync implements Link.Listener {
     link = opened;
     tlsPin = pin;
     Frame.Builder hello = Hellos.ofDevice(host.credential(), host.signer(), pin).toBuilder();
-    send(hello.setKnownRevocations(RevocationWire.marks(host.revocations().list())));
+    Credential own = Credential.decode(host.credential());
+    send(hello.setKnownRevocations(RevocationWire.greeting(own, host.revocations().list())));
   }
 
   @Override
@@ -195,6 +202,7 @@ public final class PeerSync implements Link.Listener {
       throw e;
     }
     credential = RevocationWire.credential(hello.getHello());
+    host.revocations().takeReinstatements(hello.getKnownRevocations());
     if (!turnAwayIfShutOut()) {
       if (hello.hasKnownRevocations()) {
         RevocationWire.pagesFor(hello.getKnownRevocations(), host.revocations().list())
@@ -217,18 +225,20 @@ public final class PeerSync implements Link.Listener {
 
   /**
    * Only what is offered is sealed, since each bundle costs every replica and reader a signature
-   * check. A space is offered again if this device has had to record its word in it.
+   * check. A space is offered again if this device has had to record its word in it, or has learnt
+   * that the other is back in.
    */
   private void share(PublicKey with) {
     boolean offers = ++turnsSent < TURNS;
     if (offers) {
-      host.seal(space -> !shared.contains(space) && mayHave(with, space));
+      host.seal(space -> isToBeOffered(with, space));
     }
     host.removals().bearWitness().forEach(shared::remove);
     tally.makeDurable();
     List<Hash> spaces = new ArrayList<>();
-    for (Hash space : offers ? host.following().spaces() : Set.<Hash>of()) {
-      if (mayHave(with, space) && shared.add(space)) {
+    for (Hash space : offers ? host.following().spacesToPassOn() : Set.<Hash>of()) {
+      if (isToBeOffered(with, space)) {
+        shared.put(space, verifiedStore.access(space).isMember(with));
         spaces.add(space);
       }
     }
@@ -236,13 +246,20 @@ public final class PeerSync implements Link.Listener {
     if (turnsSent == TURNS) {
       share.addAllProblems(problems.subList(0, Math.min(problems.size(), MAX_TOLD_PROBLEMS)));
     }
-    pages(share, spaces, host.following().coverage()::isBehind)
-        .forEach(page -> send(Frame.newBuilder().setShare(page)));
+    pages(share, spaces, this::isPartial).forEach(page -> send(Frame.newBuilder().setShare(page)));
   }
 
-  private boolean mayHave(PublicKey device, Hash space) {
+  private boolean isPartial(Hash space) {
+    return host.following().coverage().isBehind(space) || !host.following().isMember(space);
+  }
+
+  private boolean isToBeOffered(PublicKey device, Hash space) {
+    if (shared.getOrDefault(space, false)) {
+      return false;
+    }
     SpaceAccess access = verifiedStore.access(space);
-    return access.isMember(device) || !access.removalEvidence(device).isEmpty();
+    return access.isMember(device)
+        || (!shared.containsKey(space) && !access.removalEvidence(device).isEmpty());
   }
 
   /** One turn, in as many frames as its spaces need. The last has all that {@code last} says. */
@@ -284,12 +301,10 @@ public final class PeerSync implements Link.Listener {
     pulling = false;
     while (!offered.isEmpty() && !finished) {
       Hash space = offered.element().poll();
-      if (space != null && verifiedStore.access(space).rights().suspension(from) != null) {
-        continue; // Its edits would take effect, where a removed device's are held.
-      } else if (space != null) {
+      if (space != null) {
         pulling = true;
-        // Only access records are taken until they show that this device belongs in the space.
-        pull(from, space, wantsDocuments(space) ? null : Topic.ACCESS);
+        // Only access records are taken until they show that both devices belong in the space.
+        pull(from, space, wantsDocuments(from, space) ? null : Topic.ACCESS);
         return;
       }
       if (turnsSent == TURNS - 1 && !pulled.isEmpty()) {
@@ -352,8 +367,10 @@ public final class PeerSync implements Link.Listener {
     problems.add("item " + item + " of space " + host.describe(space) + " was left out: " + cause);
   }
 
-  private boolean wantsDocuments(Hash space) {
-    return !accessOnly && host.following().wantsDocuments(space);
+  private boolean wantsDocuments(PublicKey from, Hash space) {
+    return !accessOnly
+        && host.following().wantsDocuments(space)
+        && !host.following().isSuspended(from, space);
   }
 
   private void pull(PublicKey from, Hash space, @Nullable Topic topic) {
@@ -379,13 +396,14 @@ public final class PeerSync implements Link.Listener {
               && !partial.contains(space)) {
             host.following().coverage().readFromShipmate(space);
           }
-          if (topic != null && wantsDocuments(space)) {
+          if (topic != null && wantsDocuments(from, space)) {
             pull(from, space, null);
           } else {
             receipts.fetch(() -> loop.execute(() -> pullNext(from)));
           }
         };
-    new Pull(new PeerIntake(), new Pull.Target(space, from, topic), receipts, next).start();
+    new Pull(new PeerIntake(topic != null), new Pull.Target(space, from, topic), receipts, next)
+        .start();
   }
 
   private void serve(PublicKey reader, Frame request) {
@@ -404,12 +422,18 @@ public final class PeerSync implements Link.Listener {
   }
 
   private final class PeerIntake extends DeviceIntake {
-    PeerIntake() {
+    private final boolean onlyRecords;
+
+    PeerIntake(boolean onlyRecords) {
       super(PeerSync.this.host);
+      this.onlyRecords = onlyRecords;
     }
 
     @Override
     public void store(Verified verified) {
+      check(
+          !onlyRecords || verified.item() instanceof Statement,
+          "the other device sent more than the access records asked for");
       host.following().coverage().arriving(verified.item(), verifiedStore);
       host.outbox().relay(verified);
       if (host.removals().carriedIn(verified.item())) {

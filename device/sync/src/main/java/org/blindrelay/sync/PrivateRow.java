@@ -107,6 +107,10 @@ public enum PrivateRow {
   REVOCATION_LATE(tag("Vl"), DEVICE, NEVER, RESTORE_REVOCATION),
   /** An entry that it takes as made in time. */
   REVOCATION_TIMELY(tag("Vt"), DEVICE, NEVER, RESTORE_REVOCATION),
+  /** The cluster's generation at the last complete sync, unless it was 0. */
+  GENERATION_SYNCED(tag("Vg"), DEVICE, NEVER, DELETE),
+  /** The generation of the gateway that last turned this device away, unless it was 0. */
+  GENERATION_HEARD(tag("Vh"), DEVICE, NEVER, DELETE),
   /** The list and the rules under which the spaces were last examined. */
   REVOCATIONS_SEEN(config("revocations"), DEVICE, NEVER, DELETE),
 

@@ -110,6 +110,13 @@ public final class RevocationStore implements RevocationSync.Holder {
     queue(RevocationWire.fromDevice(message, list(), verifiedStore.verifier()));
   }
 
+  /** All that is taken from a shipmate who is shut out. */
+  void takeReinstatements(Revocations message) {
+    List<RevocationEntry> entries = RevocationWire.entries(message, list());
+    entries.replaceAll(list()::judged);
+    queue(RevocationWire.reinstatements(entries, list(), verifiedStore.verifier()));
+  }
+
   @Override
   public void take(List<RevocationEntry> fromCluster) {
     RevocationList known = list();
@@ -168,6 +175,9 @@ public final class RevocationStore implements RevocationSync.Holder {
   void turnedAway(Refusal refusal) {
     try {
       List<RevocationEntry> proof = RevocationWire.entries(proofIn(refusal), list());
+      if (!proof.isEmpty()) {
+        new Restores(engine).turnedAway(Math.max(0, refusal.getGeneration()));
+      }
       take(proof);
       acked(proof);
     } catch (FormatException e) {

@@ -63,6 +63,12 @@ final class Round {
   /** Whether it is to start again without its download if the disk fills, rather than fail. */
   boolean yieldsWhenFull;
 
+  /** Whether it makes no {@link BriefRead}, however many spaces there are. */
+  boolean asksInFull;
+
+  /** How long its brief read took, if a second read had to follow. */
+  long briefReadMillis = Long.MAX_VALUE;
+
   long retryAfterMillis;
   boolean metQuota;
 

@@ -176,7 +176,10 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     if (by != null && stage != Stage.SHUT_OUT && revocations.hindrance() == null) {
       stage = Stage.SHUT_OUT;
       serveNoMore();
-      link.send(RevocationWire.refusal(credential, by, revocations.list()).build());
+      Refusal.Builder refusal =
+          RevocationWire.refusal(credential, by, revocations.list()).getRefusal().toBuilder();
+      refusal.setGeneration(gateway.maps.current().generation());
+      link.send(Frame.newBuilder().setRefusal(refusal).build());
       link.finish();
     } else {
       leaveUnlessCurrent();

@@ -113,7 +113,10 @@ final class Writes {
     Shard shard = replica.shard;
     Hash id = space.id();
     shard.reservations.tell(id);
-    boolean together = refused == null && !held.isEmpty() && shard.leases.isClear(id, lastPosition);
+    boolean fits =
+        stored.build().getSerializedSize() + held.size() * Hash.BYTES <= Wire.MAX_BATCH_BYTES;
+    boolean together =
+        refused == null && !held.isEmpty() && fits && shard.leases.isClear(id, lastPosition);
     if (!together) {
       reply.accept(refused != null ? refused.frame() : Frame.newBuilder().setStored(stored));
     }
@@ -399,7 +402,7 @@ final class Writes {
     NodeConfig config = replica.shard.host.config();
     Receipt.Builder receipt =
         Receipt.newBuilder().setSpace(put.getSpace()).setEpoch(put.getEpoch());
-    receipt.addAllIncarnations(replica.incarnations()).setIds(Wire.bytes(held));
+    receipt.addAllIncarnations(replica.incarnations()).setIds(reported(held));
     receipt.addAllPlacement(replica.quorums().signedPlacement());
     if (put.getWithContext()) {
       receipt.setContext(replica.shard.contexts.of(replica, space.id()));

@@ -9,6 +9,7 @@ import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
@@ -225,6 +226,48 @@ class LastCopyStoriesTest {
             .forEach(core(quay.ben).verifiedStore().store().space(space)::addPart);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevokedTabletErasesOnlyIfItHasSyncedSinceTheRestore(boolean hasSynced) {
+    quay.world.rolledBackAt = quay.scheduler.now();
+    quay.comeBackFrom(backup);
+    if (hasSynced) {
+      quay.upToDate(quay.anna);
+    }
+    core(quay.admin).with(parts -> parts.revoker().revoke(quay.anna.name, Erase.UNLESS_UNSENT));
+    quay.upToDate(quay.admin);
+    quay.sync(quay.anna);
+
+    List<String> said = core(quay.anna).with(parts -> parts.erasure().obeyRevocation());
+
+    if (hasSynced) {
+      assertThat(core(quay.anna).outbox().attachments().heldBytes()).isZero();
+    } else {
+      assertThat(said).anyMatch(one -> one.contains("was restored"));
+      assertThatThrownBy(
+              () ->
+                  core(quay.anna)
+                      .run(() -> core(quay.anna).workspace().erasure().erase(space, false)))
+          .hasMessageContaining("was restored");
+      assertThat(hasPhoto(quay.anna)).isTrue();
+    }
+  }
+
+  @Test
+  void aQueryNoticesAnUnsavedPhotoThatComesAfterItsHeader() {
+    photograph(quay.anna, "deck");
+    report(quay.anna, "deck").edit(edit -> edit.detach("photo"));
+    setBudget(quay.ben, 0);
+    quay.meet(quay.ben, quay.anna);
+    quay.upToDate(quay.ben);
+    assertThat(Quay.statusOf(quay.ben, space, "deck")).isEqualTo(DocumentStatus.SAVED);
+    setBudget(quay.ben, 10 * MEGABYTE);
+
+    quay.meet(quay.ben, quay.anna);
+
+    assertThat(Quay.statusOf(quay.ben, space, "deck")).isEqualTo(DocumentStatus.TEXT_SAVED);
   }
 
   private void removeAnna() {

@@ -7,8 +7,10 @@ import static org.blindrelay.simulation.machine.Disk.Rot.FAILS_CHECKSUM;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -63,6 +65,23 @@ class ManySpacesStoriesTest {
         .filteredOn(listing -> listing.getStatus() == Listing.Status.BRIEF)
         .isNotEmpty()
         .allMatch(listing -> listing.getRoot().size() == Hash.BYTES);
+  }
+
+  @Test
+  void aLinkWithTimeForOneReadInALeaseIsUpToDateThoughASpaceKeepsChanging() {
+    for (int roundTripMillis : new int[] {1900, 2700}) {
+      quay.world.network.place(quay.anna.run().program.host(), roundTripMillis * MILLI / 2);
+      List<SyncResult> results = new ArrayList<>();
+      Uplink.sync(
+          quay.anna.run(), SyncOptions.defaults().withTimeout(Duration.ofMinutes(1)), results::add);
+      while (results.isEmpty()) {
+        bensEdit();
+        quay.scheduler.sleep(500 * MILLI);
+      }
+
+      assertThat(results.get(0).problems()).isEmpty();
+      assertThat(results.get(0).upToDate()).isTrue();
+    }
   }
 
   @Test

@@ -16,6 +16,8 @@ import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Query;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.runtime.Core;
@@ -81,6 +83,16 @@ final class Quay {
 
   static boolean isMember(Tablet tablet, Hash space) {
     return Reader.isMember(tablet.run(), space);
+  }
+
+  /** A document's status, on which a query must agree with it. */
+  static DocumentStatus statusOf(Tablet tablet, Hash space, String name) {
+    DocumentStatus status = Reader.open(tablet.run(), new Edits.Place(space, name)).status();
+    assertThat(tablet.run().queries().query(space, Query.all()).rows())
+        .filteredOn(row -> row.name().equals(name))
+        .singleElement()
+        .matches(row -> row.status() == status);
+    return status;
   }
 
   static boolean sends(Tablet tablet, Socket from) {

@@ -23,6 +23,7 @@ import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.wire.Ask;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Read;
 import org.blindrelay.wire.Share;
 import org.junit.jupiter.api.Tag;
@@ -54,6 +55,39 @@ class SizeLimitsTest {
     quay.upToDate(quay.admin);
 
     assertThat(replies).isNotEmpty().allMatch(Frame::hasRefusal);
+  }
+
+  @Test
+  void aLongListOfWhatIsMissingLeavesTheReceiptItsOwnFrame() {
+    Quay quay = new Quay(Scenario.Host.HONEST);
+    Hash space = quay.found();
+    quay.upToDate(quay.admin);
+    quay.edit(quay.admin, space, 1);
+    ByteString unknown = ByteString.copyFrom(quay.scheduler.bytes(12_000 * Hash.BYTES));
+    List<Frame> replies = new ArrayList<>();
+    quay.world.network.tap(
+        (from, frame) -> {
+          if (frame.getRequest() == Integer.MAX_VALUE && Quay.sends(quay.admin, from.other())) {
+            replies.add(frame);
+          }
+          if (!frame.hasPut() || !Quay.sends(quay.admin, from)) {
+            return List.of(frame);
+          }
+          Put.Builder offer =
+              frame.getPut().toBuilder().clearItems().clearQuery().setOfferedParts(unknown);
+          offer.setOfferedItems(unknown.concat(Wire.bytes(space)));
+          return List.of(
+              frame.toBuilder().setRequest(Integer.MAX_VALUE).setPut(offer).build(), frame);
+        });
+
+    quay.upToDate(quay.admin);
+
+    assertThat(replies)
+        .filteredOn(Frame::hasReceipt)
+        .extracting(Frame::getSerializedSize)
+        .isNotEmpty()
+        .allMatch(bytes -> bytes < KIB);
+    assertThat(replies).anyMatch(reply -> reply.getStored().getMissingItems().equals(unknown));
   }
 
   private static Frame filled(Frame.Builder put) {

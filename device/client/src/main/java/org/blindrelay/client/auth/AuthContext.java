@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public class AuthContext {
   public final Engine engine;
+  public final Supplier<@Nullable ClusterMap> cluster;
   public final Identity identity;
   public final Organization organization;
   public final Random random;
@@ -53,6 +54,7 @@ public class AuthContext {
       Organization organization,
       Random random,
       Supplier<@Nullable ClusterMap> cluster) {
+    this.cluster = cluster;
     this.engine = engine;
     this.identity = identity;
     this.organization = organization;

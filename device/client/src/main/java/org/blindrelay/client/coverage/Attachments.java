@@ -13,6 +13,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Topic;
 import org.blindrelay.sync.Coverage;
 import org.blindrelay.sync.Coverage.Bare;
 import org.blindrelay.sync.SyncHost;
@@ -46,10 +47,11 @@ public final class Attachments {
   /**
    * Downloads one attachment, on any link. Throws {@link FormatException} if no replica sends it.
    */
-  public void fetch(Hash space, List<Hash> roots) {
+  public void fetch(Hash space, Topic document, List<Hash> roots) {
     try (PartFetch fetch = new PartFetch(host, syncers.get(), space, limit, this::count)) {
       fetch.fetch(roots, () -> true);
     }
+    host.transact(() -> settle(Coverage.bareIn(host.verifiedStore().store(), space, document)));
   }
 
   /**

@@ -49,6 +49,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.Coverage;
 import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,7 @@ public final class SpaceReader {
   private @Nullable LogView searchedIn;
 
   private boolean hasAttachments;
+  private boolean hasBareBundles;
   private boolean isBehind;
 
   public SpaceReader(Documents documents, Hash space) {
@@ -180,6 +182,28 @@ public final class SpaceReader {
       }
     }
     return damaged;
+  }
+
+  /**
+   * The items whose files are not here, where that bears on a status: bare bundles, and unsaved
+   * headers. It is no part of the view, which the status of any one document takes.
+   */
+  public BitSet lackingFiles(LogView view) {
+    BitSet lacking = new BitSet();
+    bareBundles(Integer.MAX_VALUE).forEach(bundle -> lacking.set(position(bundle)));
+    lacking.clear(0);
+    AttachmentIndex index = shared.outbox().attachments();
+    if (!view.unsaved().isEmpty() && index.hasAny(space)) {
+      view.unsaved().stream()
+          .filter(position -> store().entry(position).isAttachment())
+          .filter(position -> index.lacksParts(shared.verifiedStore().item(space, position)))
+          .forEach(lacking::set);
+    }
+    return lacking;
+  }
+
+  private List<Hash> bareBundles(int limit) {
+    return Coverage.bareIn(shared.verifiedStore().store().engine(), space, limit);
   }
 
   private Map<Topic, Hash> previews() {
@@ -423,6 +447,7 @@ public final class SpaceReader {
     if (!view.equals(searchedIn)) {
       searchedIn = view;
       hasAttachments = index.hasAny(space);
+      hasBareBundles = !bareBundles(1).isEmpty();
       isBehind = shared.keyring().whyBehind(space) != null;
     }
     return new AttachmentStatuses(
@@ -430,7 +455,9 @@ public final class SpaceReader {
         hasAttachments ? index.rows(space, document) : List.of(),
         view,
         statusOfText(document, view),
-        view.previews().containsKey(document) || isBehind);
+        view.previews().containsKey(document) || isBehind,
+        hasBareBundles
+            && !Coverage.bareIn(shared.verifiedStore().store(), space, document).isEmpty());
   }
 
   private DocumentStatus statusOfText(Topic document, LogView view) {

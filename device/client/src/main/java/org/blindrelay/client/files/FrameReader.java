@@ -13,6 +13,7 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.NewerFormatException;
 import org.blindrelay.reconcile.Link;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * all that. The hash only shows damage. What the frames hold is checked by its own signatures.
  */
 public final class FrameReader implements Frames {
+  /** The versions of a file. A build that does not know one asks for an upgrade. */
+  static final int PLAIN = 1;
+
+  static final int WITH_LIST = 2;
+  static final int WITH_CONTEXTS = 3;
+
   private static final String NAME = "blindrelay sync file ";
 
   private final Path file;
@@ -90,10 +97,11 @@ public final class FrameReader implements Frames {
   }
 
   private void checkFirstLine() throws IOException {
-    String line = new String(read(firstLine(false).length()), US_ASCII);
+    String line = new String(read(firstLine(PLAIN).length()), US_ASCII);
     if (!line.startsWith(NAME)) {
       throw new BlindrelayException(file + " is no sync file of blindrelay.");
-    } else if (!line.equals(firstLine(false)) && !line.equals(firstLine(true))) {
+    } else if (IntStream.of(PLAIN, WITH_LIST, WITH_CONTEXTS)
+        .noneMatch(each -> line.equals(firstLine(each)))) {
       boolean numbered = line.substring(NAME.length()).matches("[1-9][0-9\n]");
       throw numbered ? new NewerFormatException(file.toString()) : spoilt("is damaged");
     }
@@ -123,9 +131,8 @@ public final class FrameReader implements Frames {
     }
   }
 
-  /** A file with a revocation list is of version 2, which tells older builds to upgrade. */
-  static String firstLine(boolean hasList) {
-    return NAME + (hasList ? "2\n" : "1\n");
+  static String firstLine(int version) {
+    return NAME + version + "\n";
   }
 
   static MessageDigest newDigest() {

@@ -24,6 +24,7 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
   private final MessageDigest digest = FrameReader.newDigest();
   private final FileOutputStream disk;
   private final DataOutputStream out;
+  private int version = FrameReader.PLAIN;
 
   /** Refuses to replace a file, which may be somebody's only copy. */
   public FrameWriter(Path file) {
@@ -41,11 +42,18 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
     }
   }
 
+  /** Call it before the first frame. */
+  void announceContexts() {
+    version = FrameReader.WITH_CONTEXTS;
+  }
+
   @Override
   public void accept(Frame frame) {
     try {
       if (out.size() == 0) {
-        out.writeBytes(FrameReader.firstLine(UploadTokens.announcesList(frame)));
+        out.writeBytes(
+            FrameReader.firstLine(
+                UploadTokens.announcesList(frame) ? FrameReader.WITH_LIST : version));
       }
       out.writeInt(frame.getSerializedSize());
       frame.writeTo(out);

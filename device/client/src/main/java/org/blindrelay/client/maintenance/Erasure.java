@@ -28,6 +28,7 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.sync.AttachmentCache;
 import org.blindrelay.sync.Following;
 import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.Restores;
 import org.blindrelay.sync.Saved;
 
 /**
@@ -55,6 +56,8 @@ public final class Erasure {
           "This device has not been removed from "
               + state.label()
               + ", so its next sync would fetch it again. Have it removed first, and sync.");
+    } else if (!force && mayHoldLastCopies()) {
+      throw new BlindrelayException(keptAfterRestore(state));
     } else if (!force && !isAllSaved(space)) {
       long changes = unsavedChanges(space);
       throw new BlindrelayException(
@@ -119,7 +122,9 @@ public final class Erasure {
       boolean ordered =
           asked != Erase.NO
               || (wasRemoved(state) && auth.trust.isAskedToErase(state.id(), auth.identity.id()));
-      if (ordered && (asked == Erase.ALWAYS || isAllSent(state.id(), asked != Erase.NO))) {
+      if (ordered && asked != Erase.ALWAYS && mayHoldLastCopies()) {
+        warnings.add(keptAfterRestore(state));
+      } else if (ordered && (asked == Erase.ALWAYS || isAllSent(state.id(), asked != Erase.NO))) {
         warnings.addAll(RevocationNotices.ofUnsavedRemovals(auth, state));
         String unsaved = ofUnsavedChanges(state) + ofUnsavedAttachments(state.id());
         erase(state.id(), true);
@@ -129,6 +134,17 @@ public final class Erasure {
       }
     }
     return warnings;
+  }
+
+  private boolean mayHoldLastCopies() {
+    return isRevoked() && new Restores(engine).anySinceLastSync(auth.cluster.get());
+  }
+
+  private static String keptAfterRestore(SpaceState state) {
+    return "The cluster was restored since this device last synced, so saved work in "
+        + state.label()
+        + " may exist only here. Have the device reinstated, and sync; 'space erase --force'"
+        + " destroys it.";
   }
 
   private String ofUnsavedChanges(SpaceState state) {

@@ -108,6 +108,8 @@ final class SpacePass {
     observedAt = writes.watch(space);
     boolean isNew = progress.indexes.equals(Hash.ZERO);
     BitSet items = now.changedSince(progress.view);
+    BitSet lackingFiles = reader.lackingFiles(now);
+    LogView.addDifference(items, lackingFiles, progress.lackingFiles);
     Set<Topic> documents = reader.changedOutsideLog(progress.view, now);
     if (progress.passedLimit != 0 && progress.passedLimit < Footprint.LIMIT) {
       BitSet large = catalog.tooLarge();
@@ -131,6 +133,7 @@ final class SpacePass {
       catalog.progress.round++;
     }
     progress.view = now;
+    progress.lackingFiles = lackingFiles;
     progress.indexes = termsDigest();
   }
 

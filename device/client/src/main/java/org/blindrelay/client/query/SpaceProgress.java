@@ -12,12 +12,13 @@ import org.blindrelay.format.Topic;
 
 /**
  * How far a catalog has got in one space. It holds this invariant: each of the space's entries is
- * right for {@link #view} and {@link #indexes}, unless its document is among {@link #documents} or
- * is changed by one of {@link #items}. Those numbered below {@link #outdated} may have other
- * indexes' terms.
+ * right for {@link #view}, {@link #lackingFiles} and {@link #indexes}, unless its document is among
+ * {@link #documents} or is changed by one of {@link #items}. Those numbered below {@link #outdated}
+ * may have other indexes' terms.
  */
 final class SpaceProgress {
   LogView view = LogView.empty();
+  BitSet lackingFiles = new BitSet();
 
   /** A digest of all but the documents that decides their terms. */
   Hash indexes = Hash.ZERO;
@@ -43,7 +44,8 @@ final class SpaceProgress {
     Encoder out = view.encode(new Encoder()).id(indexes);
     LogView.writeRuns(out, items);
     middle.accept(out.ids(documents));
-    return out.varint(outdated).varint(passedLimit).varint(mergeVersion).toBytes();
+    LogView.writeRuns(out.varint(outdated).varint(passedLimit).varint(mergeVersion), lackingFiles);
+    return out.toBytes();
   }
 
   static SpaceProgress decode(byte[] encoded, Consumer<Decoder> middle) {
@@ -59,6 +61,7 @@ final class SpaceProgress {
     progress.outdated = in.remaining() == 0 ? 0 : in.varint(Integer.MAX_VALUE);
     progress.passedLimit = in.remaining() == 0 ? 0 : in.varint();
     progress.mergeVersion = in.remaining() == 0 ? 0 : in.varint(Integer.MAX_VALUE);
+    progress.lackingFiles = in.remaining() == 0 ? new BitSet() : LogView.readRuns(in);
     return progress;
   }
 }

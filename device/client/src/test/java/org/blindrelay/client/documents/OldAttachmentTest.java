@@ -1,18 +1,24 @@
 package org.blindrelay.client.documents;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.merge.crdt.Attachments;
+import org.blindrelay.store.Batch;
+import org.blindrelay.sync.Coverage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,10 +47,23 @@ class OldAttachmentTest {
       core.seal();
       core.run(() -> core.outbox().erase(aurora.id()));
       core.run(() -> core.outbox().saved().vouchForAll(aurora.id()));
+      Coverage.Bare bare =
+          new Coverage.Bare(
+              aurora.id(), core.transact(() -> requireNonNull(core.lastOwnBundle(aurora.id()))));
+      Batch leftOut = core.following().coverage().putBare(new Batch(), bare);
+      core.run(() -> core.verifiedStore().store().engine().write(leftOut));
 
       assertThat(aurora.document("hull").attachmentInfo())
           .extracting(AttachmentInfo::status)
           .containsExactly(AttachmentInfo.Status.UNKNOWN);
+      assertThat(List.of(aurora.document("hull").status(), rowStatus(aurora)))
+          .containsOnly(DocumentStatus.TEXT_SAVED);
+      core.run(() -> core.following().coverage().dropBare(bare));
+      assertThat(rowStatus(aurora)).isEqualTo(DocumentStatus.SAVED);
     }
+  }
+
+  private static DocumentStatus rowStatus(Space space) {
+    return space.query(Query.all()).rows().get(0).status();
   }
 }

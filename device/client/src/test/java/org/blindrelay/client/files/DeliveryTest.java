@@ -1,21 +1,32 @@
 package org.blindrelay.client.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import javax.net.SocketFactory;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.Signer;
+import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Hello;
+import org.blindrelay.wire.Put;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeliveryTest {
   private static final int FIRST_KEYS = 1;
@@ -36,6 +47,36 @@ class DeliveryTest {
       assertThatThrownBy(() -> delivery.learn(update(map(21, ROTATED_KEYS, 2))))
           .hasMessageContaining("not endorsed");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V0_3, true, 3", "V0_1, true, 3", "V0_3, false, 1", "V0_4, true, 1"})
+  void receiptsThatAnAuthorCannotCheckAreOfAVersionThatItDoesNotKnow(
+      FormatVersion author, boolean withContext, int version, @TempDir Path dir) {
+    ByteString bundle = ByteString.copyFrom(new byte[] {(byte) author.bundleKind()});
+    try (FrameWriter work = new FrameWriter(dir.resolve("work"))) {
+      work.accept(Frame.newBuilder().setHello(Hello.getDefaultInstance()).build());
+      work.accept(
+          Frame.newBuilder()
+              .setPut(Put.newBuilder().addItems(bundle).setWithContext(withContext))
+              .build());
+      work.finish();
+    }
+    Dialer noNetwork =
+        (address, pin, listener) -> {
+          throw new FormatException("no network");
+        };
+
+    try (FrameWriter out = new FrameWriter(dir.resolve("receipts"))) {
+      new Delivery(noNetwork, map(10, FIRST_KEYS, 10), out, Duration.ofMillis(1))
+          .run(dir.resolve("work"));
+      out.finish();
+    }
+
+    assertThat(dir.resolve("receipts"))
+        .content(ISO_8859_1)
+        .startsWith("blindrelay sync file " + version);
+    assertThat(FrameReader.firstOfSound(dir.resolve("receipts")).hasMapUpdate()).isTrue();
   }
 
   private ClusterMap map(long version, int keys, long serial) {

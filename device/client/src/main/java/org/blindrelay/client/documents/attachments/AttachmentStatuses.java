@@ -18,6 +18,10 @@ public final class AttachmentStatuses {
   private final Set<Hash> saved = new HashSet<>();
   private final DocumentStatus ofText;
   private final boolean mayLackHeaders;
+
+  /** A bundle from before 0.4.0 may have been saved without the files that are not here. */
+  private final boolean hasBareBundle;
+
   private boolean holdsUnsaved;
 
   public AttachmentStatuses(
@@ -25,7 +29,9 @@ public final class AttachmentStatuses {
       List<AttachmentIndex.Row> rows,
       LogView view,
       DocumentStatus ofText,
-      boolean mayLackHeaders) {
+      boolean mayLackHeaders,
+      boolean hasBareBundle) {
+    this.hasBareBundle = hasBareBundle;
     this.mayLackHeaders = mayLackHeaders;
     this.ofText = ofText;
     for (AttachmentIndex.Row row : rows) {
@@ -48,7 +54,7 @@ public final class AttachmentStatuses {
         merged.isDeleted()
             || merged.attachments().values().stream()
                 .map(Attachment::decodeOrNull)
-                .allMatch(this::isSaved);
+                .allMatch(file -> isSaved(file) && !mayBeLost(file));
     return areSaved && !holdsUnsaved ? DocumentStatus.SAVED : DocumentStatus.TEXT_SAVED;
   }
 
@@ -66,6 +72,10 @@ public final class AttachmentStatuses {
       return AttachmentInfo.Status.ON_DEVICE;
     }
     return mayLackHeaders ? AttachmentInfo.Status.UNKNOWN : AttachmentInfo.Status.NOT_SENT;
+  }
+
+  private boolean mayBeLost(@Nullable Attachment file) {
+    return hasBareBundle && file != null && !file.hasHeader();
   }
 
   private boolean isSaved(@Nullable Attachment file) {

@@ -11,8 +11,9 @@ import org.blindrelay.format.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that decides what a space's documents show, at one moment. A document shows the same under
- * two views unless they differ in something that concerns it. Sets are of positions in the log.
+ * All that decides what a space's documents show, but for which files are here. A document shows
+ * the same under two views unless they differ in something that concerns it. Sets are of positions
+ * in the log.
  *
  * @param unsaved the items in effect that are not known to be on two replicas
  * @param lackedKeys the epochs whose keys have not arrived
@@ -50,7 +51,8 @@ public record LogView(
     return changed;
   }
 
-  private static void addDifference(BitSet sum, BitSet a, BitSet b) {
+  /** Adds the positions that are in only one of two sets. */
+  public static void addDifference(BitSet sum, BitSet a, BitSet b) {
     BitSet difference = (BitSet) a.clone();
     difference.xor(b);
     sum.or(difference);

@@ -1,0 +1,47 @@
+package org.blindrelay.sync;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a revoked device whether the cluster was restored since its last complete sync. It can ask
+ * no replica what is still there, so after a restore it may hold the last copy of saved work.
+ */
+public final class Restores {
+  private final Engine engine;
+
+  public Restores(Engine engine) {
+    this.engine = engine;
+  }
+
+  /** A sync that fell short may have brought the device's map. */
+  public boolean anySinceLastSync(@Nullable ClusterMap map) {
+    long newest = Math.max(get(PrivateRow.GENERATION_HEARD), map == null ? 0 : map.generation());
+    return newest > get(PrivateRow.GENERATION_SYNCED);
+  }
+
+  void synced(long generation) {
+    put(PrivateRow.GENERATION_SYNCED, generation);
+  }
+
+  void turnedAway(long generation) {
+    put(PrivateRow.GENERATION_HEARD, generation);
+  }
+
+  private long get(PrivateRow row) {
+    byte[] value = engine.get(PRIVATE, row.key());
+    return value == null ? 0 : new Decoder(value).varint();
+  }
+
+  private void put(PrivateRow row, long generation) {
+    if (generation != get(row)) {
+      engine.write(new Batch().put(PRIVATE, row.key(), new Encoder().varint(generation).toBytes()));
+    }
+  }
+}
