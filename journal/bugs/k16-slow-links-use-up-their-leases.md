@@ -1,6 +1,6 @@
 # K16: with a round trip of 4.4 s and faults, syncs timed out
 
-Status: fixed. A script of nine such syncs now passes; we did not repeat the long run with faults.
+Status: open. A script of nine such syncs passes since the fix below, but in an outside tester's long run with faults seven still timed out at 0.4.0.
 
 The project's own check of its promises found it ([promises-check.md](../promises-check.md)); the figures are from there. With a fault about every 10 s, 16 syncs over such a link ran into their
 limit of 150 s.
