@@ -7,4 +7,11 @@
 | p99 to up to date, s | 1.80, 1.90, 2.16 | 1.96, 1.91, 2.06 |
 | Server CPU for each device, ms | 111, 113, 106 | 120, 104, 105 |
 
-The ranges overlap. `port-dense.json` was not run, and the live acks were not recorded.
+`port-dense.json` ran in the same way against 5d472109, also with no violation.
+
+| | 629add77 | 5d472109 |
+| --- | --- | --- |
+| p99 to up to date, ms | 680, 375, 362 | 526, 347, 865 |
+| Server CPU for each device, ms | 37.1, 32.2, 34.3 | 32.6, 32.6, 38.7 |
+
+All the ranges overlap. The live acks were not recorded.
