@@ -44,6 +44,7 @@ class PublicApiTest {
                 .distinct())
         .containsExactlyInAnyOrder(
             "access.Organization",
+            "access.PublicFile",
             "access.RevocationEntry$Erase",
             "access.Role",
             "format.AttachmentHeader",
