@@ -25,3 +25,8 @@ Take this bug's script, and that of [K52](k52-suspended-tablets-edits.md). In bo
 writer must stay. In the other the writer is, and must get no key. A key cannot be taken back, and a suspension takes one command to end, so we suspend. The former admin hides no saved work, and the admins are told.
 
 Ignoring removals by default [let a stolen tablet back in](rights-1-honest-removal-is-ignored.md). So the recovery key's removal alone no longer stops the repeats. It takes a second `space remove`, after one of them has been seen.
+
+## The remover's word
+
+No rule over the records can choose, but the remover may know. `space remove --hostile` closes the history at the first removal, by the mark that a second one uses, so every release that has the rule agrees.
+`RemovalTest.anAdminThatIsRemovedAsHostile…` shows it. It cannot be the default, for the reason above, so the bug stays open.

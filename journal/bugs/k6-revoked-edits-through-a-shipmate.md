@@ -36,3 +36,5 @@ The target stays out until an admin adds it again. Her removal at sea of a stole
 must stay out. I thought of letting a suspended device go on editing, which would satisfy this bug's script. It would still get no key and no sync, so I did not call that a fix.
 
 **Tests.** `LateWorkStoriesTest.aRevokedAdminsLateRecordsDoNotHideSavedWork`, which I saw fail without the fix, and `LateWorkTest.aRevokedAdminCannotAdmitItsOwnLateWork`.
+
+A flag on `org revoke` like [K10's](k10-backdated-removals-for-ever.md#the-removers-word) was argued, and not built. Its mark lies in a removal, and in this bug's script the revoker is no admin of the space, so there is none yet.

@@ -14,3 +14,4 @@ Found by an outside review of the record, by reading. Each of these let a caller
 Cost: programs must send those fields.
 
 `Space.remove` and `People.apply` still do not sync, like every call of the library that does not say so. What they hold is kept, and can be admitted.
+Refusing them without a sync was argued, and not built: removals are promised to work offline. Left to try: date a removal at the replicas, as a demotion is, and admit what was saved before it.

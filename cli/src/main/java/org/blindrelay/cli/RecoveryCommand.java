@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.Unlock;
 import org.blindrelay.server.Disk;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -35,19 +36,23 @@ final class RecoveryCommand {
   @Command(
       description = {
         "If this device holds the recovery key, move it to a new file, to be kept offline.",
-        "Whoever has the file can read and administer every space."
+        "Whoever has it and this device's passphrase can read and administer every space."
       })
   void export(@Parameters(paramLabel = "FILE", description = "It must not exist yet.") Path file)
       throws IOException {
-    try (Device device = home.open()) {
-      byte[] secret = (device.organization().exportRecoveryKey() + "\n").getBytes(UTF_8);
+    Unlock lock = home.existingLock();
+    try (Device device = Device.open(home.dir(), lock, home.options())) {
+      byte[] secret = (device.organization().exportRecoveryKey(lock) + "\n").getBytes(UTF_8);
       Files.createFile(
           file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Files.write(file, secret, StandardOpenOption.SYNC);
       Disk.sync(file.toAbsolutePath().resolveSibling("."));
       device.organization().forgetRecoveryKey();
     }
-    Output.note(file + " is now the only copy of the recovery key. Store it offline.");
+    Output.note(
+        file
+            + " is now the only copy of the recovery key, locked with this passphrase."
+            + " Store it offline, and keep the passphrase safe too.");
   }
 
   @Command(description = "Make, in a new folder, a device that acts as the recovery key.")

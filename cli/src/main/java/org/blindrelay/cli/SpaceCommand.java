@@ -86,7 +86,11 @@ final class SpaceCommand {
               paramLabel = "DEVICE",
               description = "Their names.")
           List<String> members,
-      @Mixin Removal removal) {
+      @Mixin Removal removal,
+      @Option(
+              names = "--hostile",
+              description = "Ignore removals of theirs that have yet to arrive.")
+          boolean hostile) {
     try (Device device = home.open()) {
       Space space = device.space(name.space);
       List<String> meant = new ArrayList<>(members);
@@ -95,7 +99,11 @@ final class SpaceCommand {
               Internals.core(device)
                   .with(parts -> parts.membership(space.id()).pinned(member, removal.erase)));
       removal.syncFirst(device);
-      space.remove(meant, removal.erase);
+      if (hostile) {
+        space.removeHostile(meant, removal.erase);
+      } else {
+        space.remove(meant, removal.erase);
+      }
     }
     Output.note("Removed " + String.join(", ", members) + " from " + name.space + "." + SYNC_NEXT);
   }

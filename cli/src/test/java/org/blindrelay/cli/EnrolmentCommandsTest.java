@@ -200,12 +200,13 @@ class EnrolmentCommandsTest {
   }
 
   @Test
-  void aFounderThatHoldsTheRecoveryKeyExportsItWithNoLock() {
+  void aFounderThatHoldsTheRecoveryKeyExportsItLocked() {
     shell = new Shell(dir);
     Unlock lock = Unlock.passphrase("correct horse battery staple".toCharArray());
     Device.createOrganization(dir.resolve("admin"), lock, "o", DeviceOptions.defaults()).close();
     assertThat(ok("as admin recovery export key.json; as admin status")).doesNotContain("recovery");
-    ok("BLINDRELAY_PASSPHRASE='some other words' as safe recovery use key.json");
+    fails("BLINDRELAY_PASSPHRASE='some other words' as finder recovery use key.json", "locked");
+    ok("as safe recovery use key.json");
   }
 
   private static String lastFingerprint(String text) {

@@ -16,6 +16,7 @@ import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
@@ -272,6 +273,11 @@ public final class SpaceAccess {
    */
   public List<Hash> parentsFor(Action action) {
     return action instanceof Action.RequestErasure ? graph.heads() : graph.headsButRequests();
+  }
+
+  /** Whether releases with earlier rules than these can have written to it. */
+  public boolean isFoundedBefore(FormatVersion rules) {
+    return ((Action.Found) record(space()).action()).version().compareTo(rules) < 0;
   }
 
   /** Whether {@code earlier}, an administrator's record, is {@code later} or in its past. */

@@ -180,6 +180,11 @@ public final class OrganizationView {
     return administer(Administration::exportRecoveryKey);
   }
 
+  /** The same, locked. {@link Device#recover} then needs that passphrase or key too. */
+  public String exportRecoveryKey(Unlock unlock) {
+    return administer(administration -> administration.exportRecoveryKey(unlock.lock));
+  }
+
   /** Deletes the recovery key from this device, for good. */
   public void forgetRecoveryKey() {
     core.run(() -> core.workspace().administration().forgetRecoveryKey());

@@ -229,6 +229,11 @@ public final class Space implements Searchable {
     core.run(() -> membership().remove(deviceNames, erase));
   }
 
+  /** The same for admins who may backdate removals. Those that they made at sea are ignored too. */
+  public void removeHostile(Collection<String> deviceNames, boolean erase) {
+    core.run(() -> membership().remove(deviceNames, erase, true));
+  }
+
   /** Lets a writer {@linkplain SignOffs sign reports off}, as admins may. The host is not told. */
   public void appointApprover(String deviceName) {
     core.run(() -> Approvals.set(core.workspace(), id, deviceName, true));

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.ReceiptDigests;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +132,9 @@ public final class Background {
   /** Whether an access record has come since the last whole sync, which may call for an erasure. */
   private volatile boolean accessChanged;
 
+  /** Whether the whole sync that is running takes no lease. */
+  private boolean renewsUnleased;
+
   private long movedBeforeSync;
   private long searchMillis;
   private long syncStartedAt;
@@ -242,6 +246,14 @@ public final class Background {
     if (status.state == State.UP_TO_DATE) {
       start();
     }
+    doubtLink();
+  }
+
+  /**
+   * The link may no longer be one over which it can be up to date, so it has to prove that anew.
+   */
+  private void doubtLink() {
+    again |= renewsUnleased;
     if (status.state == State.RENEWING) {
       enter(State.SYNCING);
     }
@@ -287,13 +299,18 @@ public final class Background {
   private void sync(Session over, State state, boolean leases) {
     begin(state);
     again = false;
+    renewsUnleased = !leases;
     confirmAt = Long.MAX_VALUE;
+    if (state == State.RENEWING || !leases) {
+      timer = loop.after(ReceiptDigests.LEASE_CAP_MILLIS, this::doubtLink);
+    }
     over.connection.sync(
         leases, (asOf, current, problems) -> over.decide(() -> ended(asOf, current, problems)));
   }
 
   private void ended(
       @Nullable Instant asOf, @Nullable Instant currentAsOf, List<SyncProblem> problems) {
+    renewsUnleased = false;
     if (currentAsOf == null) {
       failed(problems);
       return;

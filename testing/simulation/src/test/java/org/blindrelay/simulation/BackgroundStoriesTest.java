@@ -132,6 +132,17 @@ class BackgroundStoriesTest {
     assertThat(anna.status().problems()).isEmpty();
   }
 
+  @Test
+  void aRenewalThatTakesLongerThanALeaseEndsTheClaimUntilItIsProvedAgain() {
+    quay.loses = (from, frame) -> sends(quay.anna, from) && frame.hasRead();
+    await(30 * SECOND, State.RENEWING);
+    await(5 * SECOND, State.SYNCING);
+
+    List<Read> reads = annasReads();
+    await(60 * SECOND, State.UP_TO_DATE);
+    assertThat(reads).anyMatch(read -> read.getLeaseMs() > 0);
+  }
+
   /** From now on. The standby's have no nonce, and are left out. */
   private List<Read> annasReads() {
     List<Read> reads = new ArrayList<>();

@@ -12,6 +12,9 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +78,41 @@ class RestoredWorkStoriesTest {
     List.of(admin, carrier, mate, admin, mate, carrier).forEach(quay::upToDate);
 
     assertThat(List.of(held(admin), held(mate), held(carrier))).containsOnly(List.of(late));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatItsRevokerHadFromTheClusterStaysWithoutReceipts(boolean isBackFirst) {
+    Runnable restore = backUp(Map.of());
+    quay.edit(author, space, 2);
+    quay.meet(author, carrier);
+    List.of(author, admin).forEach(quay::upToDate);
+    quay.edit(author, space, 1);
+    List<Item> items = Quay.inOrder(author, space);
+    quay.meet(author, carrier);
+    core(admin).with(parts -> parts.revoker().revoke(author.name, Erase.NO));
+    quay.comeBackFrom(restore);
+    core(mate).run(() -> core(mate).revocations().take(core(admin).revocations().list().entries()));
+    quay.upToDate(mate);
+    List.of(admin, carrier).forEach(this::dropReceipts);
+
+    List.of(isBackFirst ? admin : carrier, carrier, admin, carrier, admin).forEach(quay::upToDate);
+
+    assertThat(List.of(held(admin), held(carrier)))
+        .containsOnly(List.of(items.get(items.size() - 1).id()));
+  }
+
+  private void dropReceipts(Tablet tablet) {
+    Engine engine = core(tablet).verifiedStore().store().engine();
+    Batch batch = new Batch();
+    engine.scan(
+        Engine.Table.PRIVATE,
+        PrivateRow.KEPT_RECEIPTS.key(space),
+        (key, value) -> {
+          batch.delete(Engine.Table.PRIVATE, key);
+          return true;
+        });
+    core(tablet).run(() -> engine.write(batch));
   }
 
   @Test

@@ -9,10 +9,14 @@ import java.util.List;
 import java.util.Map;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.Wraps;
 import org.blindrelay.client.HeldEdits;
+import org.blindrelay.client.auth.AuthContext;
+import org.blindrelay.client.auth.keys.Founding;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
@@ -30,8 +34,8 @@ class WordForLostWorkStoriesTest {
   private final Tablet mate = quay.ben;
   private final Tablet chief = quay.world.tablets.get(3);
   private final Tablet carrier = quay.world.tablets.get(4);
-  private final Hash space = quay.found(author, mate, chief, carrier);
-  private final Runnable backup;
+  private Hash space = foundUnder(FormatVersion.V0_3);
+  private Runnable backup = backUpAndEdit();
 
   enum Leaving {
     DEMOTED,
@@ -39,13 +43,49 @@ class WordForLostWorkStoriesTest {
     REVOKED
   }
 
-  WordForLostWorkStoriesTest() {
+  private Hash foundUnder(FormatVersion rules) {
+    Hash id = core(admin).with(parts -> publishFounding(parts, rules));
+    quay.world.spaces.add(id);
+    List.of(author, mate, chief, carrier).forEach(tablet -> quay.grant(id, tablet));
+    return id;
+  }
+
+  private static Hash publishFounding(AuthContext auth, FormatVersion rules) {
+    Hash directory = auth.organization.directory();
+    Action.Found first =
+        (Action.Found) auth.verifiedStore.access(directory).record(directory).action();
+    Founding founding =
+        Founding.of(
+            rules.name(),
+            auth.identity,
+            Credential.decode(first.credential()),
+            auth.organization.recovery(),
+            List.of(),
+            device -> false,
+            auth.random);
+    Action.Found now = (Action.Found) new AccessRecord(founding.record()).action();
+    Action.Found then =
+        new Action.Found(
+            now.credential(),
+            now.commitment(),
+            now.sealedName(),
+            now.grants(),
+            now.sealedNames(),
+            rules);
+    return auth.recorder.publish(
+        AccessRecord.found(auth.identity.signer(), then, founding.wraps()),
+        founding.wraps(),
+        new Batch());
+  }
+
+  private Runnable backUpAndEdit() {
     core(admin).grant(space, Map.of(chief.name, Role.ADMIN));
     quay.world.tablets.forEach(quay::upToDate);
     quay.world.tablets.forEach(quay::upToDate);
-    backup = quay.backUp();
+    Runnable before = quay.backUp();
     quay.edit(author, space, 2);
     quay.upToDate(author);
+    return before;
   }
 
   @ParameterizedTest
@@ -119,6 +159,23 @@ class WordForLostWorkStoriesTest {
     quay.upToDate(isSettledFirst ? admin : mate);
 
     Item word = wordOfMateFor(spokenFor);
+    core(carrier).run(() -> core(carrier).outbox().publish(word, new Batch()));
+    List.of(carrier, admin, carrier).forEach(quay::upToDate);
+
+    assertThat(List.of(held(admin), held(carrier))).containsOnly(List.of(late));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void suchAWordKeepsNothingInASpaceThatItsReleaseCouldNotOpen(boolean isSettledFirst) {
+    space = foundUnder(FormatVersion.V0_4);
+    backup = backUpAndEdit();
+    Hash late = editUnsaved();
+    restore();
+    Decision.REVOKE.makeUnsettled(quay, author, chief, space);
+    quay.upToDate(isSettledFirst ? admin : mate);
+
+    Item word = wordOfMateFor(late);
     core(carrier).run(() -> core(carrier).outbox().publish(word, new Batch()));
     List.of(carrier, admin, carrier).forEach(quay::upToDate);
 

@@ -24,6 +24,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
+import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.store.Batch;
 
 /** What administrators of the organization do: enrol and appoint devices. */
@@ -154,13 +155,22 @@ public final class Administration {
 
   /** The recovery file's text. */
   public String exportRecoveryKey() {
+    return recoveryKit().toJson();
+  }
+
+  /** The same, locked. */
+  public String exportRecoveryKey(KeyLock lock) {
+    return recoveryKit().toLockedJson(lock, auth.random);
+  }
+
+  private RecoveryKit recoveryKit() {
     ContentKey key = auth.identity.recoveryKey();
     if (key == null) {
       throw new BlindrelayException(
           "The recovery key is not on this device. It is in the file that 'org create' or an earlier"
               + " 'recovery export' wrote.");
     }
-    return new RecoveryKit(key, auth.organization, auth.identity.clusterJson()).toJson();
+    return new RecoveryKit(key, auth.organization, auth.identity.clusterJson());
   }
 
   public void forgetRecoveryKey() {

@@ -242,6 +242,11 @@ public final class Membership {
 
   /** Removes the named devices and starts one new epoch. */
   public void remove(Collection<String> names, boolean erase) {
+    remove(names, erase, false);
+  }
+
+  /** The same. If they are hostile, no removal of theirs that is not here yet suspends anyone. */
+  public void remove(Collection<String> names, boolean erase, boolean areHostile) {
     auth.recorder.authority(access(), Role.ADMIN);
     Set<PublicKey> devices = new TreeSet<>();
     for (String name : names) {
@@ -253,7 +258,8 @@ public final class Membership {
       devices.add(device);
     }
     Set<PublicKey> again = new HashSet<>(devices);
-    again.removeIf(device -> isMemberOrSuspended(device) || !hasMadeTrouble(device));
+    again.removeIf(
+        device -> !areHostile && (isMemberOrSuspended(device) || !hasMadeTrouble(device)));
     removeDevices(devices, again, erase);
   }
 

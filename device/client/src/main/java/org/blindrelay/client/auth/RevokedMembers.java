@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.RevocationList;
@@ -279,6 +281,9 @@ public final class RevokedMembers implements Removals {
       return;
     }
     List<Hash> late = new Proving(auth, due.space()).unlessProved(caseOf(due), calledLate);
+    if (due.record() == null && !late.isEmpty() && auth.holds.attestations.isRestored()) {
+      late.removeIf(hadBeforeRevoking(due.space(), due.device()));
+    }
     BitSet unsaved = auth.outbox.saved().unsavedPositions(due.space());
     late().dated(due.space(), caseOf(due), late, unsaved);
     if (dueIn(access).contains(due.device())) {
@@ -289,6 +294,25 @@ public final class RevokedMembers implements Removals {
       }
     }
     new Witnessing(auth, due.space()).dated(caseOf(due));
+  }
+
+  /**
+   * Tells the bundles that the cluster had given this device when it revoked their author. They
+   * came in time even if it has no receipts for them, as after a sync that broke off or one by
+   * 0.3.0.
+   */
+  private Predicate<Hash> hadBeforeRevoking(Hash space, PublicKey device) {
+    if (!auth.trust.hasRevoked(device) || !removesIn(auth.verifiedStore.access(space))) {
+      return bundle -> false;
+    }
+    OpenCase open = OpenCase.revoked(device);
+    Hash mark = new Encoder().id(open.decision(auth.trust.list())).string("early").hash();
+    Supplier<List<Hash>> sure =
+        () -> new KeptBundles(auth, space).headsOf(device, late().belief(space, open)::isSure);
+    for (Hash head : late().earlyHeads(space, open, sure)) {
+      auth.holds.kept.trace(auth.verifiedStore.store().space(space), mark, head);
+    }
+    return bundle -> auth.holds.kept.keeps(space, mark, bundle);
   }
 
   /**
@@ -339,6 +363,9 @@ public final class RevokedMembers implements Removals {
     if (auth.engine.get(PRIVATE, PrivateRow.REVOKED_MEMBERS.key(space)) != null) {
       long position = auth.verifiedStore.store().space(space).position(id);
       Item item = position == 0 ? null : auth.verifiedStore.item(space, position);
+      if (item instanceof Bundle bundle) {
+        hadBeforeRevoking(space, bundle.context().author()); // While that can still be told.
+      }
       if (item != null) {
         auth.holds.arrived(item);
       }

@@ -317,6 +317,17 @@ class RemovalTest {
   }
 
   @Test
+  void anAdminThatIsRemovedAsHostileSuspendsNobodyFromTheStart() {
+    Core former = office.member("former", Role.ADMIN);
+    admin.run(() -> admin.workspace().membership(space).remove(List.of("former"), false, true));
+    former.remove(space, "mate");
+    office.carry(former, admin);
+
+    assertThat(office.memberNames(admin)).contains("mate").doesNotContain("former");
+    assertThat(admin.status().notices()).singleElement().asString().contains("too late", "mate");
+  }
+
+  @Test
   void closingADemotionSparesAGrantThatHadAlreadyReversedIt() {
     Core deputy = office.member("deputy", Role.ADMIN);
     admin.grant(space, Map.of("leaver", Role.READER));

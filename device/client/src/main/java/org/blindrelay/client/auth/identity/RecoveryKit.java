@@ -46,7 +46,7 @@ public record RecoveryKit(ContentKey key, Organization organization, String clus
       key = lock.unlock(locked).get(0);
     } catch (BlindrelayException e) {
       throw new BlindrelayException(
-          "The recovery file is locked with the passphrase that the organization was created with."
+          "The recovery file is locked with the passphrase that its device had when it was written."
               + " Give that one, or try another copy of the file.",
           e);
     }

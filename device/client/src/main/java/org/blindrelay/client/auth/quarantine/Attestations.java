@@ -22,6 +22,7 @@ import org.blindrelay.client.auth.keys.Trust;
 import org.blindrelay.client.auth.quarantine.Attestation.Source;
 import org.blindrelay.client.auth.quarantine.Attestation.Word;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
@@ -162,16 +163,18 @@ public final class Attestations {
   }
 
   /**
-   * A word for lost work lasts, so it takes one who could write the same. Any other takes a member,
-   * or one whom only revoked devices have put out. A demotion holds nothing without the replicas.
-   * Nor does a suspension that is all that is left of a thief's discounted removal.
+   * A word for lost work lasts, so it takes one who could write the same, and a space that its
+   * release, 0.3.0, can open. Any other takes a member, or one whom only revoked devices have put
+   * out. A demotion holds nothing without the replicas. Nor does a suspension that is all that is
+   * left of a thief's discounted removal.
    */
   public boolean mayWitness(SpaceAccess access, OpenCase open, PublicKey author, boolean lost) {
     if (author.equals(open.device()) || trust.distrusts(access, author)) {
       return false;
     }
     return lost
-        ? Recorder.grantOf(access, author, Role.WRITER) != null
+        ? access.isFoundedBefore(FormatVersion.V0_4)
+            && Recorder.grantOf(access, author, Role.WRITER) != null
         : open.kind() != OpenCase.Kind.DEMOTED
             && !(mayBeThiefs(access, open)
                 && access.rights().takesEffect(requireNonNull(open.record())))

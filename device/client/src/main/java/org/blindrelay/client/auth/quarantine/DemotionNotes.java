@@ -3,7 +3,6 @@ package org.blindrelay.client.auth.quarantine;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.AccessRecord;
-import org.blindrelay.access.Action;
 import org.blindrelay.access.Rights;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.Notes;
@@ -34,8 +33,7 @@ public final class DemotionNotes {
    * before 0.5.0. In an older space, its author says so in a note.
    */
   public static boolean holdsBundles(SpaceAccess access, AccessRecord grant) {
-    Action.Found founding = (Action.Found) access.record(access.space()).action();
-    return founding.version().compareTo(FormatVersion.V0_5) >= 0
+    return !access.isFoundedBefore(FormatVersion.V0_5)
         || !Notes.read(
                 access, note -> note.author().equals(grant.author()), holding(grant), in -> true)
             .isEmpty();

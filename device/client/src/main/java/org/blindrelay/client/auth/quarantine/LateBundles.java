@@ -4,8 +4,10 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.client.auth.keys.Trust;
 import org.blindrelay.format.Bundle;
@@ -197,7 +199,7 @@ public final class LateBundles {
 
   /** For a revocation that has proved void, so that a real one finds nothing noted. */
   public void forget(Hash space, OpenCase open, Batch batch) {
-    Stream.of(key(space, open), unprovedKey(space, open))
+    Stream.of(key(space, open), unprovedKey(space, open), earlyKey(space, open))
         .filter(key -> engine.get(PRIVATE, key) != null)
         .forEach(key -> batch.delete(PRIVATE, key));
   }
@@ -213,6 +215,20 @@ public final class LateBundles {
 
   private byte[] unprovedKey(Hash space, OpenCase open) {
     return PrivateRow.LATE.key(space, new Encoder().id(cause(open)).string("unproved").hash());
+  }
+
+  /** The heads of the bundles that are known here to have come in time. They are found once. */
+  public List<Hash> earlyHeads(Hash space, OpenCase open, Supplier<List<Hash>> find) {
+    byte[] row = engine.get(PRIVATE, earlyKey(space, open));
+    if (row == null) {
+      row = new Encoder().ids(find.get()).toBytes();
+      engine.write(new Batch().put(PRIVATE, earlyKey(space, open), row));
+    }
+    return new Decoder(row).hashes();
+  }
+
+  private byte[] earlyKey(Hash space, OpenCase open) {
+    return PrivateRow.LATE.key(space, new Encoder().id(cause(open)).string("early").hash());
   }
 
   /** Of a bundle or an access record. */
