@@ -5,7 +5,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.Device;
@@ -25,15 +27,31 @@ public class Warehouse {
       sql.setAutoCommit(false);
       boolean upToDate = device.sync(SyncOptions.defaults()).upToDate();
       int count = 0;
+      Set<String> warnings = new LinkedHashSet<>();
       AllSpaces.Updates page;
       do {
         page = device.allSpaces().changes(token(sql), 1000);
         store(sql, page);
         count += page.documents().size();
+        warnings.addAll(page.warnings());
       } while (page.more());
-      page.warnings().forEach(System.err::println);
+      warnings.forEach(System.err::println);
+      upToDate &= hasEveryValue(sql);
       System.out.println(count + " changed; " + (upToDate ? "up to date" : "NOT up to date"));
     }
+  }
+
+  /** A document that was too large for the heap comes again when the heap is larger. */
+  private static boolean hasEveryValue(Connection sql) throws SQLException {
+    boolean isWhole = true;
+    try (Statement query = sql.createStatement();
+        ResultSet row = query.executeQuery("SELECT space, name FROM documents WHERE value IS NULL")) {
+      for (; row.next(); isWhole = false) {
+        System.err.printf("%s/%s has no value; run this with a larger heap%n",
+            row.getString(1), row.getString(2));
+      }
+    }
+    return isWhole;
   }
 
   /** The token is committed with the rows, so a crash neither skips nor repeats a page. */

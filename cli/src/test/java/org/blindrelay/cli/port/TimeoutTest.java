@@ -3,12 +3,14 @@ package org.blindrelay.cli.port;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.blindrelay.cli.port.Port.sync;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.blindrelay.client.BackgroundOptions;
 import org.blindrelay.client.BackgroundSync;
@@ -78,6 +80,28 @@ class TimeoutTest extends WithPort {
     }
     try (BackgroundSync unused = tablet.syncInBackground(BackgroundOptions.defaults())) {
       refused.run();
+      sync(tablet);
+    }
+  }
+
+  // index-5
+  @Test
+  void soIsOneInAListenerOrAnEditFunction() {
+    Device tablet = port.writer("listening");
+    CompletableFuture<Throwable> refusal = new CompletableFuture<>();
+    SyncListener eager =
+        new SyncListener() {
+          @Override
+          public void connected() {
+            refusal.complete(catchThrowable(() -> tablet.sync(Port.SYNC)));
+          }
+        };
+    try (Subscription unused = tablet.subscribe(eager)) {
+      assertThat(refusal.orTimeout(2, TimeUnit.MINUTES).join())
+          .hasMessageContaining("a sync listener");
+      assertThatThrownBy(
+              () -> tablet.space("listening").document("log").edit(edit -> tablet.sync(Port.SYNC)))
+          .hasMessageContaining("an edit function");
       sync(tablet);
     }
   }

@@ -133,10 +133,29 @@ class GuardTest {
     assertThat(ship.caller().get(SURVEY).toString()).contains("pitted");
   }
 
+  // signal-6
+  @Test
+  void aWriteThatIsCutOffAmongItsHeadersIsRefused() throws IOException {
+    ship.ours("survey").attach("photo", new byte[] {1});
+    var heads = ship.ours("survey").heads();
+    for (String request :
+        List.of("PUT " + SURVEY + "/attachments/photo", "POST " + SURVEY + "/undo")) {
+      assertThat(send(request, host + "\r\n" + caller.header + "\r\n"))
+          .contains(" 400 ", "cut off");
+    }
+    assertThat(ship.ours("survey").heads()).isEqualTo(heads);
+    assertThat(ask("POST /v1/spaces/aurora/query", host, caller.header)).contains(" 200 ");
+    assertThat(ask("POST " + SURVEY + "/undo", host, caller.header, "Content-Length: 0"))
+        .contains(" 200 ");
+  }
+
   /** Sends exactly these headers and no body, and returns the whole response. */
   private String ask(String request, String... headers) throws IOException {
+    return send(request, String.join("\r\n", headers) + "\r\nConnection: close\r\n\r\n");
+  }
+
+  private String send(String request, String head) throws IOException {
     try (Socket socket = new Socket(caller.url.getHost(), caller.url.getPort())) {
-      String head = String.join("\r\n", headers) + "\r\nConnection: close\r\n\r\n";
       socket.getOutputStream().write((request + " HTTP/1.1\r\n" + head).getBytes(UTF_8));
       socket.shutdownOutput();
       return new String(socket.getInputStream().readAllBytes(), UTF_8);

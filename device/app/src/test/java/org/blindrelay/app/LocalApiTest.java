@@ -10,12 +10,15 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.app.http.Call;
+import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -261,6 +264,43 @@ class LocalApiTest {
       assertThat(next(lines, "\"first\"")).contains("borealis");
     }
     api.fails(409, "PUT", "/v1/spaces/borealis/documents/first", "{'n': 1}", "'reader'");
+  }
+
+  // signal-7
+  @Test
+  void eventsFollowASpaceThatGivesUpItsName(@TempDir Path dir) {
+    try (Ship other = new Ship(dir);
+        Device deputy = other.enrol("deputy")) {
+      other.shipmate.organization().promote("deputy");
+      other.meet(deputy, other.shipmate);
+      deputy.createSpace("deneb").add("tablet-1", Role.WRITER);
+      other.meet(other.tablet, deputy);
+      other.tablet.space("deneb").document("first").put("{}");
+      other.shipmate.organization().revoke("deputy", false);
+      try (Stream<String> stream =
+          other
+              .caller()
+              .send("GET", "/v1/events", BodyPublishers.noBody(), BodyHandlers.ofLines())
+              .body()) {
+        Iterator<String> lines = stream.iterator();
+        next(lines, "tablet-1");
+        other.shipmate.createSpace("deneb").add("tablet-1", Role.WRITER);
+        other.shipmate.space("deneb").document("second").put("{}");
+        other.meet();
+        Set<String> awaited =
+            new HashSet<>(
+                Set.of(
+                    ".*\"deneb~.*\"first\".*",
+                    ".*\"deneb\",.*\"restarted\":true.*",
+                    ".*\"deneb\",.*\"second\".*"));
+        for (int heartbeats = 0; !awaited.isEmpty() && heartbeats < 12; ) {
+          String line = lines.next();
+          awaited.removeIf(line::matches);
+          heartbeats += line.equals(":") ? 1 : 0;
+        }
+        assertThat(awaited).isEmpty();
+      }
+    }
   }
 
   @Test

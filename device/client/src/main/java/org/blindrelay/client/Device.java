@@ -463,7 +463,7 @@ public final class Device implements AutoCloseable {
    * so the function must return quickly. It must not edit, and a sync or fetch in it is refused.
    */
   public <T> T readTogether(Supplier<T> reads) {
-    return core.transact(() -> core.lock().withoutSyncing(reads));
+    return core.transact(reads);
   }
 
   /**

@@ -6,7 +6,7 @@ import org.blindrelay.sync.SyncObserver;
 
 /**
  * Hears how a sync goes. It is called with the device locked, so it must return quickly. An edit
- * that it makes is on the disk when that call returns.
+ * that it makes is on the disk when that call returns. A sync or fetch is refused.
  */
 public interface SyncListener extends SyncObserver {
   /**

@@ -3,6 +3,7 @@ package org.blindrelay.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonElement;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.Json;
 import org.blindrelay.merge.TooLargeException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,64 @@ class TinyHeapTest {
         AtomicInteger count = new AtomicInteger();
         device.space("s").document("log").history(revision -> count.incrementAndGet());
         System.out.println(count);
+      }
+    }
+  }
+
+  // index-4
+  @Test
+  void aCountOfMoreGroupsThanFitIsRefused() throws Exception {
+    try (Device device = create()) {
+      Space space = device.createSpace("s");
+      space.declare(Index.field("text", "/texts/*"));
+      for (int i = 0; i < 400; i++) {
+        String text = "\"" + i + " %d" + "x".repeat(900) + "\"";
+        space
+            .document("r" + i)
+            .put("{\"texts\": " + IntStream.range(0, 100).mapToObj(text::formatted).toList() + "}");
+      }
+      assertThat(space.countBy("text", Query.all().filter())).hasSize(40_000);
+    }
+    assertThat(run(Count.class)).containsExactly("too large");
+  }
+
+  static final class Count {
+    public static void main(String[] args) {
+      try (Device device = Device.open(Path.of("home"), KEY, OPTIONS)) {
+        System.out.println(device.space("s").countBy("text", Query.all().filter()).size());
+      } catch (TooLargeException e) {
+        System.out.println("too large");
+      }
+    }
+  }
+
+  // index-6
+  @Test
+  void aDocumentThatTheFeedGaveWithoutItsValueComesAgainInALargerHeap() throws Exception {
+    try (Device device = create()) {
+      Document log = device.createSpace("s").document("log");
+      for (int i = 0; i < 20; i++) {
+        JsonElement rows = Json.parse("[" + "{\"mm\": 11.5},".repeat(2000) + "{}]");
+        String key = "/rows" + i;
+        log.edit(edit -> edit.set(key, rows));
+      }
+      assertThat(device.allSpaces().changes(null, 9).warnings()).isEmpty();
+    }
+    List<String> told = run(Follow.class);
+    assertThat(told.get(0)).isEqualTo("null");
+    try (Device device = Device.open(dir.resolve("home"), KEY, OPTIONS)) {
+      AllSpaces.Updates page = device.allSpaces().changes(told.get(1), 9);
+      assertThat(page.documents()).singleElement().matches(update -> update.value() != null);
+      assertThat(device.allSpaces().changes(page.token(), 9).documents()).isEmpty();
+    }
+  }
+
+  static final class Follow {
+    public static void main(String[] args) {
+      try (Device device = Device.open(Path.of("home"), KEY, OPTIONS)) {
+        AllSpaces.Updates page = device.allSpaces().changes(null, 9);
+        System.out.println(page.documents().get(0).value());
+        System.out.println(device.allSpaces().changes(page.token(), 9).token());
       }
     }
   }

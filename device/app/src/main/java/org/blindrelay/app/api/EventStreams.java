@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,26 +82,29 @@ final class EventStreams {
   private final class Stream {
     final Semaphore news = new Semaphore(0);
     final Map<Hash, Watch> watches = new HashMap<>();
-    private final BlockingQueue<Changed> queue = new ArrayBlockingQueue<>(MAX_QUEUED_EVENTS);
+    private final Map<Hash, Follower> followers = new HashMap<>();
+    private final Set<String> usedNames = new HashSet<>();
+    private final BlockingQueue<Page> queue = new ArrayBlockingQueue<>(MAX_QUEUED_EVENTS);
     private volatile boolean broken;
 
     void run(OutputStream out, Supplier<SyncRoutes.Status> status)
         throws IOException, InterruptedException {
       SyncRoutes.Status told = null;
       while (!closed && !broken) {
+        List<Page> pages = new ArrayList<>();
+        queue.drainTo(pages); // First, so that no name below is older than they are.
         SyncRoutes.Status now = status.get();
+        for (Space space : device.spaces()) {
+          follow(space, told != null);
+        }
         if (!now.equals(told)) {
-          boolean isNew = told != null;
-          device
-              .spaces()
-              .forEach(space -> watches.computeIfAbsent(space.id(), id -> watch(space, isNew)));
           write(out, "status", now);
           told = now;
         }
-        List<Changed> changes = new ArrayList<>();
-        queue.drainTo(changes);
-        for (Changed changed : changes) {
-          write(out, "changes", changed);
+        for (Page page : pages) {
+          if (page.from.equals(followers.get(page.from.space.id()))) {
+            write(out, "changes", page.event);
+          }
         }
         out.flush();
         if (!news.tryAcquire(HEARTBEAT_SECONDS, TimeUnit.SECONDS)) {
@@ -110,31 +114,51 @@ final class EventStreams {
       }
     }
 
-    /** All the documents of a space that comes after the first event are news. */
-    private Watch watch(Space space, boolean isNew) {
-      Listener<Changes> listener =
-          new Listener<Changes>() {
-            @Override
-            public void changed(Changes changes) {
-              if (broken
-                  || !queue.offer(
-                      new Changed(
-                          space.name(),
-                          changes.documents(),
-                          changes.token(),
-                          changes.restarted()))) {
-                broken = true;
-              }
-              news.release();
-            }
+    /** After the first event, all the documents of a space that is new or renamed are news. */
+    private void follow(Space space, boolean isNews) {
+      Follower earlier = followers.get(space.id());
+      if (earlier != null && earlier.space.name().equals(space.name())) {
+        return;
+      }
+      Follower follower = new Follower(space);
+      followers.put(space.id(), follower);
+      String token = null;
+      if (!usedNames.add(space.name())) {
+        Changes first = space.changes(null, 1);
+        token = first.token();
+        follower.changed(new Changes(first.documents(), token, first.more(), true));
+      }
+      Watch replaced =
+          watches.put(space.id(), isNews ? space.listen(token, follower) : space.listen(follower));
+      if (replaced != null) {
+        replaced.close();
+      }
+    }
 
-            @Override
-            public void failed(RuntimeException e) {
-              broken = true;
-              news.release();
-            }
-          };
-      return isNew ? space.listen(null, listener) : space.listen(listener);
+    private record Page(Follower from, Changed event) {}
+
+    /** Listens to a space under one name. */
+    private final class Follower implements Listener<Changes> {
+      final Space space;
+
+      Follower(Space space) {
+        this.space = space;
+      }
+
+      @Override
+      public void changed(Changes page) {
+        Changed event = new Changed(space.name(), page.documents(), page.token(), page.restarted());
+        if (broken || !queue.offer(new Page(this, event))) {
+          broken = true;
+        }
+        news.release();
+      }
+
+      @Override
+      public void failed(RuntimeException e) {
+        broken = true;
+        news.release();
+      }
     }
 
     private static void write(OutputStream out, String event, Object data) throws IOException {

@@ -117,7 +117,8 @@ final class SyncRoutes {
   }
 
   private Outcome syncAndWait(Call call) throws IOException {
-    int seconds = call.fields("timeout_s").number("timeout_s", 1, MAX_TIMEOUT_SECONDS, 60);
+    int seconds =
+        call.mayOmitLength().fields("timeout_s").number("timeout_s", 1, MAX_TIMEOUT_SECONDS, 60);
     if (sync.state().phase() == SyncState.Phase.OFFLINE) {
       throw new HttpError(Code.REFUSED, "the device is set to work offline; PUT /v1/online first");
     }

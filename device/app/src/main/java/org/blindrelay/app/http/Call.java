@@ -29,6 +29,8 @@ public final class Call {
   private final Map<String, String> names;
   private byte @Nullable [] received;
 
+  private boolean mayOmitLength;
+
   Call(HttpExchange exchange, Map<String, String> names) {
     this.exchange = exchange;
     this.names = names;
@@ -69,6 +71,27 @@ public final class Call {
 
   /** The body. One that says it is longer is refused at once, and any other when it proves so. */
   public InputStream body(long maxBytes) {
+    requireLength();
+    return bounded(maxBytes);
+  }
+
+  /** For a call that could write nothing else if it had a body. Returns this. */
+  public Call mayOmitLength() {
+    mayOmitLength = true;
+    return this;
+  }
+
+  /** The JDK's server takes a request that is cut off among its headers for one without a body. */
+  private void requireLength() {
+    if (!mayOmitLength
+        && declaredLength().isEmpty()
+        && !exchange.getRequestHeaders().containsKey("Transfer-Encoding")) {
+      throw HttpError.badRequest(
+          "the request has no Content-Length, and may have been cut off; send one, even if it is 0");
+    }
+  }
+
+  private InputStream bounded(long maxBytes) {
     if (declaredLength().orElse(0L) > maxBytes) {
       throw tooLarge(maxBytes);
     }
@@ -102,7 +125,7 @@ public final class Call {
 
   /** Reads a JSON body ahead of its use, once there is room. Close the result after that use. */
   Budget.Share receive() throws IOException {
-    InputStream in = body(MAX_JSON_BYTES);
+    InputStream in = bounded(MAX_JSON_BYTES);
     byte[] start = in.readNBytes(Load.SMALL_BYTES);
     long rest =
         start.length < Load.SMALL_BYTES ? 0 : declaredLength().orElse((long) MAX_JSON_BYTES);
@@ -158,7 +181,8 @@ public final class Call {
   }
 
   private String text(long maxBytes) throws IOException {
-    return utf8(received != null ? received : body(maxBytes).readAllBytes());
+    requireLength();
+    return utf8(received != null ? received : bounded(maxBytes).readAllBytes());
   }
 
   /** The server has checked the escapes, and gives each other byte as one character. */

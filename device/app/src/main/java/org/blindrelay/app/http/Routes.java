@@ -74,7 +74,7 @@ public final class Routes {
         "POST",
         path,
         call -> {
-          call.fields();
+          call.mayOmitLength().fields();
           return handler.answer(call);
         });
   }
@@ -115,10 +115,13 @@ public final class Routes {
       ByteString answer;
       try (Budget.Share unusedBody = route.load.readsBodyInTurn() ? null : call.receive()) {
         if (route.method.equals("GET") || route.method.equals("DELETE")) {
-          call.fields(); // None of them takes a body.
+          call.mayOmitLength().fields(); // None of them takes a body.
         }
         // Only a call that reads may be run again, or still be told that it is busy.
         boolean reads = route.method.equals("GET") || route.load == Load.QUERY;
+        if (reads) {
+          call.mayOmitLength();
+        }
         int lacking = 0;
         try (Budget.Share unusedTurn = route.load.awaitTurn()) {
           answer = route.action.run(call);

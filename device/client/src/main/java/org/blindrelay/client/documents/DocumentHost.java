@@ -20,4 +20,6 @@ public interface DocumentHost extends SyncHost {
 
   /** Runs the observer, under the lock, at every write to the store, durable or not. */
   void observeWrites(Consumer<Batch> observer);
+
+  void observeReads(ReadObserver observer);
 }

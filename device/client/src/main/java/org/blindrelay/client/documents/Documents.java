@@ -64,6 +64,8 @@ public final class Documents {
   /** Told of a space when its first record arrives, ahead of its bundles. Thread-safe. */
   public final List<Consumer<Hash>> newSpaceListeners = new CopyOnWriteArrayList<>();
 
+  final Supplier<ReadObserver> reads;
+
   /** Set while an application's edit function runs. */
   boolean editing;
 
@@ -77,7 +79,9 @@ public final class Documents {
       Signer signer,
       Random random,
       Supplier<@Nullable Instant> time,
-      int bundleLimit) {
+      int bundleLimit,
+      Supplier<ReadObserver> reads) {
+    this.reads = reads;
     Engine engine = verifiedStore.store().engine();
     UnsignedChanges backlog = new UnsignedChanges(verifiedStore, outbox, signer, bundleLimit);
     shared =

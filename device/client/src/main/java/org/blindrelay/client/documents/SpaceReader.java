@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
 import org.blindrelay.client.AllSpaces;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SignOff;
+import org.blindrelay.client.auth.quarantine.StoredBundles;
 import org.blindrelay.client.documents.attachments.AttachmentStatuses;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
@@ -154,8 +156,7 @@ public final class SpaceReader {
       throw new BlindrelayException(
           "an access record of this space is damaged on this device; sync to repair it");
     }
-    BitSet held = new BitSet();
-    shared.keyring().heldBundles(space).forEach(bundle -> held.set(position(bundle)));
+    BitSet held = held();
     BitSet unsaved = shared.outbox().saved().unsavedPositions(space);
     unsaved.andNot(held);
     List<Hash> lacked = shared.keyring().lackedKeys(space);
@@ -171,6 +172,25 @@ public final class SpaceReader {
         last,
         previews(),
         shared.keyring().approvals().version(space));
+  }
+
+  public BitSet held() {
+    BitSet held = new BitSet();
+    shared.keyring().heldBundles(space).forEach(bundle -> held.set(position(bundle)));
+    return held;
+  }
+
+  /** While it stays the same, no stored bundle is held or admitted. */
+  public byte[] accessVersion() {
+    return shared.keyring().accessVersion(space);
+  }
+
+  /** That of a document's first item, or 0. */
+  public int firstPosition(Topic document) {
+    return store().positions(document, 0, 1).stream()
+        .mapToInt(Math::toIntExact)
+        .findAny()
+        .orElse(0);
   }
 
   /** The one part of a view that reading documents can change. */
@@ -377,11 +397,45 @@ public final class SpaceReader {
           }
           return true;
         });
+    return named(devices);
+  }
+
+  /** All who can be authors. */
+  public List<AllSpaces.Author> everGranted() {
+    return named(shared.verifiedStore().access(space).rights().everGranted());
+  }
+
+  /** The positions of some devices' bundles. It reads the whole log. */
+  public BitSet bundlesBy(Set<PublicKey> authors) {
+    BitSet positions = new BitSet();
+    StoredBundles.forEach(
+        store(),
+        0,
+        (id, header) -> {
+          if (authors.contains(header.context().author())) {
+            positions.set(position(id));
+          }
+        });
+    return positions;
+  }
+
+  /** The documents with those devices' unsealed changes, and all that have a preview. */
+  public Set<Topic> outsideLogBy(Set<PublicKey> authors, LogView view) {
+    Set<Topic> found = new LinkedHashSet<>(view.previews().keySet());
+    shared.backlog().changes(space).stream()
+        .filter(change -> authors.contains(change.context().author()))
+        .forEach(change -> found.add(change.document()));
+    return found;
+  }
+
+  private List<AllSpaces.Author> named(Collection<PublicKey> devices) {
     return devices.stream()
         .map(
             device ->
                 new AllSpaces.Author(
-                    source.nameOf(device), device, shared.keyring().personOf(space, device)))
+                    shared.keyring().deviceName(space, device),
+                    device,
+                    shared.keyring().personOf(space, device)))
         .sorted(Comparator.comparing(AllSpaces.Author::name))
         .collect(toList());
   }
@@ -470,7 +524,7 @@ public final class SpaceReader {
   }
 
   /** Leaps between the set and the document's positions, so it costs the smaller of the two. */
-  private boolean isAmong(Topic document, BitSet positions) {
+  public boolean isAmong(Topic document, BitSet positions) {
     for (int next = positions.nextSetBit(1); next > 0; ) {
       List<Long> own = store().positions(document, next - 1, 1);
       if (own.isEmpty()) {

@@ -288,7 +288,9 @@ final class StoredDocument implements Document {
             throw missing();
           }
           SpaceReader reader = new SpaceReader(documents, space);
-          return view(reader.statuses(address().topic(), reader.view())::of);
+          DocumentStatus status = view(reader.statuses(address().topic(), reader.view())::of);
+          documents.reads.get().status(address(), status);
+          return status;
         });
   }
 
@@ -766,11 +768,19 @@ final class StoredDocument implements Document {
   }
 
   private <T> T view(Function<org.blindrelay.merge.edit.Document, T> action) {
-    return locked(() -> documents.show(address(), false, action));
+    return show(false, action);
   }
 
   <T> T viewWhole(Function<org.blindrelay.merge.edit.Document, T> action) {
-    return locked(() -> documents.show(address(), true, action));
+    return show(true, action);
+  }
+
+  private <T> T show(boolean whole, Function<org.blindrelay.merge.edit.Document, T> action) {
+    return locked(
+        () -> {
+          documents.reads.get().value(address());
+          return documents.show(address(), whole, action);
+        });
   }
 
   private <T> T locked(Supplier<T> action) {
@@ -814,7 +824,7 @@ final class StoredDocument implements Document {
     documents.cache.forget(address());
   }
 
-  private Address address() {
+  Address address() {
     if (address != null) {
       return address;
     }

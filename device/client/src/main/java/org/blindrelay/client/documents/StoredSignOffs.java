@@ -62,6 +62,15 @@ final class StoredSignOffs implements SignOffs {
 
   @Override
   public SignOff.State state() {
+    return locked(
+        () -> {
+          SignOff.State state = presentState();
+          documents.reads.get().signOff(document.address(), state);
+          return state;
+        });
+  }
+
+  private SignOff.State presentState() {
     return document.viewWhole(
         merged ->
             merged.mayBeSigned()

@@ -29,6 +29,7 @@ final class Answers {
   private static final long MAX_PAGE_BYTES = Footprint.LIMIT / 2;
 
   private static final int MAX_WARNINGS_OF_SPACES = 20;
+  private static final int GROUP_BYTES = 128;
 
   private final DocumentHost host;
   private final Hash scope;
@@ -53,7 +54,13 @@ final class Answers {
     int number = catalog.schema().number(index, Index.Kind.FIELD);
     Postings.Walk walk = catalog.postings.walk(Postings.Span.whole(number), select(filter));
     List<Group> groups = new ArrayList<>();
+    long bytes = 0;
     while (walk.next()) {
+      bytes += GROUP_BYTES + (long) Character.BYTES * walk.value().length;
+      if (bytes > MAX_PAGE_BYTES) {
+        throw new TooLargeException(
+            "a count with so many groups", "count fewer documents, or read a query by pages");
+      }
       groups.add(new Group(Values.decode(walk.value()), walk.count()));
     }
     return groups;
@@ -135,6 +142,7 @@ final class Answers {
   Updates updates(@Nullable String token, int limit) {
     Feed.Reader feed = catalog.feed.after(token);
     List<Update> updates = new ArrayList<>();
+    List<Integer> withoutValue = new ArrayList<>();
     List<String> warnings = missingEdits();
     warnings.addAll(hiddenEdits());
     for (long bytes = 0; updates.size() < limit && bytes < MAX_PAGE_BYTES && feed.next(); ) {
@@ -145,6 +153,7 @@ final class Answers {
         bytes += Footprint.of(value);
       } else if (exists) {
         warnings.add(leftOut(entry));
+        withoutValue.add(feed.document());
       }
       Hash space = catalog.spaceOf(entry);
       updates.add(
@@ -160,6 +169,7 @@ final class Answers {
               reader(space).authors(entry.topic())));
     }
     Updates page = new Updates(updates, feed.token(), feed.hasMore(), feed.restarted, warnings);
+    withoutValue.forEach(document -> catalog.leftOut(catalog.entry(document)));
     if (!updates.isEmpty()) {
       catalog.makeDurable();
     }

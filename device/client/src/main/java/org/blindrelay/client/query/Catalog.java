@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.blindrelay.client.DocumentChange;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.documents.SpaceReader.Shown;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class Catalog {
   /** A longer value is read from its document when a query returns it. */
   private static final int MAX_KEPT_JSON_CHARACTERS = 16 << 10;
+
+  /** In place of a round: the document is news, whatever it shows. None is read in round 0. */
+  private static final long UNLISTED = 0;
 
   final Postings postings;
   final Feed feed;
@@ -65,6 +69,11 @@ final class Catalog {
     entries = new Entries(rows, tree);
     postings = new Postings(tree, progress);
     feed = new Feed(tree, progress, random);
+  }
+
+  static boolean exists(Engine engine, Hash scope) {
+    CatalogRows rows = new CatalogRows(engine, scope);
+    return rows.get(rows.key(Kind.PROGRESS)) != null;
   }
 
   boolean isOfAllSpaces() {
@@ -144,7 +153,15 @@ final class Catalog {
   }
 
   /** A document's number, and the round in which it was last read. */
-  record Numbered(int number, long round) {}
+  record Numbered(int number, long round) {
+    boolean isUnlisted() {
+      return round == UNLISTED;
+    }
+  }
+
+  private void note(Topic document, int number, long round) {
+    rows.put(numberKey(document), new Encoder().varint(number).varint(round).toBytes());
+  }
 
   @Nullable Numbered find(Topic document) {
     byte[] row = rows.get(numberKey(document));
@@ -170,6 +187,7 @@ final class Catalog {
       @Nullable Entry old,
       Shown shown,
       boolean wasRead,
+      boolean isUnlisted,
       Set<Term> terms) {}
 
   /** Brings the entry of one of the present space's documents up to date. */
@@ -184,7 +202,7 @@ final class Catalog {
     }
     int number = old == null ? progress.documentCount++ : examined.number;
     long place = old == null ? 0 : old.feedPlace();
-    if (old == null || !old.digest().equals(shown.digest())) {
+    if (old == null || examined.isUnlisted || !old.digest().equals(shown.digest())) {
       place = feed.append(place, new DocumentChange(name, shown.exists(), shown.status()), number);
     }
     if (shown.isTooLarge()) {
@@ -208,8 +226,54 @@ final class Catalog {
             terms);
     entries.put(number, entry, old == null);
     if (examined.wasRead) {
-      rows.put(numberKey(topic), new Encoder().varint(number).varint(progress.round).toBytes());
+      note(topic, number, progress.round);
     }
+  }
+
+  /** Has the feed list one of the present space's documents when it is next read. */
+  void unlist(Topic document) {
+    Numbered known = find(document);
+    if (known != null) {
+      note(document, known.number, UNLISTED);
+    }
+  }
+
+  /**
+   * Has the feed list a document if a reader saw it differ from its entry. It may be as it was
+   * again before the catalog next looks.
+   */
+  void listIf(Topic document, SpaceReader reader, Predicate<Entry> differs) {
+    Numbered known = find(document);
+    if (known != null
+        && !known.isUnlisted()
+        && differs.test(entry(known.number))
+        && engine.hasRoom()) {
+      unlist(document);
+      int position = reader.firstPosition(document); // Unlike ids, many of these take little room.
+      if (position == 0) {
+        progress.space.documents.add(document);
+      } else {
+        progress.space.items.set(position);
+      }
+      progress.round++;
+      commit(false);
+    }
+  }
+
+  /** For a document that the feed gave without its value: a larger heap then lists it again. */
+  void leftOut(Entry entry) {
+    turnTo(spaceOf(entry));
+    unlist(entry.topic());
+    progress.space.leftOut.add(entry.topic());
+    progress.space.passedLimit = Footprint.LIMIT;
+    commit(false);
+  }
+
+  /** Keeps the present space's names, and returns those that it had, if any. */
+  @Nullable ShownNames swap(ShownNames names) {
+    byte[] earlier = rows.get(rows.key(Kind.NAMES).id(space));
+    rows.put(rows.key(Kind.NAMES).id(space), names.encode());
+    return earlier == null ? null : ShownNames.decode(earlier);
   }
 
   private void relist(int document, Set<Term> before, Set<Term> after) {

@@ -38,7 +38,9 @@ final class CatalogRows {
     /** A document's id, to its number and the round in which it was last examined. */
     NUMBER('n'),
     /** In the catalog of all spaces: a space, to its {@link SpaceProgress}. */
-    SPACE('v');
+    SPACE('v'),
+    /** In the catalog of all spaces: a space, to its {@link ShownNames}. */
+    NAMES('a');
 
     private final char letter;
 

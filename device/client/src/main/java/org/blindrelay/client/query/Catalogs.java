@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.blindrelay.client.IndexProgress;
@@ -136,10 +137,7 @@ final class Catalogs {
   /** Advances the catalog if need be, and returns its answers if it is then right. */
   private Optional<Answers> rightCatalog(Hash space) {
     host.documents().checkNotEditing();
-    if (reloads != host.documents().reloads()) {
-      reloads = host.documents().reloads();
-      forget();
-    }
+    forgetIfReloaded();
     boolean spent = true;
     try {
       Indexer indexer = open(space);
@@ -156,6 +154,31 @@ final class Catalogs {
       if (spent) {
         forget();
       }
+    }
+  }
+
+  /** Under the lock: changes a space's catalog as it is, if there is one. */
+  void amend(Hash space, Consumer<Indexer> change) {
+    forgetIfReloaded();
+    boolean spent = true;
+    try {
+      if (open.containsKey(space) || Catalog.exists(engine(), space)) {
+        change.accept(open(space));
+      }
+      spent = false;
+    } catch (CatalogRows.Rotten e) {
+      // The read goes on. The first question that needs this row makes the catalog anew.
+    } finally {
+      if (spent) {
+        forget();
+      }
+    }
+  }
+
+  private void forgetIfReloaded() {
+    if (reloads != host.documents().reloads()) {
+      reloads = host.documents().reloads();
+      forget();
     }
   }
 

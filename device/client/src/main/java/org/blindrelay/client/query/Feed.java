@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * no longer than the catalog.
  *
  * <p>A device that is restored from a backup gives out the same places again, for other changes. So
- * each opening starts a run with a random id, and a token names its place's run as well.
+ * each opening starts a run with a random id, and a token names its place's run as well. One from
+ * before the end names the end too: its page passed over documents that had moved there.
  */
 final class Feed {
   private static final int PLACE_TAG = 'f';
   private static final int RUN_TAG = 'r';
   private static final int PLACE_BYTES = 6;
-  private static final Pattern TOKEN = Pattern.compile("([0-9]{1,14})-[0-9a-f]{16}");
+  private static final Pattern TOKEN =
+      Pattern.compile("([0-9]{1,14})-[0-9a-f]{16}(?:-([0-9]{1,14})-[0-9a-f]{16})?");
 
   private final Tree tree;
   private final Progress progress;
@@ -53,16 +55,24 @@ final class Feed {
 
   /** Returns a token's place. Refuses text that no feed can have given. */
   static long placeOf(@Nullable String token) {
-    if (token == null) {
-      return 0;
-    }
+    return token == null ? 0 : Long.parseLong(parse(token).group(1));
+  }
+
+  private boolean gaveOut(String token) {
+    long place = placeOf(token);
+    String later = parse(token).group(2);
+    long end = later == null ? place : Long.parseLong(later);
+    return place <= end && end <= progress.feedEnd && token.equals(token(place, end));
+  }
+
+  private static Matcher parse(String token) {
     Matcher parts = TOKEN.matcher(token);
     if (!parts.matches()) {
       throw new BlindrelayException(
           "That is no token of a change feed. Give one back exactly as it came, or none to start"
               + " from the beginning.");
     }
-    return Long.parseLong(parts.group(1));
+    return parts;
   }
 
   Reader after(@Nullable String token) {
@@ -76,10 +86,8 @@ final class Feed {
     private long place;
 
     private Reader(@Nullable String token) {
-      long given = placeOf(token);
-      restarted =
-          token != null && (given > progress.feedEnd || !token.equals(Feed.this.token(given)));
-      place = restarted ? 0 : given;
+      restarted = token != null && !gaveOut(token);
+      place = restarted ? 0 : placeOf(token);
       range = tree.range(key(PLACE_TAG, place + 1), key(PLACE_TAG, progress.feedEnd + 1), false);
     }
 
@@ -103,7 +111,7 @@ final class Feed {
     }
 
     String token() {
-      return Feed.this.token(place);
+      return Feed.this.token(place, progress.feedEnd);
     }
 
     boolean hasMore() {
@@ -117,6 +125,10 @@ final class Feed {
 
   String endToken() {
     return token(progress.feedEnd);
+  }
+
+  private String token(long place, long end) {
+    return place == end ? token(place) : token(place) + "-" + token(end);
   }
 
   private String token(long place) {

@@ -3,16 +3,20 @@ package org.blindrelay.client.query;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.client.documents.changes.LogView;
 import org.blindrelay.client.storage.SizedCache;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
 import org.blindrelay.store.Engine;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +38,11 @@ final class Indexer {
   private final Map<Hash, List<String>> warnings = new HashMap<>();
 
   private @Nullable SpacePass pass;
+
+  /** The bundles that were held or admitted between a view of the catalog and an access version. */
+  private record Turned(LogView view, Bytes version, BitSet positions) {}
+
+  private @Nullable Turned turned;
   private long listedAt;
   private int unsyncedDocuments;
   private int stepsPerHold = 1;
@@ -68,6 +77,24 @@ final class Indexer {
     spacesDone = 0;
     unsyncedDocuments = 0;
     return true;
+  }
+
+  /** In a catalog of one space: whether other edits are held now than it knows. */
+  boolean isHeldOtherwise(Topic document) {
+    SpaceReader reader = new SpaceReader(host.documents(), scope);
+    LogView view = catalog.view();
+    Bytes version = new Bytes(reader.accessVersion());
+    if (turned == null || !turned.version.equals(version) || !turned.view.equals(view)) {
+      BitSet positions = reader.held().get(0, view.end() + 1);
+      positions.xor(view.held());
+      turned = new Turned(view, version, positions);
+    }
+    return reader.isAmong(document, turned.positions);
+  }
+
+  /** See {@link Catalog#listIf}. */
+  void listIf(Topic document, Predicate<Entry> differs) {
+    catalog.listIf(document, new SpaceReader(host.documents(), scope), differs);
   }
 
   private void findDue() {

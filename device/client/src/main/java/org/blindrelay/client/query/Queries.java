@@ -34,6 +34,7 @@ public final class Queries implements AutoCloseable {
   public Queries(DocumentHost host) {
     catalogs = new Catalogs(host);
     notifier = new Notifier(host, catalogs);
+    host.observeReads(new Sightings(catalogs));
   }
 
   public void declare(Hash space, Index index) {

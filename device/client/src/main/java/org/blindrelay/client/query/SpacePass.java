@@ -12,6 +12,7 @@ import org.blindrelay.client.documents.changes.LogView;
 import org.blindrelay.client.query.Catalog.Examined;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
@@ -115,8 +116,19 @@ final class SpacePass {
       BitSet large = catalog.tooLarge();
       large.and(catalog.ofPresentSpace());
       large.stream().forEach(document -> documents.add(catalog.entry(document).topic()));
+      documents.addAll(progress.leftOut);
+      progress.leftOut.clear();
       progress.passedLimit = 0;
     }
+    if (catalog.isOfAllSpaces()) {
+      findRenamed(now, documents);
+    } else if (!progress.isDone()) {
+      // Callers may have read under the last view what no entry has taken up.
+      BitSet turned = now.held().get(0, progress.view.end() + 1);
+      turned.xor(progress.view.held());
+      progress.news.or(turned);
+    }
+    items.or(progress.news);
     if (progress.mergeVersion != Snapshot.VERSION) {
       items.set(1, now.end() + 1);
       documents.addAll(reader.changedOutsideLog(LogView.empty(), now));
@@ -137,6 +149,32 @@ final class SpacePass {
     progress.indexes = termsDigest();
   }
 
+  /** Finds the documents whose space or authors have other names than the feed has given. */
+  private void findRenamed(LogView now, Set<Topic> documents) {
+    String name = host.describe(space);
+    int records = host.verifiedStore().access(space).records().size();
+    Hash grounds = new Encoder().string(name).varint(records).ids(now.lackedKeys()).hash();
+    if (grounds.equals(progress.names)) {
+      return;
+    }
+    progress.names = grounds;
+    ShownNames names = ShownNames.of(name, reader.everGranted());
+    ShownNames earlier = catalog.swap(names);
+    if (progress.indexes.equals(Hash.ZERO)) {
+      return;
+    }
+    Set<PublicKey> authors =
+        earlier == null || !earlier.space().equals(name)
+            ? names.devices().keySet()
+            : earlier.renamedIn(names);
+    if (!authors.isEmpty()) {
+      progress.news.or(reader.bundlesBy(authors));
+      Set<Topic> others = reader.outsideLogBy(authors, now);
+      others.forEach(catalog::unlist);
+      documents.addAll(others);
+    }
+  }
+
   private Hash termsDigest() {
     Hash digest = catalog.schema().digest();
     for (Term term : spaceTerms) {
@@ -152,7 +190,13 @@ final class SpacePass {
     int size = 0;
     int done = 0;
     for (; done < STEP_DOCUMENTS && size < STEP_BYTES && !progress.isDone(); done++) {
-      if (!progress.documents.isEmpty()) {
+      if (!progress.news.isEmpty()) {
+        int position = progress.news.nextSetBit(0);
+        List<Topic> documents = reader.documentsAt(position);
+        documents.forEach(catalog::unlist);
+        done += documents.size();
+        progress.news.clear(position);
+      } else if (!progress.documents.isEmpty()) {
         Topic document = progress.documents.iterator().next();
         size += seen.add(document) ? examine(document, examined) : 0;
         progress.documents.remove(document);
@@ -181,7 +225,7 @@ final class SpacePass {
     } else if (old.json().isEmpty()) {
       return examine(old.topic(), examined);
     }
-    examined.add(() -> withTerms(old.topic(), number, old, old.shown(), false));
+    examined.add(() -> withTerms(old.topic(), number, old, old.shown(), false, false));
     return old.json().length();
   }
 
@@ -194,7 +238,8 @@ final class SpacePass {
     int number = known == null ? -1 : known.number();
     Entry old = known == null ? null : catalog.entry(number);
     Reading reading = reader.read(topic, progress.view);
-    examined.add(() -> withTerms(topic, number, old, reading.shown().get(), true));
+    boolean isUnlisted = known != null && known.isUnlisted();
+    examined.add(() -> withTerms(topic, number, old, reading.shown().get(), true, isUnlisted));
     return reading.size();
   }
 
@@ -208,7 +253,12 @@ final class SpacePass {
   }
 
   private Examined withTerms(
-      Topic topic, int number, @Nullable Entry old, Shown whole, boolean wasRead) {
+      Topic topic,
+      int number,
+      @Nullable Entry old,
+      Shown whole,
+      boolean wasRead,
+      boolean isUnlisted) {
     Shown shown = whole;
     Set<Term> terms;
     try {
@@ -218,6 +268,6 @@ final class SpacePass {
       terms = catalog.schema().terms(shown);
     }
     terms.addAll(spaceTerms);
-    return new Examined(topic, number, old, shown, wasRead, terms);
+    return new Examined(topic, number, old, shown, wasRead, isUnlisted, terms);
   }
 }

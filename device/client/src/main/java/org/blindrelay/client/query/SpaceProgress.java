@@ -35,6 +35,15 @@ final class SpaceProgress {
   /** The version of the merge that told the entries' conflicts. */
   int mergeVersion;
 
+  /** The documents that the feed gave without their values, under {@link #passedLimit}. */
+  final Set<Topic> leftOut = new LinkedHashSet<>();
+
+  /** A digest of what the space's {@link ShownNames} were worked out from. */
+  Hash names = Hash.ZERO;
+
+  /** Some of the {@link #items}, whose documents must be listed though they show the same. */
+  BitSet news = new BitSet();
+
   boolean isDone() {
     return items.isEmpty() && documents.isEmpty() && outdated == 0;
   }
@@ -45,6 +54,7 @@ final class SpaceProgress {
     LogView.writeRuns(out, items);
     middle.accept(out.ids(documents));
     LogView.writeRuns(out.varint(outdated).varint(passedLimit).varint(mergeVersion), lackingFiles);
+    LogView.writeRuns(out.ids(leftOut).id(names), news);
     return out.toBytes();
   }
 
@@ -62,6 +72,13 @@ final class SpaceProgress {
     progress.passedLimit = in.remaining() == 0 ? 0 : in.varint();
     progress.mergeVersion = in.remaining() == 0 ? 0 : in.varint(Integer.MAX_VALUE);
     progress.lackingFiles = in.remaining() == 0 ? new BitSet() : LogView.readRuns(in);
+    if (in.remaining() > 0) {
+      for (int left = in.count(); left > 0; left--) {
+        progress.leftOut.add(in.topic());
+      }
+      progress.names = in.hash();
+      progress.news = LogView.readRuns(in);
+    }
     return progress;
   }
 }

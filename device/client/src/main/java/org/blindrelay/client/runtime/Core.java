@@ -30,6 +30,7 @@ import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.documents.ReadObserver;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.storage.DeviceLock;
 import org.blindrelay.client.storage.LazySyncEngine;
@@ -71,6 +72,7 @@ public final class Core implements LoopHost, DocumentHost {
   private final Random random;
   private final int bundleLimit;
   private @Nullable Workspace workspace;
+  private volatile ReadObserver reads = new ReadObserver() {};
   private volatile @Nullable Platform platform;
   private volatile long defaultAttachmentBudget = Long.MAX_VALUE;
   private volatile @Nullable Supplier<Instant> clock;
@@ -199,6 +201,11 @@ public final class Core implements LoopHost, DocumentHost {
   @Override
   public void observeWrites(Consumer<Batch> observer) {
     engine.writeObservers.add(observer);
+  }
+
+  @Override
+  public void observeReads(ReadObserver observer) {
+    reads = observer;
   }
 
   @Override
@@ -506,8 +513,16 @@ public final class Core implements LoopHost, DocumentHost {
   private Workspace newWorkspace(Organization organization) {
     Workspace made =
         new Workspace(
-            engine, identity, organization, random, this::now, bundleLimit, cluster::forDates);
+            engine,
+            identity,
+            organization,
+            random,
+            this::now,
+            bundleLimit,
+            cluster::forDates,
+            () -> reads);
     made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
+
     return made;
   }
 }

@@ -140,6 +140,9 @@ public final class SnapshotWorker implements AutoCloseable {
       quietly(this::resume);
       worker.shutdown();
     }
+    if (core.lock().isHeld()) {
+      return; // A listener is closing the device, and the work would wait for it.
+    }
     try {
       worker.awaitTermination(Long.MAX_VALUE, TimeUnit.SECONDS);
     } catch (InterruptedException e) {

@@ -14,6 +14,7 @@ import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
 import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.documents.ReadObserver;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.maintenance.Erasing;
 import org.blindrelay.client.maintenance.Erasure;
@@ -41,11 +42,12 @@ public final class Workspace extends AuthContext {
       Random random,
       Supplier<@Nullable Instant> clock,
       int bundleLimit,
-      Supplier<@Nullable ClusterMap> cluster) {
+      Supplier<@Nullable ClusterMap> cluster,
+      Supplier<ReadObserver> reads) {
     super(engine, identity, organization, random, cluster);
     documents =
         new Documents(
-            verifiedStore, outbox, keyring, identity.signer(), random, clock, bundleLimit);
+            verifiedStore, outbox, keyring, identity.signer(), random, clock, bundleLimit, reads);
     erasing = new Erasing(this, documents);
   }
 

@@ -2,7 +2,6 @@ package org.blindrelay.client.storage;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
 import org.blindrelay.format.BlindrelayException;
 
 /** A device's one lock. It is fair and reentrant, and tells its holder when another wants it. */
@@ -14,7 +13,8 @@ public final class DeviceLock {
   /** How often the lock was held when the running listener was called, or 0. */
   private int listenerDepth;
 
-  private boolean refusesSyncs;
+  @SuppressWarnings("ThreadLocalUsage") // A listener may sync another device.
+  private final ThreadLocal<Boolean> isListening = ThreadLocal.withInitial(() -> false);
 
   public void lock() {
     if (lock.isHeldByCurrentThread()) {
@@ -44,7 +44,17 @@ public final class DeviceLock {
 
   /** Runs an application's listener, which may call the device. */
   public void callListener(Runnable listener) {
-    if (!lock.isHeldByCurrentThread()) {
+    boolean wasListening = isListening.get();
+    isListening.set(true);
+    try {
+      callAtDepth(listener);
+    } finally {
+      isListening.set(wasListening);
+    }
+  }
+
+  private void callAtDepth(Runnable listener) {
+    if (!isHeld()) {
       listener.run();
       return;
     }
@@ -57,21 +67,17 @@ public final class DeviceLock {
     }
   }
 
-  /** Runs a function of the application's for the holder. A sync would wait for it for ever. */
-  public <T> T withoutSyncing(Supplier<T> reads) {
-    boolean outer = refusesSyncs;
-    refusesSyncs = true;
-    try {
-      return reads.get();
-    } finally {
-      refusesSyncs = outer;
-    }
+  /** Whether this thread holds it. */
+  public boolean isHeld() {
+    return lock.isHeldByCurrentThread();
   }
 
+  /** A sync would wait for ever for the holder of the lock, or for a listener's thread. */
   public void checkMaySync() {
-    if (lock.isHeldByCurrentThread() && refusesSyncs) {
+    if (isHeld() || isListening.get()) {
       throw new BlindrelayException(
-          "a sync or fetch cannot run inside readTogether; do it before or after");
+          "a sync or fetch cannot run inside readTogether, an edit function or a sync listener; do"
+              + " it afterwards, or on another thread");
     }
   }
 

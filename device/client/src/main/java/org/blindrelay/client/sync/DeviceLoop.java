@@ -73,7 +73,7 @@ final class DeviceLoop implements Loop {
   }
 
   DeviceLoop(LoopHost host, LeaseClock clock) {
-    host.lock().checkMaySync();
+
     this.host = host;
     this.clock = clock;
     this.coverage = host.following().coverage();

@@ -66,7 +66,7 @@ public final class Syncer {
   private @Nullable SyncResult run(
       SyncOptions options, Consumer<ClusterSync> adjust, BooleanSupplier unwanted) {
     TimeLimit limit = new TimeLimit(options.timeout());
-    DeviceLoop loop = new DeviceLoop(host);
+    DeviceLoop loop = loopOnThisThread();
     ClusterSync.Environment environment = loop.environment(dialer);
     AtomicReference<@Nullable SyncResult> result = new AtomicReference<>();
     ClusterSync sync =
@@ -87,6 +87,11 @@ public final class Syncer {
     return result.get();
   }
 
+  private DeviceLoop loopOnThisThread() {
+    host.lock().checkMaySync();
+    return new DeviceLoop(host);
+  }
+
   /** Stays online, on a thread of its own, until the result is closed. */
   public Online stayOnline(SyncObserver listener) {
     return new Online(host, dialer, listener);
@@ -99,7 +104,7 @@ public final class Syncer {
 
   /** Connects, to ask about single documents of a space. */
   public Lookups lookUp(Hash space, @Nullable Duration timeout) {
-    DeviceLoop loop = new DeviceLoop(host);
+    DeviceLoop loop = loopOnThisThread();
     return host.transact(() -> new Lookups(host, loop, loop::runUntil, dialer, space, timeout));
   }
 
@@ -152,7 +157,7 @@ public final class Syncer {
   }
 
   private final class PeerRun implements PeerSync.Events {
-    final DeviceLoop loop = new DeviceLoop(host);
+    final DeviceLoop loop = loopOnThisThread();
     final PeerSync sync;
     final Link.Listener listener;
     @Nullable PeerSyncResult result;
