@@ -11,11 +11,13 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import org.blindrelay.client.csv.Sheet;
 import org.blindrelay.merge.Json;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +80,21 @@ class MisreadSheetsTest {
   void textThatOnlyLooksLikeAMishapIsRead(String text) {
     table("ref,serial\nBow,\"" + text + "\"", BY_REF);
     assertThat(survey.json()).contains(text);
+  }
+
+  // deps-6
+  @Test
+  void whatWouldFillTheHeapIsRefusedButQuotedSeparatorsAreNoCells() {
+    String commas = ",".repeat(20_000);
+    assertThatThrownBy(() -> table("ref\n5\" pipe" + commas, BY_REF))
+        .hasMessageContaining("16384 cells");
+    Sheet sheet =
+        Sheet.find("a;b\n1; \"\"\"" + ",;".repeat(20_000) + "\"", cells -> cells.size() == 2)
+            .orElseThrow();
+    List<Integer> widths = new ArrayList<>();
+    sheet.forEachRow((cells, line) -> widths.add(cells.size()));
+    assertThat(widths).containsExactly(2);
+    assertThat(Sheet.find("ref" + commas, cells -> cells.contains("ref"))).isEmpty();
   }
 
   @Test

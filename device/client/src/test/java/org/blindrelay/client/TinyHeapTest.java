@@ -165,6 +165,27 @@ class TinyHeapTest {
     }
   }
 
+  // deps-6
+  @Test
+  void formsOfTooManyRulesAreRefused() throws Exception {
+    assertThat(run(Rules.class)).containsExactly("too large", "too large");
+  }
+
+  static final class Rules {
+    public static void main(String[] args) {
+      for (int depth : List.of(0, 50)) {
+        String rules = "'allOf':[" + "{},".repeat(40_000 / (depth + 1)) + "{}]";
+        String nested = "'not':{".repeat(depth) + rules + "}".repeat(depth);
+        String form = "{'$id':'f','properties':{'a':{'type':'string'}}," + nested + "}";
+        try {
+          System.out.println(Form.parse(form.replace('\'', '"')).id());
+        } catch (TooLargeException e) {
+          System.out.println("too large");
+        }
+      }
+    }
+  }
+
   private Device create() {
     return Device.createOrganization(dir.resolve("home"), KEY, "Tidewater", OPTIONS);
   }

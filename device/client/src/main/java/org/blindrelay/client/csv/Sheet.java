@@ -33,6 +33,7 @@ public record Sheet(List<String> header, char separator, String body, long first
 
   private static final int MAX_LINES_BEFORE_HEADER = 50;
   private static final int MAX_LINES_IN_HEADER = 1000;
+  private static final int MAX_COLUMNS = 16_384;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
   static String decode(InputStream in) {
@@ -50,7 +51,12 @@ public record Sheet(List<String> header, char separator, String body, long first
   }
 
   public static Optional<Sheet> find(String text, Predicate<List<String>> isHeader) {
-    List<String> lines = Arrays.asList(text.replaceFirst("^\uFEFF", "").split("\r\n?|\n", -1));
+    // The last of these holds all the lines that no header can reach.
+    List<String> lines =
+        Arrays.asList(
+            text.replaceFirst("^\uFEFF", "")
+                .replaceAll("\r\n?", "\n")
+                .split("\n", MAX_LINES_BEFORE_HEADER + MAX_LINES_IN_HEADER));
     for (int line = 0; line < Math.min(lines.size(), MAX_LINES_BEFORE_HEADER); line++) {
       int end = Math.min(lines.size(), line + MAX_LINES_IN_HEADER);
       String ahead = String.join("\n", lines.subList(line, end));
@@ -68,6 +74,9 @@ public record Sheet(List<String> header, char separator, String body, long first
   }
 
   private static Optional<CSVRecord> firstRecord(String text, char separator) {
+    if (isTooWide(text, separator, 1)) {
+      return Optional.empty();
+    }
     try (CSVParser parser = CSVParser.parse(text, format(separator))) {
       return parser.stream().findFirst();
     } catch (IOException | UncheckedIOException e) {
@@ -75,8 +84,31 @@ public record Sheet(List<String> header, char separator, String body, long first
     }
   }
 
+  /** Whether one of the first rows has too many cells. The parser would gather them all. */
+  private static boolean isTooWide(String text, char separator, int rows) {
+    int cells = 1;
+    boolean isQuoted = false;
+    boolean mayOpen = true;
+    for (int i = 0, row = 0; i < text.length() && row < rows && cells <= MAX_COLUMNS; i++) {
+      char c = text.charAt(i);
+      if (isQuoted || (c == '"' && mayOpen)) {
+        isQuoted ^= c == '"';
+      } else if (c == separator || c == '\n') {
+        mayOpen = true;
+        cells = c == separator ? cells + 1 : 1;
+        row += c == separator ? 0 : 1;
+      } else {
+        mayOpen &= Character.isWhitespace(c);
+      }
+    }
+    return cells > MAX_COLUMNS;
+  }
+
   /** Gives the reader each row's cells, and the line on which it starts. */
   public void forEachRow(ObjLongConsumer<List<String>> reader) {
+    FormatException.check(
+        !isTooWide(body, separator, Integer.MAX_VALUE),
+        "a row has over " + MAX_COLUMNS + " cells; save only the table");
     long line = firstLine;
     try (CSVParser parser = CSVParser.parse(body, format(separator))) {
       for (CSVRecord record : parser) {

@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.TooLargeException;
 
 /** The keywords that a form may have. The validator would pass over any other, with its rule. */
 final class Keywords {
@@ -28,6 +30,11 @@ final class Keywords {
               + " minLength maxLength pattern format minItems maxItems uniqueItems minContains"
               + " maxContains minProperties maxProperties required dependentRequired");
 
+  /** About what the validator takes for a subschema, and for each character of its pointer. */
+  private static final int SCHEMA_BYTES = 6 << 10;
+
+  private static final int POINTER_BYTES = 192;
+
   private Keywords() {}
 
   private static Set<String> words(String all) {
@@ -36,7 +43,9 @@ final class Keywords {
 
   /** Throws unless every rule of a new form will be checked. */
   static void checkAll(JsonObject form) {
-    forEachSchema(form, Keywords::checkOne);
+    if (forEachSchema(form, 0, Keywords::checkOne) > Footprint.LIMIT) {
+      throw new TooLargeException("a form with so many rules", "split it");
+    }
   }
 
   private static void checkOne(JsonObject schema) {
@@ -80,7 +89,7 @@ final class Keywords {
             + name
             + "; in a pattern, write \\x23";
     check(!keyword.equals("patternProperties"), problem);
-    forEachSchema(under, schema -> check(!schema.has("patternProperties"), problem));
+    forEachSchema(under, 0, schema -> check(!schema.has("patternProperties"), problem));
   }
 
   private static void checkNoReference(JsonObject schema) {
@@ -97,6 +106,7 @@ final class Keywords {
     JsonElement current = form.deepCopy();
     forEachSchema(
         current,
+        0,
         schema -> {
           checkNoReference(schema);
           if (!new JsonPrimitive(DIALECT).equals(schema.get("$schema"))) {
@@ -106,22 +116,27 @@ final class Keywords {
     return current.equals(form) ? List.of(form) : List.of(current, form);
   }
 
-  private static void forEachSchema(JsonElement found, Consumer<JsonObject> action) {
+  /** Returns about the bytes that checking them takes, below a pointer of that length. */
+  private static long forEachSchema(JsonElement found, int pointer, Consumer<JsonObject> action) {
+    long bytes = SCHEMA_BYTES + (long) POINTER_BYTES * pointer;
     if (found instanceof JsonArray list) {
-      list.forEach(each -> forEachSchema(each, action));
+      for (JsonElement each : list) {
+        bytes += forEachSchema(each, pointer + 2, action);
+      }
     } else if (found instanceof JsonObject schema) {
       action.accept(schema);
-      schema
-          .asMap()
-          .forEach(
-              (keyword, value) -> {
-                if (WITH_SCHEMAS.contains(keyword)) {
-                  forEachSchema(value, action);
-                } else if (WITH_NAMED_SCHEMAS.contains(keyword)
-                    && value instanceof JsonObject named) {
-                  named.asMap().values().forEach(each -> forEachSchema(each, action));
-                }
-              });
+      for (String keyword : schema.keySet()) {
+        int below = pointer + 1 + keyword.length();
+        if (WITH_SCHEMAS.contains(keyword)) {
+          bytes += forEachSchema(schema.get(keyword), below, action);
+        } else if (WITH_NAMED_SCHEMAS.contains(keyword)
+            && schema.get(keyword) instanceof JsonObject named) {
+          for (String name : named.keySet()) {
+            bytes += forEachSchema(named.get(name), below + 1 + name.length(), action);
+          }
+        }
+      }
     }
+    return bytes;
   }
 }
