@@ -1,7 +1,16 @@
 # vault-11: putting the disks back does not end the wait
 
-Status: the advice is mended, and the wait stays.
+Status: fixed where the machine remembers the store. After a reboot there is no safe fix.
 
-**Found by** the tester of the operator's tools. Two nodes started once without their disks. The status said to put a newer disk back *instead of* confirming, and that changed nothing.
+**Found by** the tester of the operator's tools. Two nodes started once without their disks. The status said to put a newer disk back, and that changed nothing.
 
-**Cause.** A node cannot tell its own store from an older copy of it. An id in the store would be in the copy too. The status and the manual now say that `backup confirm` must follow, and then loses nothing.
+**Cause.** The mark of a lost store did not say which store was missing. An id in the store would not do, since an older copy has it too.
+
+**Fix.** The machine's memory names the last fsync, which no older copy has. A node that finds its store missing writes that into the mark, and drops the mark if a store with that fsync comes back.
+It votes in nothing while the mark is set, so that store has all that it acked. It then catches up as after a reboot.
+
+**Weighed.** Leaving the memory untouched meanwhile would let the store resume. But the empty process has echoed its peers' incarnations, and the store would not know of those.
+
+**Test.** `RestoredClusterTest.storesThatWereMissingAtOneStartServeAgainButOlderCopiesDoNot`.
+
+**Left.** If the machine rebooted before the start without a disk, nothing names the last fsync. If the voters have vouched for the node, it may have acked on the empty store. Both still need `backup confirm`. The script now shows the first.

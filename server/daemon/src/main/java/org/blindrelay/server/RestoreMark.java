@@ -4,8 +4,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.replica.FsyncWatermark.Fsync;
+import org.blindrelay.replica.MarkedEngine;
+import org.blindrelay.store.rocksdb.RocksEngine;
 import org.blindrelay.wire.control.Origin;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that says that a node came from a backup or lost its store, and that nobody has vouched
@@ -17,6 +23,8 @@ record RestoreMark(NodeDirectory node) {
       "This node was restored from a backup, or lost its store. See docs/operations/backup.md.\n";
   private static final Pattern NAME = Pattern.compile("Its name is ([0-9a-f]{1,16})\\.");
   private static final Pattern GONE = Pattern.compile("Node (\\d{1,5}) had left");
+  private static final Pattern MISSING =
+      Pattern.compile("The missing store's last fsync was (\\d{1,18}) of run ([0-9a-f]{1,16})\\.");
 
   private Path file() {
     return node.path().resolve("restored");
@@ -64,14 +72,46 @@ record RestoreMark(NodeDirectory node) {
     }
   }
 
-  /** Call it before the store is opened, which makes an empty one if there is none. */
-  void beforeStart() {
+  /**
+   * Call it before the store is opened, which makes an empty one if there is none.
+   *
+   * @param last the node's last fsync, if the machine remembers it
+   */
+  void beforeStart(@Nullable Fsync last) {
+    boolean wentMissing = isDue() && !isUnproven() && !new Founding(node).isUnexplained();
     setIfDue();
+    if (wentMissing && last != null) {
+      String line =
+          "The missing store's last fsync was "
+              + last.count()
+              + " of run "
+              + Long.toHexString(last.run());
+      Disk.write(file(), Disk.read(file()) + line + ".\n");
+    } else if (isMissingStoreBack()) {
+      new Founding(node).explained();
+      Disk.delete(file());
+      Log.line("the store that was missing is back");
+    }
     if (node.store().isEmpty()) {
       new Founding(node).beginsEmpty();
     }
     if (node.store().isEmpty() && !isUnproven()) {
       Disk.write(novice(), "This node began empty, and has yet to meet the cluster.\n");
+    }
+  }
+
+  /** While the mark is set the node votes in nothing, so that store has all that it has acked. */
+  private boolean isMissingStoreBack() {
+    Matcher missing = MISSING.matcher(Disk.readIfThere(file()));
+    if (!missing.find() || !node.store().exists()) {
+      return false;
+    }
+    Fsync last =
+        new Fsync(Long.parseUnsignedLong(missing.group(2), 16), Long.parseLong(missing.group(1)));
+    try (RocksEngine engine = RocksEngine.open(node.data())) {
+      return MarkedEngine.hasMade(engine, last);
+    } catch (BlindrelayException damaged) {
+      return false; // The start that follows reports it.
     }
   }
 

@@ -104,7 +104,7 @@ public final class ServerMain {
     try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path));
         MarkFile mark = MarkFile.open(directory, config.signer().publicKey());
         Network network = new Network()) {
-      new RestoreMark(directory).beforeStart();
+      new RestoreMark(directory).beforeStart(mark == null ? null : mark.get());
       RestoreState restore = new RestoreState(directory, clusterConfig);
       Dialer dialer = dialer(network);
       Supervisor supervisor =

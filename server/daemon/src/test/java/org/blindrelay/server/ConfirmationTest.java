@@ -30,7 +30,7 @@ class ConfirmationTest extends WithRestorableCluster {
     assertThat(new RestoreState(node(0), byAFastClock).isConfirmed()).isTrue();
 
     restore(0);
-    new RestoreMark(node(0)).beforeStart();
+    new RestoreMark(node(0)).beforeStart(null);
 
     assertThat(new RestoreState(node(0), byAFastClock).isConfirmed()).isFalse();
   }

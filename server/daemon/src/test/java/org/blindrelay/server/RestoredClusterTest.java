@@ -195,4 +195,41 @@ class RestoredClusterTest extends WithRestorableCluster {
     new Confirmation(node(1)).give(null);
     await(dir, now -> now.serving() == 3 && now.mapVersion() > 1);
   }
+
+  @Test
+  void storesThatWereMissingAtOneStartServeAgainButOlderCopiesDoNot() throws IOException {
+    cluster.down();
+    List<Integer> two = List.of(0, 1);
+    for (int number : two) {
+      backups(number).create(node(number), 1, 0);
+      backups(number).restore(new NodeDirectory(elsewhere.resolve("old-" + number)), null);
+    }
+    cluster.up();
+    cluster.down();
+    for (int number : two) {
+      Files.move(node(number).data(), elsewhere.resolve("own-" + number));
+    }
+    FOUNDERS.forEach(cluster::start);
+    await(dir, now -> two.stream().allMatch(number -> now.node(number).answers()));
+
+    for (int number : two) {
+      restartOn(number, elsewhere.resolve("old-" + number).resolve("data"));
+    }
+    await(dir, now -> two.stream().allMatch(number -> now.node(number).answers()));
+    assertThat(two).allMatch(number -> new RestoreMark(node(number)).isSet());
+
+    cluster.down();
+    for (int number : two) {
+      restartOn(number, elsewhere.resolve("own-" + number));
+    }
+    cluster.start(2);
+    await(dir, now -> now.serving() == 3);
+  }
+
+  private void restartOn(int number, Path store) throws IOException {
+    cluster.kill(number);
+    Disk.deleteTree(node(number).data());
+    Files.move(store, node(number).data());
+    cluster.start(number);
+  }
 }

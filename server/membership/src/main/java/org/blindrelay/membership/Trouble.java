@@ -183,7 +183,7 @@ public record Trouble(
         return of(
             name(unconfirmed)
                 + " may lack acked changes, since two replicas came from backups or lost their stores, or all three were off for a day by their clocks",
-            "start every node. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back any newer disk, and then accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D' on the host of node "
+            "start every node. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back any newer disk, and if they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D' on the host of node "
                 + Collections.min(unconfirmed)
                 + ". Never do so if the cluster lives on elsewhere",
             "");

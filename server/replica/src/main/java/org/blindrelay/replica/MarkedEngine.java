@@ -7,6 +7,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the next process prove that its store has all that this one showed to anybody.
@@ -39,11 +40,18 @@ public final class MarkedEngine extends ForwardingEngine {
   }
 
   private long inherit(Decoder row) {
+    return reaches(row, fsyncWatermark.get()) ? row.varint() : run;
+  }
+
+  /** Whether a store is the one that made this fsync, and has lost nothing of it. */
+  public static boolean hasMade(Engine engine, FsyncWatermark.Fsync fsync) {
+    byte[] row = engine.get(Table.PRIVATE, KEY);
+    return row != null && reaches(new Decoder(row), fsync);
+  }
+
+  private static boolean reaches(Decoder row, FsyncWatermark.@Nullable Fsync shown) {
     FsyncWatermark.Fsync stored = new FsyncWatermark.Fsync(row.varint(), row.varint());
-    FsyncWatermark.Fsync shown = fsyncWatermark.get();
-    boolean intact =
-        shown != null && stored.run() == shown.run() && stored.count() >= shown.count();
-    return intact ? row.varint() : run;
+    return shown != null && stored.run() == shown.run() && stored.count() >= shown.count();
   }
 
   /** Whether the store is proved to have all that the run before this one showed. */
