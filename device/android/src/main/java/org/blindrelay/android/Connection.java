@@ -28,7 +28,7 @@ final class Connection implements AutoCloseable {
   Connection(Path file, boolean fsync) {
     this.file = file;
     LogFile.requireSound(file);
-    stamps = new LogStamps(file);
+    stamps = new LogStamps(file, fsync);
     int flags = SQLiteDatabase.CREATE_IF_NECESSARY | SQLiteDatabase.NO_LOCALIZED_COLLATORS;
     // Android's own handler of damage would delete the file, with all its unsent work.
     database = SQLiteDatabase.openDatabase(file.toString(), null, flags, damaged -> {});
@@ -159,5 +159,6 @@ final class Connection implements AutoCloseable {
   @Override
   public void close() {
     database.close();
+    stamps.closed();
   }
 }

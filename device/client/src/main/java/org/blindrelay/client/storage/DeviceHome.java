@@ -48,6 +48,7 @@ public final class DeviceHome implements AutoCloseable {
           STORE_FILE,
           CUT_MARK,
           "store.db-wal",
+          "store.db-end",
           "store.db-journal",
           "store.db-spare");
 

@@ -55,7 +55,7 @@ public final class LogFile {
       fileStamp = firstPage.getInt(LogStamps.OFFSET);
       int pageBytes = firstPage.getChar(FILE_PAGE_BYTES);
       if (pageBytes >= MIN_PAGE_BYTES && Integer.bitCount(pageBytes) == 1) {
-        readFrames(log, pageBytes);
+        readFrames(log, pageBytes, LogEnd.read(store));
         spent = hasBadFrame && !stamps.isEmpty() && isCheckpointed(file, log, pageBytes);
         cutShort &= !spent;
       }
@@ -108,6 +108,7 @@ public final class LogFile {
     try (RandomAccessFile file = new RandomAccessFile(of(store), "rw")) {
       file.setLength(log.soundBytes);
     }
+    LogEnd.delete(store);
     return true;
   }
 
@@ -147,11 +148,11 @@ public final class LogFile {
 
   /**
    * A power cut can tear only the last commit. So a bad frame is rot if one commit after it builds
-   * on another: that one had been fsynced.
+   * on another: that one had been fsynced. So had all before the noted end.
    */
-  private void readFrames(RandomAccessFile log, int pageBytes) throws IOException {
+  private void readFrames(RandomAccessFile log, int pageBytes, LogEnd noted) throws IOException {
     ByteBuffer header = read(log, 0, HEADER_BYTES);
-    ByteOrder order = (header.getInt(0) & 1) == 1 ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN;
+    ByteOrder order = orderOf(header);
     long sum = header.getLong(HEADER_SUM);
     boolean sound = sum(0, header, 0, HEADER_SUM, order) == sum;
     long salt =
@@ -165,7 +166,7 @@ public final class LogFile {
       ByteBuffer frame = read(log, at, size);
       boolean isOurs = frame.getLong(FRAME_SALT) == salt;
       boolean commits = isOurs && frame.getInt(FRAME_COMMIT) != 0;
-      sum = sum(sum(sum, frame, 0, FRAME_SALT, order), frame, FRAME_BYTES, size, order);
+      sum = sumWith(sum, frame, order);
       boolean follows = isOurs && sum == frame.getLong(FRAME_SUM);
       sum = frame.getLong(FRAME_SUM);
       sound &= follows;
@@ -185,6 +186,41 @@ public final class LogFile {
         buildsOnCommit = commits || (follows && buildsOnCommit);
       }
     }
+    cutShort |= noted.salt() == salt && noted.bytes() > soundBytes;
+  }
+
+  /** The end of an open store's last commit. It reads only what follows an earlier end. */
+  static LogEnd endAfter(Path store, LogEnd earlier) throws IOException {
+    try (RandomAccessFile log = new RandomAccessFile(of(store), "r")) {
+      ByteBuffer header = read(log, 0, HEADER_BYTES);
+      long salt = header.getLong(HEADER_SALT);
+      long sum = header.getLong(HEADER_SUM);
+      if (sum(0, header, 0, HEADER_SUM, orderOf(header)) != sum) {
+        return LogEnd.NONE;
+      }
+      LogEnd end = earlier.salt() == salt ? earlier : LogEnd.NONE;
+      sum = end.bytes() > 0 ? end.sum() : sum;
+      int size = FRAME_BYTES + header.getInt(HEADER_PAGE_BYTES);
+      long length = log.length();
+      for (long at = Math.max(HEADER_BYTES, end.bytes()); at + size <= length; at += size) {
+        ByteBuffer frame = read(log, at, size);
+        sum = sumWith(sum, frame, orderOf(header));
+        if (frame.getLong(FRAME_SALT) != salt || frame.getLong(FRAME_SUM) != sum) {
+          break;
+        } else if (frame.getInt(FRAME_COMMIT) != 0) {
+          end = new LogEnd(salt, at + size, sum);
+        }
+      }
+      return end;
+    }
+  }
+
+  private static ByteOrder orderOf(ByteBuffer header) {
+    return (header.getInt(0) & 1) == 1 ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN;
+  }
+
+  private static long sumWith(long sum, ByteBuffer frame, ByteOrder order) {
+    return sum(sum(sum, frame, 0, FRAME_SALT, order), frame, FRAME_BYTES, frame.capacity(), order);
   }
 
   /** Whether the file already has every page as the log leaves it. */

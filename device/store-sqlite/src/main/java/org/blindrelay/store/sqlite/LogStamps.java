@@ -22,9 +22,13 @@ public final class LogStamps {
   private static final int NAMES = 1 << NAME_BITS;
 
   private final Path store;
+  private final boolean fsync;
   private boolean logHasOne;
+  private LogEnd end = LogEnd.NONE;
 
-  public LogStamps(Path store) {
+  /** Takes whether the store's commits are fsynced. Only those get a {@link LogEnd}. */
+  public LogStamps(Path store, boolean fsync) {
+    this.fsync = fsync;
     this.store = store;
   }
 
@@ -60,6 +64,25 @@ public final class LogStamps {
   /** Call it after each commit of a transaction that asked {@link #isDue}. */
   public void committed() {
     logHasOne = true;
+    if (fsync) {
+      try {
+        end = LogFile.endAfter(store, end);
+        end.write(store);
+      } catch (IOException unnoted) {
+        // The commit stands, as it does if the process is killed just here.
+      }
+    }
+  }
+
+  /** Call it once the store is closed. */
+  public void closed() {
+    try {
+      if (LogFile.of(store).length() == 0) {
+        LogEnd.delete(store);
+      }
+    } catch (IOException kept) {
+      // It fits no later log.
+    }
   }
 
   /** Call it before the log is emptied. */

@@ -46,10 +46,10 @@ public final class SqliteEngine implements Engine {
   /** Whether the log may end in a commit that failed, which the next opening would recover. */
   private boolean logInDoubt;
 
-  SqliteEngine(Path file, Connection connection) {
+  SqliteEngine(Path file, Connection connection, boolean fsync) {
     this.file = file;
     this.connection = connection;
-    this.stamps = new LogStamps(file);
+    this.stamps = new LogStamps(file, fsync);
     this.room = SqliteSchema.room(file);
   }
 
@@ -66,7 +66,7 @@ public final class SqliteEngine implements Engine {
   public static SqliteEngine open(Path file, boolean fsync) {
     Path absolute = file.toAbsolutePath();
     try {
-      return new SqliteEngine(absolute, SqliteFile.connect(absolute, fsync));
+      return new SqliteEngine(absolute, SqliteFile.connect(absolute, fsync), fsync);
     } catch (SQLException e) {
       throw new StoreException(SqliteFile.explain(absolute, e), e);
     }
@@ -271,6 +271,7 @@ public final class SqliteEngine implements Engine {
       throw new StoreException(SqliteFile.explain(file, e), e);
     } finally {
       closed = true;
+      stamps.closed();
     }
   }
 

@@ -48,7 +48,7 @@ class FailedCommitTest {
                 throw e.getCause();
               }
             });
-    Engine engine = new SqliteEngine(dir.resolve("store"), (Connection) failing);
+    Engine engine = new SqliteEngine(dir.resolve("store"), (Connection) failing, true);
     engine.write(new Batch().put(INDEX, KEPT, KEPT));
     engine.sync();
     return engine;

@@ -18,6 +18,8 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stores are put together from the file and the log of different moments, or a log rots. */
 class LogFileTest {
@@ -186,5 +188,42 @@ class LogFileTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, SqliteSchema.LOG_BYTES})
+  void rotInTheLastCommitIsReportedOnceItWasFsynced(int firstBytes) throws IOException {
+    Path store = dir.resolve("store");
+    try (Engine engine = SqliteEngine.open(store, true)) {
+      count(engine, firstBytes);
+      count(engine, 10);
+      LogEnd before = LogEnd.read(store);
+      count(engine, 10);
+      LogEnd after = LogEnd.read(store);
+      assertThat(after.bytes()).isGreaterThan(before.bytes());
+      for (long spot = before.bytes() + 9; spot < after.bytes(); spot += FRAME_BYTES / 2) {
+        Path rotten = flipped(spot, after);
+        assertRefused(rotten, "device salvage");
+        assertThat(LogFile.giveUpDamagedEnd(rotten)).isTrue();
+        assertThat(countIn(rotten)).isEqualTo(2);
+        assertThat(countIn(flipped(spot, before))).as("torn by a power cut").isEqualTo(2);
+      }
+      Path sound = copy();
+      after.write(sound);
+      assertThat(countIn(sound)).isEqualTo(3);
+    }
+    assertThat(LogEnd.of(store)).doesNotExist();
+  }
+
+  private Path flipped(long spot, LogEnd noted) throws IOException {
+    Path copy = copy();
+    noted.write(copy);
+    try (RandomAccessFile log = new RandomAccessFile(LogFile.of(copy), "rw")) {
+      log.seek(spot);
+      int value = log.read();
+      log.seek(spot);
+      log.write(value ^ 1);
+    }
+    return copy;
   }
 }

@@ -35,7 +35,7 @@ class SqliteShrinkTest {
     }
     SQLiteConnection connection = (SQLiteConnection) SqliteFile.connect(file, false);
     List<Boolean> inFileAtEachCommit = new ArrayList<>();
-    try (SqliteEngine engine = new SqliteEngine(file, connection)) {
+    try (SqliteEngine engine = new SqliteEngine(file, connection, true)) {
       engine.write(new Batch().delete(BODIES, GONE));
       engine.sync();
       connection.addCommitListener(
