@@ -6,8 +6,6 @@
 
 **Cause.** Each real date on the way is stored after a pause, and nothing took it back.
 
-**Fix.** When the field holds no date, after a pause or as it is left, the date from before the typing is written again.
+**Fix.** The first wrote the old date again, which caused [chisel-4](chisel-4-a-refused-date-settles-a-conflict.md). Now no date on the way is stored.
 
-**Test.** `OwnFormsTest.anImpossibleDateTakesBackThoseThatWereStoredOnTheWay`.
-
-**Cost.** The history has the dates on the way.
+**Test.** `OwnFormsTest.nothingOnTheWayToAnImpossibleDateIsStoredAndTheNextTapActs`.

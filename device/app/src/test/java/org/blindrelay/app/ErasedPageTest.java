@@ -5,6 +5,7 @@ import static org.blindrelay.app.Browser.eventually;
 
 import java.util.List;
 import org.blindrelay.client.Erasures;
+import org.openqa.selenium.By;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,16 @@ class ErasedPageTest extends OpenSurvey {
     erase();
     browser.awaitText(".report-notes", "erased for good");
     assertThat(browser.find("article.report").getText()).doesNotContain("removed", "restore");
+  }
+
+
+
+  @Test
+  void anOpenSheetGoesWithItsReport() {
+    browser.press("History");
+    browser.awaitText("dialog", "Created the report");
+    erase();
+    eventually(() -> assertThat(browser.driver.findElements(By.tagName("dialog"))).isEmpty());
   }
 
   private void erase() {

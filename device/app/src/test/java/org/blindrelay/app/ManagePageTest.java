@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Space;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Alert;
@@ -70,6 +71,22 @@ class ManagePageTest extends OpenSurvey {
     browser.awaitText(".list", "<b>Borealis");
     assertThat(ship.ours("j1").json()).contains(form.id(), "\"block\":12.5");
     assertThat(ship.ours("j2").exists()).isFalse();
+  }
+
+
+
+  @Test
+  void anImportFillsTheBuiltInFormAndLeavesOutWhatIsSigned() throws IOException {
+    ship.theirs(SURVEY).signOffs().sign(ship.theirs(SURVEY).heads(), "");
+    ship.meet();
+    browser.choose(".reports-csv", Files.writeString(dir.resolve("ports.csv"), "Ref,Port,Date\nsurvey,Oslo,2027-01-05\nnext,Bergen,31.01.2027"));
+    browser.field("key").sendKeys("Ref", Keys.ENTER);
+    browser.press("Import these reports");
+    eventually(() -> assertThat(ship.ours("next").exists()).isTrue());
+    assertAll(
+        () -> assertThat(ship.ours("next").json()).contains("\"port\":\"Bergen\"", "\"date\":\"2027-01-31\"").doesNotContain("$form"),
+        () -> assertThat(ship.ours(SURVEY).json()).doesNotContain("Oslo"));
+    browser.awaitText("dialog", "Line 2: its report is signed off");
   }
 
   /** By a script, since a second tap on one place is passed over. The office cannot sync here. */

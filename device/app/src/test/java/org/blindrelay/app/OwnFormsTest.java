@@ -16,6 +16,11 @@ import javax.imageio.ImageIO;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Space;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.io.ByteArrayOutputStream;
+import java.util.Map;
+import org.blindrelay.client.AttachmentPolicy;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
@@ -134,15 +139,70 @@ class OwnFormsTest extends OpenSurvey {
     assertThat(stored("/date")).isEqualTo("2027-01-05");
   }
 
-  @Test
-  void anImpossibleDateTakesBackThoseThatWereStoredOnTheWay() {
-    browser.field("/date").sendKeys("04");
-    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-04-05"));
-    new Actions(browser.driver).sendKeys("31").perform();
-    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-01-05"));
-    leaveField();
+  @ParameterizedTest
+  @ValueSource(strings = {"0431", "010620277", "061527"})
+  void nothingOnTheWayToAnImpossibleDateIsStoredAndTheNextTapActs(String keys) {
+    holdTimers();
+    browser.field("/date").sendKeys(keys.substring(0, 2));
+    browser.awaitText(".state", "Storing");
+    new Actions(browser.driver).sendKeys(keys.substring(2)).perform();
+    rest();
+    browser.awaitText(".state", "Not stored yet");
+    new Actions(browser.driver).click(browser.find(".choice label.defect")).perform();
     browser.awaitText(".unsent-list", "Date is unchanged");
+    eventually(() -> assertThat(ship.ours(SURVEY).get("/hull/plating")).isPresent());
     assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05");
+    assertThat(stored("/date")).isEqualTo("2027-01-05");
+    assertThat(ship.ours(SURVEY).history()).hasSize(2);
+  }
+
+  @Test
+  void aStrayDigitDoesNotTakeBackADateThatWasStored() {
+    holdTimers();
+    browser.field("/date").sendKeys("0506");
+    rest();
+    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-05-06"));
+    new Actions(browser.driver).sendKeys("2").perform();
+    typeAndAwait();
+    assertThat(stored("/date")).isEqualTo("2027-05-06");
+    browser.awaitText(".unsent-list", "It is still 2027-05-06");
+  }
+
+  @Test
+  void aDisputedDateIsSettledOnlyByOneThatIsFinished() {
+    ship.ours(SURVEY).edit(edit -> edit.set("/date", "2027-02-02"));
+    ship.theirs(SURVEY).edit(edit -> edit.set("/date", "2027-03-03"));
+    ship.meet();
+    browser.find(".disputed");
+    holdTimers();
+    browser.field("/date").sendKeys("04");
+    rest();
+    new Actions(browser.driver).sendKeys("31").perform();
+    typeAndAwait();
+    assertThat(ship.ours(SURVEY).conflicts()).hasSize(1);
+    browser.field("/date").sendKeys("0430");
+    leaveField();
+    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-04-30"));
+    assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
+  }
+
+  /** However slowly keys and presses go, no pause after one ends before {@link #rest}. */
+  private void holdTimers() {
+    browser.driver.executeScript(
+        """
+        const [set, clear] = [setTimeout, clearTimeout];
+        window.held = new Map();
+        setTimeout = (task, ms) => {
+          const isHeld = ms > 500 && ['change', 'keydown', 'mousedown'].includes(window.event?.type);
+          const id = set(isHeld ? () => {} : task, ms);
+          if (isHeld) held.set(id, task);
+          return id;
+        };
+        clearTimeout = (id) => (held.delete(id), clear(id));""");
+  }
+
+  private void rest() {
+    browser.driver.executeScript("[...held].forEach(([id, task]) => held.delete(id) && task())");
   }
 
   @Test
@@ -233,6 +293,30 @@ class OwnFormsTest extends OpenSurvey {
     awaitPhoto(true);
   }
 
+
+
+  @Test
+  void anItemsPhotoShowsOnceItHasComeAndIsPrinted() throws IOException {
+    ship.tablet.space(Ship.SPACE).setAttachmentPolicy(AttachmentPolicy.ON_DEMAND);
+    ByteArrayOutputStream png = new ByteArrayOutputStream();
+    ImageIO.write(new BufferedImage(40, 30, BufferedImage.TYPE_INT_RGB), "png", png);
+    ship.theirs(SURVEY).attach("davit.png", new ByteArrayInputStream(png.toByteArray()));
+    use("safety-checklist", "'lifeboats': {'result': 'defect', 'photos': ['davit.png']}");
+    browser.find(".item-photo");
+    browser.awaitText(".photo", "Its author has not sent it yet");
+    ship.ours(SURVEY).setAttachmentPolicy(AttachmentPolicy.PINNED);
+    ship.meet();
+    browser.find(".item-photo img");
+
+    browser.driver.executeScript("dispatchEvent(new Event('beforeprint'))");
+    browser.driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", "print"));
+    try {
+      eventually(() -> assertThat(browser.find(".printout .item-photo img").getSize().width).isGreaterThan(40));
+    } finally {
+      browser.driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", ""));
+    }
+  }
+
   private void awaitPhoto(boolean isThere) {
     eventually(() -> assertThat(ship.ours(SURVEY).attachments()).hasSize(isThere ? 1 : 0));
     assertThat(ship.ours(SURVEY).json().contains("keel.raw")).isEqualTo(isThere);
@@ -253,9 +337,7 @@ class OwnFormsTest extends OpenSurvey {
 
   @Test
   void aTypedDateIsStoredOnce() {
-    // However slowly keys come, they are no pause.
-    browser.driver.executeScript(
-        "const real = setTimeout; setTimeout = (task, ms) => real(task, ms === 600 ? 60000 : ms)");
+    holdTimers();
     browser.field("/date").sendKeys("11112028");
     browser.field("/notes").click();
     eventually(() -> assertThat(stored("/date")).isEqualTo("2028-11-11"));

@@ -27,4 +27,26 @@ class SearchAllTest extends OpenSurvey {
         () -> assertThat(ship.tablet.space("borealis").document(SURVEY).json()).contains("frame!"));
     assertThat(stored("/notes")).doesNotContain("!");
   }
+
+
+  @Test
+  void everyListOverAllShipsCoversAndFollowsAnotherShip() {
+    Space borealis = ship.shipmate.createSpace("borealis");
+    borealis.add("tablet-1", Role.WRITER);
+    borealis.document(SURVEY).put("{\"title\": \"Dock survey\"}");
+    ship.meet();
+    browser.tap(".scope input");
+    browser.tap(".list .segments label:nth-child(2)");
+    browser.awaitText(".rows", "Dock survey");
+    borealis.document(SURVEY).edit(edit -> edit.set("/title", "Keel survey"));
+    ship.meet();
+    browser.awaitText(".rows", "Keel survey");
+    borealis.document(SURVEY).delete();
+    ship.meet();
+    browser.awaitText(".rows", "In borealis · Deleted");
+    browser.tap(".list .segments label:last-child");
+    browser.awaitText(".list", "1 report.");
+    browser.awaitText(".rows", "Keel survey");
+  }
+
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
 import com.google.gson.JsonNull;
+import org.openqa.selenium.WebElement;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +140,95 @@ class TypingTogetherTest extends OpenSurvey {
     overwrite("/date", "2027-06-21");
     type("03");
     awaitOffered("2027-06-21", "2027-03-05");
+  }
+
+
+
+  @Test
+  void whatARemovedFindingHeldBackIsNotSignedUntilItHasShown() {
+    ship.shipmate.space(Ship.SPACE).appointApprover("tablet-1");
+    ship.theirs(SURVEY).edit(edit -> edit.set("/port", "Bergen"));
+    ship.meet();
+    browser.awaitText(".page > button.primary", "Sign off");
+    select("/findings/1/text", 0, 0);
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/1"));
+    ship.theirs(SURVEY).edit(edit -> edit.set("/port", "Oslo"));
+    ship.meet();
+    browser.awaitText(".unsent-list", "has been removed");
+    WebElement signer = browser.find(".page > button.primary");
+    new Actions(browser.driver).clickAndHold(signer).perform();
+    eventually(() -> assertThat(value(browser.field("/port"))).isEqualTo("Oslo"));
+    new Actions(browser.driver).release(signer).perform();
+    browser.awaitText("dialog", "The report has just changed");
+  }
+
+  @Test
+  void unsentTypingBesideAnArrivalStaysInItsFieldAndInTheCopy() {
+    select("/findings/1/text", 12, 12);
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/findings/1/text", 8, 0, "aft "));
+    ship.meet();
+    browser.awaitText(".form", "Meanwhile");
+    ship.stop();
+    type(" at frame 7");
+    browser.awaitText(".unsent-list", "This browser keeps them");
+    browser.press("Remove finding");
+    eventually(() -> assertThat(value(browser.field("/findings/0/text"))).isEqualTo("Cracked weld at frame 7"));
+    browser.field("/findings/0/text").sendKeys("!");
+    browser.press("Save a copy");
+    eventually(() -> assertThat(downloads.resolve("survey.json")).content().contains("Cracked weld at frame 7!"));
+    ship.serve();
+    eventually(() -> assertThat(stored("/findings/0/text")).isEqualTo("Cracked aft weld at frame 7!"));
+  }
+
+  @Test
+  void aCaretThatIsPutAmongChoicesStaysByItsLetter() {
+    ship.ours(SURVEY).edit(edit -> edit.splice("/notes", 4, 5, "worn"));
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 4, 5, "bent"));
+    ship.meet();
+    eventually(() -> assertThat(value(browser.field("/notes"))).contains("to decide"));
+    // A tap gives the focus first, and then sets the selection by what was under the finger.
+    browser.driver.executeScript(
+        """
+        const [notes] = arguments, at = notes.value.indexOf('Stern');
+        notes.focus();
+        notes.setSelectionRange(at, at + 5);""",
+        browser.field("/notes"));
+    type("Keel");
+    eventually(() -> assertThat(stored("/notes")).matches("Bow \\w{8}\\. Keel dry\\."));
+  }
+
+  @Test
+  void theCaretInASignedReportLeavesUndoLocked() {
+    typeAndAwait();
+    ship.meet();
+    signElsewhere();
+    assertThat(browser.field("/notes").isEnabled()).isTrue();
+    assertThat(browser.find("[aria-label=Undo]").isEnabled()).isFalse();
+  }
+
+  @Test
+  void goingBackIsLockedByASignOffThatArrivesWhileItIsOffered() {
+    typeAndAwait();
+    ship.meet();
+    browser.press("History");
+    browser.tap(".history li:last-child button");
+    browser.awaitText("dialog", "Go back to this version");
+    signElsewhere();
+    browser.driver.executeScript("confirm = (question) => void (window.asked = question)");
+    browser.press("Go back to this version");
+    assertThat(browser.driver.executeScript("return window.asked")).asString().contains("Amend");
+
+    browser.press("History");
+    browser.tap(".history li:last-child button");
+    browser.awaitText("dialog", "All changes");
+    assertThat(browser.find("dialog").getText()).doesNotContain("Go back");
+    assertThat(stored("/notes")).endsWith("!");
+  }
+
+  private void signElsewhere() {
+    ship.theirs(SURVEY).signOffs().sign(ship.theirs(SURVEY).heads(), "");
+    ship.meet();
+    browser.awaitText(".sign-off", "Signed off");
   }
 
   private void overwrite(String pointer, String value) {

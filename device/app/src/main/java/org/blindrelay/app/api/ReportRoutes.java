@@ -100,9 +100,10 @@ final class ReportRoutes {
   }
 
   private CsvResult importDocuments(Call call) {
-    Fields asked = call.parameters("key", "check", "code", "form");
+    Fields asked = call.parameters("key", "check", "code", "form", "spare_signed");
     Space space = targets.space(call);
-    Form form = asked.text("form").map(space.forms()::get).orElse(null);
+    Form builtIn = Form.builtIn();
+    Form form = asked.text("form").map(id -> id.equals(builtIn.id()) ? builtIn : space.forms().get(id)).orElse(null);
     return space.spreadsheets().importDocuments(form, file(call), options(asked));
   }
 
@@ -131,7 +132,8 @@ final class ReportRoutes {
     return new CsvOptions(
         asked.requiredText("key"),
         asked.number("check", 0, 1, 0) == 1,
-        asked.text("code").orElse(null));
+        asked.text("code").orElse(null),
+ asked.number("spare_signed", 0, 1, 0) == 1);
   }
 
   private SignOffs signOffs(Call call) {

@@ -20,6 +20,10 @@ final class RowForms {
 
   private final RowImport file;
   private final @Nullable Form chosen;
+
+  /** Empty for the built-in form too, which no report names unless it is published. */
+  private final String chosenId;
+
   private final Map<String, Form> forms = new HashMap<>();
   private final Map<String, Columns> columns = new HashMap<>();
 
@@ -27,6 +31,8 @@ final class RowForms {
     this.file = file;
     this.chosen = chosen;
     published.forEach(form -> forms.put(form.id(), form));
+    String id = chosen == null ? "" : chosen.id();
+    chosenId = forms.containsKey(id) || !id.equals(Form.builtIn().id()) ? id : "";
   }
 
   Reading of(List<String> cells, @Nullable JsonObject stored) {
@@ -40,7 +46,7 @@ final class RowForms {
     JsonObject start = new JsonObject();
     if (named.isEmpty() && chosen != null) {
       start = defaults(chosen.fields());
-      named = chosen.id();
+      named = chosenId;
     }
     if (!named.isEmpty()) {
       start.addProperty(Form.KEY, named);
@@ -49,7 +55,7 @@ final class RowForms {
   }
 
   private Columns columnsOf(String id) {
-    if (id.equals(chosen == null ? "" : chosen.id())) {
+    if (id.equals(chosenId)) {
       return file.columns;
     }
     Form form = forms.get(id);

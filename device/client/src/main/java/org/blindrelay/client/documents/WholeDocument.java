@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.blindrelay.client.SignOff;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -103,6 +104,12 @@ public final class WholeDocument implements AutoCloseable {
   /** Whether it exists or is deleted. */
   public boolean wasWritten() {
     return version.written;
+  }
+
+  /** Whether a sign-off of it stands. */
+  public boolean isSignedOff() {
+    SignOff.State state = document.signOffs().state();
+    return state == SignOff.State.SIGNED || state == SignOff.State.AMENDED;
   }
 
   /** Whether this device has no change to it at all. */

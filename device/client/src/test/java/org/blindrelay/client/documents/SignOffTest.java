@@ -80,6 +80,20 @@ class SignOffTest {
     assertThat(of(ben).read(first.id()).value()).hasToString(APPROVED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDeletionThatMissedASignOffIsAConflictUntilItIsDecided(int choice) {
+    sign(rita, "");
+    office.report(ben).delete();
+    settle();
+
+    assertThat(office.report(rita).conflicts()).hasSize(1).isEqualTo(office.report(ben).conflicts());
+    office.report(ben).resolve(office.report(ben).conflicts().get(0).id(), choice);
+    settle();
+    assertThat(office.report(rita).conflicts()).isEmpty();
+    assertThat(of(rita).state()).isEqualTo(choice == 0 ? AMENDED : SIGNED);
+  }
+
   @Test
   void itIsRefusedToAWriterForAnUnseenEditAndBesideAConflict() {
     assertThatThrownBy(() -> sign(ben, "")).hasMessageContaining("approver");

@@ -13,6 +13,7 @@ import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.ReopenedPlaces;
 import org.blindrelay.merge.crdt.State;
 import org.blindrelay.merge.crdt.Steps;
+import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.crdt.UndoMark;
 import org.blindrelay.merge.graph.History;
 
@@ -81,7 +82,8 @@ public final class Deletion {
     return whole;
   }
 
+  /** A sign-off changes no value, but is work that a deletion hides too. */
   private static boolean isEdit(Operation operation) {
-    return operation.kind().hasPath() && !operation.isMark();
+    return operation.kind().hasPath() && (!operation.isMark() || TextMark.SIGN_OFF.is(operation));
   }
 }

@@ -36,7 +36,7 @@ public enum TextMark {
         .findFirst();
   }
 
-  boolean is(Operation operation) {
+  public boolean is(Operation operation) {
     return operation.kind() == Kind.DETACH
         && String.valueOf(operation.path().key).startsWith(prefix);
   }

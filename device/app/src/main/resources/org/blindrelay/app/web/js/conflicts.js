@@ -1,6 +1,6 @@
 // Edits that shipmates made without seeing each other's, and that do not add up.
 
-import { h, icon, redraw, sheet } from './dom.js';
+import { h, icon, redraw, reportSheet } from './dom.js';
 import { captionOf, fieldAt, labelOf, rowLabel, wordsOf } from './layout.js';
 import { parentOf, valueAt } from './patch.js';
 import { preview } from './photos.js';
@@ -148,7 +148,7 @@ export function conflictsButton(editor) {
     section = conflictCards(editor);
     cards.replaceChildren(section.element);
     section.update();
-    dialog = sheet('To decide', cards);
+    dialog = reportSheet('To decide', cards);
   }
 
   const update = (isReadOnly) => {

@@ -1,7 +1,7 @@
 // Rows from and to a spreadsheet. The device reads the file, first only for a preview.
 import { call, download, path } from './api.js';
-import { button, count, fill, h, link, saveAs, sentence, sheet } from './dom.js';
-import { latestForms, loadForms } from './forms.js';
+import { button, count, fill, h, link, reportSheet, saveAs, sentence, sheet } from './dom.js';
+import { formsOnOffer, loadForms } from './forms.js';
 import { wordsOf } from './layout.js';
 import { keys } from './patch.js';
 
@@ -19,6 +19,7 @@ export function csvButtons(editor, list, pointer) {
       target,
       fields: () => list.fields,
       onImported: () => editor.refresh(),
+      editor,
     });
   });
   const save = () =>
@@ -36,16 +37,17 @@ export function reportImporter(space, onImported) {
   const picker = filePicker('reports-csv', async (file) => {
     // If the app is out of reach, the preview says so.
     await loadForms(space()).catch(() => {});
-    const [target, forms] = [path('spaces', space(), 'csv'), latestForms(space())];
-    const options = forms.map(({ id, title }) => h('option', { value: id }, title));
+    const [target, forms] = [path('spaces', space(), 'csv'), formsOnOffer(space())];
+    const idOf = ({ id, importId }) => id ?? importId;
+    const options = forms.map((each) => h('option', { value: idOf(each) }, each.title));
     const form = h('select', { name: 'form' }, options, h('option', { value: '' }, 'None'));
     const key = h('input', { name: 'key', placeholder: 'Type its heading, and press Enter' });
     showImport(file, {
       noun: 'report',
       questions: { 'The form of these reports': form, 'The column that names each report': key },
       key,
-      target: (more) => `${target}?${new URLSearchParams({ ...more, ...(form.value && { form: form.value }) })}`,
-      fields: () => forms.find(({ id }) => id === form.value)?.fields ?? [],
+      target: (more) => `${target}?${new URLSearchParams({ ...more, spare_signed: 1, ...(form.value && { form: form.value }) })}`,
+      fields: () => forms.find((each) => idOf(each) === form.value)?.fields ?? [],
       onImported,
     });
   });
@@ -61,7 +63,7 @@ function filePicker(className, onFile) {
   return picker;
 }
 
-function showImport(file, { noun, questions, key, target, fields, onImported }) {
+function showImport(file, { noun, questions, key, target, fields, onImported, editor }) {
   const outcome = h('div.import', { role: 'status' });
   const fail = (error) =>
     fill(outcome, h('p.problem', {}, sentence(error.message)), button('plain', 'Preview again', check));
@@ -70,7 +72,7 @@ function showImport(file, { noun, questions, key, target, fields, onImported }) 
   );
   // A preview holds only for the answers that it was made with.
   const answers = h('fieldset.form', { oninput: () => fill(outcome), onchange: () => check() }, labels);
-  const dialog = sheet(`Import ${file.name}`, answers, outcome);
+  const dialog = (editor ? reportSheet : sheet)(`Import ${file.name}`, answers, outcome);
 
   async function send(more, onResult) {
     fill(outcome, h('p.muted', {}, 'Reading the file…'));
@@ -85,11 +87,12 @@ function showImport(file, { noun, questions, key, target, fields, onImported }) 
   };
   const preview = (result) => {
     const { added, changed, unchanged, refused, code } = result;
+    const confirm = () => (!editor || editor.mayGoOn()) && send({ code }, finish);
     const tally = `${count(added, noun)} to add, ${changed} to change and ${unchanged} unchanged.`;
     fill(
       outcome,
       h('strong', {}, tally, refused > 0 && ` ${count(refused, 'row')} will be left out.`),
-      added + changed > 0 && button('primary', `Import these ${noun}s`, () => send({ code }, finish)),
+      added + changed > 0 && button('primary', `Import these ${noun}s`, confirm),
       refusals(result),
       result.warnings.map((warning) => h('p.problem', {}, sentence(warning))),
       result.preview.map((difference) => h('p', {}, describe(difference, fields()))),

@@ -110,6 +110,17 @@ export function sheet(title, ...content) {
   return dialog;
 }
 
+/** A sheet that shows something of the open report, and must not outlive it. */
+export function reportSheet(title, ...content) {
+  const dialog = sheet(title, ...content);
+  dialog.classList.add('of-report');
+  return dialog;
+}
+
+export function closeReportSheets() {
+  document.querySelectorAll('dialog.of-report').forEach((dialog) => dialog.close());
+}
+
 export function saveAs(name, blob) {
   const href = URL.createObjectURL(blob);
   h('a', { href, download: name }).click();

@@ -1,7 +1,8 @@
 // What a text, a line or a date shows while it has the caret.
 //
 // Nothing that arrives may change what the next key is meant for. If it would, the entry steps
-// aside: until the field is left, it shows the user's own version, and keys are edits of that one.
+// aside: it shows the user's own version, and keys are edits of that one, until the field is left
+// and the report has those keys.
 
 import { h } from './dom.js';
 import { asText } from './layout.js';
@@ -47,7 +48,10 @@ export class Entry {
   follow() {
     const hasCaret = document.activeElement === this.#input;
     this.hasTyped &&= hasCaret;
-    if (!hasCaret || this.#editor.isUndoing) {
+    const unsent = this.#editor.asideAt(this.#place());
+    if (unsent) {
+      [this.#own, this.#isAside] = [unsent, true];
+    } else if (!hasCaret || this.#editor.isUndoing) {
       this.release();
     } else if (!this.#isAside) {
       const [own, now] = [this.#own, this.#editor.entryAt(this.#place())];

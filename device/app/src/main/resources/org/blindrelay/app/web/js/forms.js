@@ -14,7 +14,9 @@ export function formOf(report) {
 }
 
 export async function loadBuiltInForm() {
-  builtIn = { ...(await call('GET', '/v1/built-in-form')), id: undefined };
+  const { id, ...form } = await call('GET', '/v1/built-in-form');
+  // Its reports name no form.
+  builtIn = { ...form, importId: id };
 }
 
 export async function loadForms(space) {
@@ -28,15 +30,19 @@ export function latestForms(space) {
   return latestBySpace.get(space) ?? [];
 }
 
+/** The same, and then the built-in one unless one of those has its name. */
+export function formsOnOffer(space) {
+  const own = latestForms(space);
+  return own.some(({ name }) => name === builtIn.name) ? own : [...own, builtIn];
+}
+
 /** Calls back with the form for a new report. It asks only if the space has forms of its own. */
 export function chooseForm(space, onChoice) {
-  const own = latestForms(space);
-  if (own.length === 0) return onChoice(builtIn);
+  if (latestForms(space).length === 0) return onChoice(builtIn);
   const option = (form) =>
     button('plain', form.title, () => {
       dialog.close();
       onChoice(form);
     });
-  const all = own.some(({ name }) => name === builtIn.name) ? own : [...own, builtIn];
-  const dialog = sheet('Choose a form', h('div', {}, all.map(option)));
+  const dialog = sheet('Choose a form', h('div', {}, formsOnOffer(space).map(option)));
 }

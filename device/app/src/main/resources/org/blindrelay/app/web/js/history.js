@@ -2,7 +2,7 @@
 
 import { call, lines } from './api.js';
 import { differences } from './differences.js';
-import { button, count, fill, h, moment, sentence, sheet } from './dom.js';
+import { button, count, fill, h, moment, reportSheet, sentence } from './dom.js';
 import { Editor } from './editor.js';
 import { reportForm } from './form.js';
 import { captionOf, labelOf } from './layout.js';
@@ -12,9 +12,9 @@ const REVISIONS = 1000;
 const ROWS = 30;
 const VERBS = { 'edit text': 'Typed in', set: 'Set', remove: 'Removed', 'insert into': 'Added to' };
 
-export function showHistory(editor, canWrite) {
+export function showHistory(editor, mayEdit) {
   const body = h('div', {}, h('p.muted', {}, 'Reading the history…'));
-  const dialog = sheet('History', body);
+  const dialog = reportSheet('History', body);
   const fail = (error) => fill(body, h('p.problem', { role: 'alert' }, sentence(error.message)));
   const versionsAt = (at) => lines('POST', editor.path('versions'), { at });
   const keyOf = (row) => [row.before, row.after].join(' ');
@@ -86,14 +86,14 @@ export function showHistory(editor, canWrite) {
     const [version, present] = await versionsAt([row.version, heads]);
     const form = pastForm(editor, version);
     const goBack = () => {
-      editor.goBack(row.version, heads);
+      if (editor.mayGoOn()) editor.goBack(row.version, heads);
       dialog.close();
     };
     const split = () => {
       timeline.split(row);
       showList().catch(fail);
     };
-    const mayGoBack = canWrite && !isPresent && !present.deleted;
+    const mayGoBack = mayEdit() && !isPresent && !present.deleted;
     const effects = first(8, differences(present, { ...version, deleted: false }));
     const actions = [
       button('plain', 'All changes', () => showList().catch(fail), 'back'),

@@ -26,6 +26,7 @@ const DELETED_TOO = { 'Not saved': { unsaved: true }, 'To decide': { undecided: 
 
 export function reportList({ onOpen, onNew, statusOf, unsent }) {
   let [space, current, filter, limit] = [null, null, 'All', PAGE];
+  let spaces = [];
   let [rows, answered, stale, loading] = [[], null, false, false];
 
   const restart = () => {
@@ -100,12 +101,13 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     const wanted = { limit, select: ['title', 'vessel', 'date', 'findings', '$form'] };
     const [asks, deletedOnes] = [question(), !search.value && DELETED_TOO[filter]];
     const isEverywhere = searchesEverywhere();
+    const covered = isEverywhere ? spaces : [asked];
     const result = await (typeof FILTERS[filter] === 'string'
-      ? call('POST', path('spaces', asked, FILTERS[filter]), wanted)
+      ? gather(covered, FILTERS[filter], wanted)
       : find(isEverywhere ? null : asked, search.value, FILTERS[filter], wanted));
     if (deletedOnes) {
       const body = { ...wanted, ...deletedOnes };
-      const deleted = await call('POST', path('spaces', asked, 'deleted'), body);
+      const deleted = await gather(covered, 'deleted', body);
       result.rows.push(...deleted.rows.map((row) => ({ ...row, isDeleted: true })));
       result.total += deleted.total;
     }
@@ -119,7 +121,7 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   }
 
   function searchesEverywhere() {
-    return everywhere.checked && !search.disabled && search.value !== '';
+    return everywhere.checked && spaces.length > 1;
   }
 
   function question() {
@@ -147,9 +149,9 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
 
   function draw() {
     const all = new Map(rows.map((row) => [keyOf(row), row]));
-    for (const { name, value } of listsAllUnsaved() ? unsent() : []) {
-      const row = { space, name, value, status: 'storing' };
-      if (!all.has(keyOf(row))) all.set(keyOf(row), row);
+    for (const { space: its, name, value } of listsAllUnsaved() ? unsent() : []) {
+      const row = { space: its, name, value, status: 'storing' };
+      if ((its === space || searchesEverywhere()) && !all.has(keyOf(row))) all.set(keyOf(row), row);
     }
     footer.hidden = rows.length === 0 && all.size > 0;
     const listed = [...all.values()];
@@ -163,10 +165,10 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   }
 
   /** Shows a space, with one report marked as open. */
-  function select(newSpace, name, { canWrite, isAdmin, hasOtherSpaces }) {
-    scope.hidden = !hasOtherSpaces;
-    const moved = newSpace !== space;
-    [space, current] = [newSpace, name];
+  function select(newSpace, name, { canWrite, isAdmin, allSpaces }) {
+    scope.hidden = allSpaces.length <= 1;
+    const moved = newSpace !== space || (everywhere.checked && String(allSpaces) !== String(spaces));
+    [space, current, spaces] = [newSpace, name, allSpaces];
     adder.hidden = importer.hidden = !canWrite;
     manager.hidden = !isAdmin;
     if (moved) {
@@ -178,7 +180,19 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   }
 
   const showsUnsaved = () => rows.some(({ status }) => isUnsaved(status));
-  return { element, select, refresh, showsUnsaved, isLoading: () => loading };
+  return { element, select, refresh, searchesEverywhere, showsUnsaved, isLoading: () => loading };
+}
+
+/** The held or the deleted reports of these spaces. */
+async function gather(spaces, kind, body) {
+  const all = { rows: [], total: 0, warnings: [] };
+  for (const space of spaces) {
+    const { rows, total, warnings } = await call('POST', path('spaces', space, kind), body);
+    all.rows.push(...rows.slice(0, body.limit - all.rows.length));
+    all.total += total;
+    all.warnings.push(...warnings);
+  }
+  return all;
 }
 
 function keyOf({ space, name }) {

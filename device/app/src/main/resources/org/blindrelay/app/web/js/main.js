@@ -43,7 +43,7 @@ const list = reportList({
   },
   onNew: () => chooseForm(space, create),
   statusOf,
-  unsent: () => unsentReports(editors).filter((each) => each.space === space),
+  unsent: () => unsentReports(editors),
 });
 const device = h('span.device');
 const spaces = h('select', {
@@ -131,7 +131,7 @@ function update() {
   list.select(space, view?.editor.name, {
     canWrite: canWrite(),
     isAdmin: isAdmin(),
-    hasOtherSpaces: status?.spaces.length > 1,
+    allSpaces: status?.spaces.map(({ name }) => name) ?? [],
   });
   unsent.update();
   view?.update();
@@ -249,6 +249,7 @@ async function follow() {
       if (connecting) takeUpDrafts();
       if (connecting) refresh();
       else if (event === 'changes' && data.space === space) refresh(!data.restarted && data.documents);
+      else if (event === 'changes' && list.searchesEverywhere()) list.refresh();
       sync.element.hidden = connecting = false;
       document.body.classList.add('following');
     };

@@ -1,13 +1,16 @@
 // A report's attachments. They are only ever shown in an <img>, or saved as files.
 
 import { call, download } from './api.js';
-import { button, count, enabledButton, h, icon, keyed, saveAs, sentence, sheet } from './dom.js';
+import { button, count, enabledButton, h, icon, keyed, reportSheet, saveAs, sentence } from './dom.js';
 import { captionOf } from './layout.js';
 import { openPhotoStorage } from './photo-storage.js';
 import { photoProgress } from './status.js';
 
 const MAX_FILE_BYTES = 1_000_000_000;
 const PICTURE = /\.(jpe?g|png|webp|gif|avif|bmp)$/i;
+
+/** The images beside items that hold an address. */
+const previews = new Set();
 
 export function photosSection(editor) {
   const grid = h('div.photos');
@@ -43,6 +46,7 @@ export function photosSection(editor) {
   photoProgress.addEventListener('change', describeSoon);
   const update = () => {
     tiles = show(editor.attachments.map((attachment) => JSON.stringify(attachment)));
+    releasePreviews();
     tools.hidden = tiles.length === 0;
     describeSoon();
     const waiting = editor.outbox.writes.filter((write) => write.photo).length;
@@ -57,6 +61,7 @@ export function photosSection(editor) {
     dispose: () => {
       photoProgress.removeEventListener('change', describeSoon);
       tiles = show([]);
+      queueMicrotask(releasePreviews);
     },
   };
 }
@@ -75,7 +80,7 @@ export function photoPicker(editor, problem, onName) {
     const files = [...picker.files];
     const large = files.find((file) => file.size > MAX_FILE_BYTES);
     problem.textContent = large ? `${large.name} is over 1 GB, so nothing was added.` : '';
-    if (!large) files.forEach(attach);
+    if (!large && editor.mayGoOn()) files.forEach(attach);
     picker.value = '';
   };
   return h('input', { type: 'file', accept: 'image/*', multiple: true, hidden: true, onchange });
@@ -91,21 +96,35 @@ function uniqueName(file) {
   return `${Date.now()}-${crypto.randomUUID().slice(0, 4)} ${name}`;
 }
 
-/** An image of an attachment, which stays hidden unless that is a picture on this device. */
+/** An image of an attachment, which stays hidden until that is a picture on this device. */
 export function preview(editor, name) {
-  const image = h('img', { alt: '', hidden: true });
-  image.onload = image.onerror = (event) => {
-    image.hidden = event.type === 'error';
-    URL.revokeObjectURL(image.src);
-  };
-  const show = (bytes) => (image.src = URL.createObjectURL(bytes));
+  const image = h('img', { alt: '', hidden: true, onload: () => (image.hidden = false) });
   const target = editor.path('attachments', name);
   const smaller = () => download(`${target}/preview`);
-  if (PICTURE.test(name))
-    download(target)
-      .catch(smaller)
-      .then(show, () => {});
+  const again = () => image.isConnected && load();
+  async function load() {
+    const { key } = photoProgress;
+    const bytes = await download(target).catch(smaller).catch(() => null);
+    if (bytes) showWhileInPage(image, bytes);
+    else if (key !== photoProgress.key) again();
+    else photoProgress.addEventListener('change', again, { once: true });
+  }
+  if (PICTURE.test(name)) load();
   return image;
+}
+
+/** The printed copy of an image needs its address, so that lasts as long as the image. */
+function showWhileInPage(image, bytes) {
+  if (!image.isConnected) return;
+  image.src = URL.createObjectURL(bytes);
+  previews.add(image);
+}
+
+function releasePreviews() {
+  for (const image of [...previews].filter((each) => !each.isConnected)) {
+    URL.revokeObjectURL(image.src);
+    previews.delete(image);
+  }
 }
 
 function tile(editor, name) {
@@ -157,10 +176,10 @@ function tile(editor, name) {
         dialog.close();
       }, fail);
     const remove = () => {
-      editor.detach(name);
+      if (editor.mayGoOn()) editor.detach(name);
       dialog.close();
     };
-    const dialog = sheet(
+    const dialog = reportSheet(
       caption,
       !image.hidden && h('img.full', { src: image.src, alt: caption }),
       note.textContent && h('p.muted', {}, `${note.textContent}.`),

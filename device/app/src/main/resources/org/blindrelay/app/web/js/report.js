@@ -2,7 +2,7 @@
 
 import { checker } from './checking.js';
 import { conflictsButton, conflictsSection } from './conflicts.js';
-import { button, h, iconButton, redraw } from './dom.js';
+import { button, closeReportSheets, h, iconButton, redraw } from './dom.js';
 import { reportForm } from './form.js';
 import { formOf } from './forms.js';
 import { heldNotice } from './held.js';
@@ -13,6 +13,7 @@ import { badge } from './status.js';
 import { aboutReport } from './warnings.js';
 
 export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
+  const mayEdit = () => canWrite() && !editor.isLocked && !editor.isSigned;
   const photos = photosSection(editor);
   const form = reportForm(editor, {
     above: [conflictsSection(editor)],
@@ -31,7 +32,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   );
   const printer = button('plain', 'Print', () => photos.loadAll().then(() => print()), 'printer');
   const back = button('back', 'Reports', onBack, 'back');
-  const past = iconButton('History', 'clock', () => showHistory(editor, canWrite()));
+  const past = iconButton('History', 'clock', () => showHistory(editor, mayEdit));
   const undo = iconButton('Undo', 'undo', () => editor.reverse('undo'));
   const redo = iconButton('Redo', 'redo', () => editor.reverse('redo'));
   [undo, redo].forEach((arrow) => arrow.classList.add('repeats'));
@@ -69,13 +70,14 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
 
   function update() {
     const { absence } = editor;
+    if (editor.isErased) closeReportSheets();
     const status = statusOf(editor.name) ?? editor.status;
     const shown = editor.loaded && !absence;
     redraw(state, [shown, status], () => [shown && badge(status)]);
     form.element.hidden = printer.hidden = !shown;
     form.element.disabled = !canWrite() || editor.isLocked || (editor.isSigned && !isTyping());
-    undo.disabled = form.element.disabled || editor.steps.undo.length === 0;
-    redo.disabled = form.element.disabled || editor.steps.redo.length === 0;
+    undo.disabled = !mayEdit() || editor.steps.undo.length === 0;
+    redo.disabled = !mayEdit() || editor.steps.redo.length === 0;
     remove.hidden = !shown || !canWrite() || editor.isSigned;
     const deleted = absence?.code === 'deleted';
     const contested = deleted && editor.conflicts[0];
@@ -101,11 +103,13 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     signOff.update(shown);
     check();
     form.update();
-    toDecide.update(form.element.disabled);
+    toDecide.update(!mayEdit());
   }
 
   const dispose = () => {
     removeEventListener('keydown', onkeydown);
+    closeReportSheets();
+    element.querySelector(':focus')?.blur();
     editor.endUndo();
     editor.amend(false);
     editor.setComposing(false);

@@ -1,12 +1,13 @@
 // A report's sign-offs: who signed, what was amended since, and signing and issuing it.
 import { call, download } from './api.js';
-import { button, fill, h, icon, moment, redraw, saveAs, sentence, sheet } from './dom.js';
+import { button, fill, h, icon, moment, redraw, reportSheet, saveAs, sentence } from './dom.js';
 import { pastForm } from './history.js';
 import { captionOf, fieldAt, labelOf, rowLabel, titleOf, wordsOf } from './layout.js';
 import { parentOf } from './patch.js';
 
 const LISTED = 200;
-const UNREAD = 'A shipmate changed the field that you were in. Read it as it shows now, and then sign.';
+const UNREAD_REPORT = 'The report has just changed. Read it as it shows now, and then sign.';
+const UNREAD_FIELD = 'A shipmate changed the field that you were in. Read it as it shows now, and then sign.';
 const TITLES = {
   signed: 'Signed off',
   split: 'Different versions were signed off',
@@ -18,14 +19,16 @@ const TITLES = {
 /** The notice above a signed report, and the `button` that signs one. */
 export function signOffSection(editor, canWrite) {
   const element = h('section.sign-off', { role: 'status' });
-  // The press takes the caret from its field, which only then shows what it has held back.
-  let wasAside = false;
-  const sign = () => {
-    showSigning(editor, wasAside || editor.isTypingAside());
-    wasAside = false;
+  // The press takes the caret from its field, and only then does the page show what it held back.
+  const look = () => ({ arrivals: editor.arrivals, isAside: editor.isTypingAside() });
+  let atPress;
+  const sign = ({ detail: presses }) => {
+    const { arrivals, isAside } = (presses > 0 && atPress) || look();
+    const isOutdated = arrivals !== editor.arrivals || editor.isKeepingRow;
+    showSigning(editor, isAside ? UNREAD_FIELD : isOutdated && UNREAD_REPORT);
   };
   const signer = button('primary', 'Sign off', sign, 'check');
-  signer.addEventListener('pointerdown', () => (wasAside = editor.isTypingAside()));
+  signer.addEventListener('pointerdown', () => (atPress = look()));
   const amend = () => editor.amend();
   const item = (signOff) => {
     const isOther = stands(signOff) && !isOfShown(editor, signOff);
@@ -116,7 +119,7 @@ async function amendmentsOf(editor, signOff) {
 
 async function showSigned(editor, signOff) {
   const body = h('div', {}, h('p.muted', {}, 'Reading the signed version…'));
-  sheet('The signed version', body);
+  reportSheet('The signed version', body);
   try {
     const form = pastForm(editor, await call('GET', editor.path('sign-offs', signOff.id)));
     fill(body, h('p', {}, describe(signOff)), await amendmentsOf(editor, signOff), form.element);
@@ -127,10 +130,10 @@ async function showSigned(editor, signOff) {
 }
 
 /** It signs the version that shows when it opens. The device refuses if another has come since. */
-async function showSigning(editor, isUnread) {
+async function showSigning(editor, unread) {
   const body = h('div', {}, h('p.muted', {}, 'Checking the report…'));
-  const dialog = sheet('Sign off this report', body);
-  if (isUnread) return fill(body, list('It cannot be signed yet:', [UNREAD]));
+  const dialog = reportSheet('Sign off this report', body);
+  if (unread) return fill(body, list('It cannot be signed yet:', [unread]));
   const seen = editor.versionShown;
   if (!seen) return fill(body, h('p.note', {}, 'Your edits are still being stored. Try again.'));
   const standing = editor.signOffs.filter(stands);

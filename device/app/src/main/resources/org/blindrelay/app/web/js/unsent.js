@@ -13,8 +13,8 @@ import { aboutReport } from './warnings.js';
  */
 export function unsentStatus(editors, test = () => true) {
   const own = editors.filter(test);
-  if (own.some((editor) => editor.outbox.problem)) return 'unsent';
-  const isStoring = own.some((editor) => editor.outbox.isBusy);
+  if (own.some((editor) => editor.outbox.problem || editor.typingStatus === 'unsent')) return 'unsent';
+  const isStoring = own.some((editor) => editor.outbox.isBusy || editor.typingStatus);
   return isStoring || [...othersDrafts.values()].some(test) ? 'storing' : undefined;
 }
 

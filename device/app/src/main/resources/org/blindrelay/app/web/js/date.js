@@ -1,0 +1,81 @@
+// The control for a date, which is stored only when its typing has ended, and is never taken back.
+//
+// A browser reports a date after each digit: the way to 31 April leads over 3 April, and 2027 comes
+// as the years 2, 20 and 202 first. Nobody meant those.
+
+import { h } from './dom.js';
+import { Entry } from './entry.js';
+import { asText } from './layout.js';
+import { afterTap } from './taps.js';
+
+const REST_MS = 4000;
+const ADVICE = 'Type a real day, with four digits for the year.';
+
+export function dateInput(editor, place, label) {
+  let isTyping = false;
+  let hasChanged = false;
+  let timer;
+  const isWhole = () => /^([1-9]\d{3}-|$)/.test(input.value) && !input.validity.badInput;
+  const hasCaret = () => document.activeElement === input;
+
+  // Like a word that is being composed, the date will be an edit of the version before it.
+  const wait = () => {
+    clearTimeout(timer);
+    timer = setTimeout(rest, REST_MS);
+    editor.setComposing(true, 'storing');
+  };
+  const rest = () => {
+    // A pause is no choice between a conflict's entries.
+    const wouldSettle = hasChanged && editor.conflictAt(place()) && !editor.isTypingAside();
+    if (hasCaret() && (wouldSettle || !isWhole())) editor.setComposing(true, 'unsent');
+    else finish();
+  };
+  const finish = () => {
+    clearTimeout(timer);
+    if (hasChanged && isWhole() && input.value !== entry.value) entry.set(input.value);
+    hasChanged = isTyping = false;
+    editor.setComposing(false);
+  };
+  const finishIfWhole = () => isWhole() && finish();
+  const refuse = () => {
+    const kept = asText(entry.value) || 'empty';
+    input.value = '';
+    afterTap(() =>
+      editor.remark(`${label} is unchanged, since that was no date. It is still ${kept}. ${ADVICE}`),
+    );
+  };
+
+  const departures = ['beforeunload', 'visibilitychange'];
+  const input = h('input', {
+    type: 'date',
+    onchange: () => {
+      hasChanged = true;
+      // While the caret moves on to the date's next part, it is nowhere.
+      if (isTyping || (hasCaret() && !isWhole())) wait();
+      else finish();
+    },
+    onkeydown: ({ key, ctrlKey, metaKey }) => {
+      if (key === 'Enter' || ctrlKey || metaKey) {
+        finishIfWhole();
+      } else if (/^(\d|Backspace|Delete)$/.test(key)) {
+        isTyping = true;
+        wait();
+      }
+    },
+    onpointerdown: () => (isTyping = false),
+    onfocus: () => departures.forEach((type) => addEventListener(type, finishIfWhole, true)),
+    onblur: () => {
+      departures.forEach((type) => removeEventListener(type, finishIfWhole, true));
+      const isRefused = input.validity.badInput || (hasChanged && !isWhole());
+      finish();
+      if (isRefused) refuse();
+    },
+  });
+  const draw = () => {
+    const date = asText(entry.follow());
+    input.name = place();
+    if (input.value !== date && !hasChanged && !isTyping) input.value = date;
+  };
+  const entry = new Entry(editor, place, input, { draw });
+  return { input, notice: entry.notice, draw };
+}
