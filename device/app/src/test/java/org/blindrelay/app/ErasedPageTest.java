@@ -5,9 +5,9 @@ import static org.blindrelay.app.Browser.eventually;
 
 import java.util.List;
 import org.blindrelay.client.Erasures;
-import org.openqa.selenium.By;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
 
 /** The open report is erased. */
 @Tag("slow")
@@ -40,8 +40,6 @@ class ErasedPageTest extends OpenSurvey {
     browser.awaitText(".report-notes", "erased for good");
     assertThat(browser.find("article.report").getText()).doesNotContain("removed", "restore");
   }
-
-
 
   @Test
   void anOpenSheetGoesWithItsReport() {

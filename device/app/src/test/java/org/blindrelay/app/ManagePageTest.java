@@ -2,13 +2,13 @@ package org.blindrelay.app;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Space;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Alert;
@@ -73,18 +73,23 @@ class ManagePageTest extends OpenSurvey {
     assertThat(ship.ours("j2").exists()).isFalse();
   }
 
-
-
   @Test
   void anImportFillsTheBuiltInFormAndLeavesOutWhatIsSigned() throws IOException {
     ship.theirs(SURVEY).signOffs().sign(ship.theirs(SURVEY).heads(), "");
     ship.meet();
-    browser.choose(".reports-csv", Files.writeString(dir.resolve("ports.csv"), "Ref,Port,Date\nsurvey,Oslo,2027-01-05\nnext,Bergen,31.01.2027"));
+    browser.choose(
+        ".reports-csv",
+        Files.writeString(
+            dir.resolve("ports.csv"),
+            "Ref,Port,Date\nsurvey,Oslo,2027-01-05\nnext,Bergen,31.01.2027"));
     browser.field("key").sendKeys("Ref", Keys.ENTER);
     browser.press("Import these reports");
     eventually(() -> assertThat(ship.ours("next").exists()).isTrue());
     assertAll(
-        () -> assertThat(ship.ours("next").json()).contains("\"port\":\"Bergen\"", "\"date\":\"2027-01-31\"").doesNotContain("$form"),
+        () ->
+            assertThat(ship.ours("next").json())
+                .contains("\"port\":\"Bergen\"", "\"date\":\"2027-01-31\"")
+                .doesNotContain("$form"),
         () -> assertThat(ship.ours(SURVEY).json()).doesNotContain("Oslo"));
     browser.awaitText("dialog", "Line 2: its report is signed off");
   }

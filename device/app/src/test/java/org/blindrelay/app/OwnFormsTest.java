@@ -8,21 +8,21 @@ import static org.blindrelay.app.Browser.eventually;
 import com.google.gson.JsonObject;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
+import org.blindrelay.client.AttachmentPolicy;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Space;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.ByteArrayOutputStream;
-import java.util.Map;
-import org.blindrelay.client.AttachmentPolicy;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
@@ -293,8 +293,6 @@ class OwnFormsTest extends OpenSurvey {
     awaitPhoto(true);
   }
 
-
-
   @Test
   void anItemsPhotoShowsOnceItHasComeAndIsPrinted() throws IOException {
     ship.tablet.space(Ship.SPACE).setAttachmentPolicy(AttachmentPolicy.ON_DEMAND);
@@ -311,7 +309,10 @@ class OwnFormsTest extends OpenSurvey {
     browser.driver.executeScript("dispatchEvent(new Event('beforeprint'))");
     browser.driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", "print"));
     try {
-      eventually(() -> assertThat(browser.find(".printout .item-photo img").getSize().width).isGreaterThan(40));
+      eventually(
+          () ->
+              assertThat(browser.find(".printout .item-photo img").getSize().width)
+                  .isGreaterThan(40));
     } finally {
       browser.driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", ""));
     }

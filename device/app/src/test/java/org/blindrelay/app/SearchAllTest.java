@@ -28,7 +28,6 @@ class SearchAllTest extends OpenSurvey {
     assertThat(stored("/notes")).doesNotContain("!");
   }
 
-
   @Test
   void everyListOverAllShipsCoversAndFollowsAnotherShip() {
     Space borealis = ship.shipmate.createSpace("borealis");
@@ -48,5 +47,4 @@ class SearchAllTest extends OpenSurvey {
     browser.awaitText(".list", "1 report.");
     browser.awaitText(".rows", "Keel survey");
   }
-
 }

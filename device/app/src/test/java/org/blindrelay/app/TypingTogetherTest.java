@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
 import com.google.gson.JsonNull;
-import org.openqa.selenium.WebElement;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 
 /** A shipmate's keys arrive between the user's own. */
@@ -142,8 +142,6 @@ class TypingTogetherTest extends OpenSurvey {
     awaitOffered("2027-06-21", "2027-03-05");
   }
 
-
-
   @Test
   void whatARemovedFindingHeldBackIsNotSignedUntilItHasShown() {
     ship.shipmate.space(Ship.SPACE).appointApprover("tablet-1");
@@ -172,12 +170,20 @@ class TypingTogetherTest extends OpenSurvey {
     type(" at frame 7");
     browser.awaitText(".unsent-list", "This browser keeps them");
     browser.press("Remove finding");
-    eventually(() -> assertThat(value(browser.field("/findings/0/text"))).isEqualTo("Cracked weld at frame 7"));
+    eventually(
+        () ->
+            assertThat(value(browser.field("/findings/0/text")))
+                .isEqualTo("Cracked weld at frame 7"));
     browser.field("/findings/0/text").sendKeys("!");
     browser.press("Save a copy");
-    eventually(() -> assertThat(downloads.resolve("survey.json")).content().contains("Cracked weld at frame 7!"));
+    eventually(
+        () ->
+            assertThat(downloads.resolve("survey.json"))
+                .content()
+                .contains("Cracked weld at frame 7!"));
     ship.serve();
-    eventually(() -> assertThat(stored("/findings/0/text")).isEqualTo("Cracked aft weld at frame 7!"));
+    eventually(
+        () -> assertThat(stored("/findings/0/text")).isEqualTo("Cracked aft weld at frame 7!"));
   }
 
   @Test

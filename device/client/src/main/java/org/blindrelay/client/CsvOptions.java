@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkOnly whether to write nothing, and only say what would happen
  * @param sparesSigned whether an import of documents refuses rows that would amend a signed one
  */
-public record CsvOptions(String key, boolean checkOnly, @Nullable String code, boolean sparesSigned) {
+public record CsvOptions(
+    String key, boolean checkOnly, @Nullable String code, boolean sparesSigned) {
   public static CsvOptions keyedBy(String column) {
     return new CsvOptions(column, false, null, false);
   }

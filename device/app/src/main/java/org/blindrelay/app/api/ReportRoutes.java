@@ -103,7 +103,11 @@ final class ReportRoutes {
     Fields asked = call.parameters("key", "check", "code", "form", "spare_signed");
     Space space = targets.space(call);
     Form builtIn = Form.builtIn();
-    Form form = asked.text("form").map(id -> id.equals(builtIn.id()) ? builtIn : space.forms().get(id)).orElse(null);
+    Form form =
+        asked
+            .text("form")
+            .map(id -> id.equals(builtIn.id()) ? builtIn : space.forms().get(id))
+            .orElse(null);
     return space.spreadsheets().importDocuments(form, file(call), options(asked));
   }
 
@@ -133,7 +137,7 @@ final class ReportRoutes {
         asked.requiredText("key"),
         asked.number("check", 0, 1, 0) == 1,
         asked.text("code").orElse(null),
- asked.number("spare_signed", 0, 1, 0) == 1);
+        asked.number("spare_signed", 0, 1, 0) == 1);
   }
 
   private SignOffs signOffs(Call call) {

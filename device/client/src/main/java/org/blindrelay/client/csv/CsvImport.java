@@ -128,7 +128,9 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
           JsonObject after = reading.columns().fill(reading.start(), row.cells(), Set.of(Form.KEY));
           Tally.Step step = Tally.Step.of(row.key(), before, after);
           if (!step.differences().isEmpty()) {
-            check(!(options.sparesSigned() && document.isSignedOff()), "its report is signed off; open it to amend it");
+            check(
+                !(options.sparesSigned() && document.isSignedOff()),
+                "its report is signed off; open it to amend it");
             beforeWriting.accept(step);
             write(document, after, checkOnly);
           }

@@ -87,7 +87,9 @@ class SignOffTest {
     office.report(ben).delete();
     settle();
 
-    assertThat(office.report(rita).conflicts()).hasSize(1).isEqualTo(office.report(ben).conflicts());
+    assertThat(office.report(rita).conflicts())
+        .hasSize(1)
+        .isEqualTo(office.report(ben).conflicts());
     office.report(ben).resolve(office.report(ben).conflicts().get(0).id(), choice);
     settle();
     assertThat(office.report(rita).conflicts()).isEmpty();

@@ -1,7 +1,7 @@
 // A report's attachments. They are only ever shown in an <img>, or saved as files.
 
 import { call, download } from './api.js';
-import { button, count, enabledButton, h, icon, keyed, reportSheet, saveAs, sentence } from './dom.js';
+import { button, count, enabledButton, fill, h, icon, keyed, reportSheet, saveAs, sentence } from './dom.js';
 import { captionOf } from './layout.js';
 import { openPhotoStorage } from './photo-storage.js';
 import { photoProgress } from './status.js';
@@ -11,6 +11,7 @@ const PICTURE = /\.(jpe?g|png|webp|gif|avif|bmp)$/i;
 
 /** The images beside items that hold an address. */
 const previews = new Set();
+let lastPicked = 0;
 
 export function photosSection(editor) {
   const grid = h('div.photos');
@@ -93,7 +94,9 @@ function uniqueName(file) {
     .slice(-100)
     .toWellFormed()
     .normalize();
-  return `${Date.now()}-${crypto.randomUUID().slice(0, 4)} ${name}`;
+  // Photos are listed by name, and several are picked in one millisecond.
+  lastPicked = Math.max(Date.now(), lastPicked + 1);
+  return `${lastPicked}-${crypto.randomUUID().slice(0, 4)} ${name}`;
 }
 
 /** An image of an attachment, which stays hidden until that is a picture on this device. */
@@ -179,9 +182,13 @@ function tile(editor, name) {
       if (editor.mayGoOn()) editor.detach(name);
       dialog.close();
     };
+    const picture = h('div');
+    const draw = () => fill(picture, !image.hidden && h('img.full', { src: image.src, alt: caption }));
+    if (image.hidden) load().then(draw);
+    else draw();
     const dialog = reportSheet(
       caption,
-      !image.hidden && h('img.full', { src: image.src, alt: caption }),
+      picture,
       note.textContent && h('p.muted', {}, `${note.textContent}.`),
       problem,
       h(

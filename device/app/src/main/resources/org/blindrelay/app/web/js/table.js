@@ -101,7 +101,11 @@ export function tableSection(editor, list, pointer) {
       link(`${labelOf(problem.pointer, editor.value)} ${problem.message}.`, () =>
         scrollTo(parseInt(problem.pointer.slice(pointer.length + 1))),
       );
-    redraw(problems, own.slice(0, LISTED_PROBLEMS), () => own.slice(0, LISTED_PROBLEMS).map(jump));
+    const [listed, more] = [own.slice(0, LISTED_PROBLEMS), own.length - LISTED_PROBLEMS];
+    redraw(problems, [listed, more], () => [
+      ...listed.map(jump),
+      more > 0 && h('p.muted', {}, `and ${more} more`),
+    ]);
   }
   const actions = [
     button('add', `Add ${noun}`, add, 'plus'),

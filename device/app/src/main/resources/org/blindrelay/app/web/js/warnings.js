@@ -37,5 +37,6 @@ export function withTab(warning) {
 
 /** A message about one report, which the page has named already. */
 export function aboutReport(name, message) {
-  return sentence(message.replaceAll(`document '${name}'`, 'this report'));
+  const named = `document '${name}'`;
+  return sentence(message.replace(`no ${named}`, 'no such report').replaceAll(named, 'this report'));
 }

@@ -1,0 +1,80 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.app.Browser.eventually;
+
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.imageio.ImageIO;
+import org.blindrelay.client.Form;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class SmallFaultsTest extends OpenSurvey {
+  @Test
+  void aNumberMayHaveAPlusSign() {
+    useTable("{}");
+    browser.field("/rows/0/mm").sendKeys("+5");
+    eventually(() -> assertThat(ship.ours(SURVEY).json()).contains("\"mm\":5"));
+  }
+
+  @Test
+  void aTableCountsTheProblemsThatItDoesNotList() {
+    useTable("{}, {}, {}, {}, {}");
+    browser.awaitText(".row-problems", "and 2 more");
+  }
+
+  @Test
+  void photosThatArePickedTogetherKeepTheirOrder() throws IOException {
+    browser.driver.executeScript("const now = Date.now(); Date.now = () => now");
+    List<Path> files = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      files.add(Files.writeString(dir.resolve(i + ".raw"), "crack"));
+    }
+    addPhotos(files);
+    eventually(() -> assertThat(ship.ours(SURVEY).attachments()).hasSize(8));
+    assertThat(ship.ours(SURVEY).attachments())
+        .map(name -> name.substring(name.indexOf(' ')))
+        .isSorted();
+  }
+
+  @Test
+  void aPhotoThatIsOpenedBeforeItHasLoadedShows() throws IOException {
+    browser.driver.executeScript("IntersectionObserver.prototype.observe = () => {}");
+    ByteArrayOutputStream png = new ByteArrayOutputStream();
+    ImageIO.write(new BufferedImage(40, 30, BufferedImage.TYPE_INT_RGB), "png", png);
+    ship.ours(SURVEY).attach("bow.png", png.toByteArray());
+    browser.tap(".photo");
+    browser.find("dialog img");
+  }
+
+  @Test
+  void aLongStatusLeavesRoomForTheShipsName() {
+    int width = browser.find(".top select").getSize().width;
+    browser.resize(390, 740);
+    assertThat(
+            (Long)
+                browser.driver.executeScript(
+                    """
+                document.querySelector('.sync span').textContent = 'Working offline · 10 to send · see notice';
+                return document.querySelector('.top select').offsetWidth"""))
+        .isGreaterThanOrEqualTo(width - 1);
+  }
+
+  private void useTable(String rows) {
+    Form form =
+        Form.parse(
+            """
+            {"$id": "log", "type": "object", "properties": {"rows": {"type": "array", "items": {
+              "type": "object", "required": ["mm"], "properties": {"mm": {"type": "number"}}}}}}""");
+    ship.shipmate.space(Ship.SPACE).forms().publish(form);
+    ship.theirs(SURVEY).put("{\"$form\": \"%s\", \"rows\": [%s]}".formatted(form.id(), rows));
+    ship.meet();
+  }
+}

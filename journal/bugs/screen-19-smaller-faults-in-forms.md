@@ -1,0 +1,13 @@
+# screen-19: Smaller faults in forms and cards
+
+**Found by** the tester of the app. It is partly fixed.
+
+| How it showed | Cause and fix | Test |
+| --- | --- | --- |
+| "+5" was no number. | The pattern knew only the minus sign. | `SmallFaultsTest.aNumberMayHaveAPlusSign` |
+| A table listed three problems as if they were all. | It now counts the rest. | `SmallFaultsTest.aTableCountsTheProblemsThatItDoesNotList` |
+| The banner for a removed finding stayed after it was brought back. | Only *OK* cleared it. A choice on a card now does too. | None |
+
+**Left, or not looked at again.** A long cell is cut off on the screen. A table that two tablets import offline doubles. A new approver has no *Sign off*
+until the report is opened afresh, which the script shows. A misspelt `required` key publishes. Previews flag no value that breaks the form. An optional
+rating cannot be cleared. *See what was signed* has no pictures. Printed tables break words. Going back can raise a needless card. Some messages have internal names.
