@@ -5,6 +5,7 @@
 | How it showed | Cause and fix | Test |
 | --- | --- | --- |
 | "+5" was no number. | The pattern knew only the minus sign. | `SmallFaultsTest.aNumberMayHaveAPlusSign` |
+| In a German browser 12,345 showed as 12.345, and became text when corrected. A later tester saw this. | A number now shows with the mark that it is read by. | `SmallFaultsTest.aNumberShowsWithTheDecimalMarkThatItIsReadBy` |
 | A table listed three problems as if they were all. | It now counts the rest. | `SmallFaultsTest.aTableCountsTheProblemsThatItDoesNotList` |
 | The banner for a removed finding stayed after it was brought back. | Only *OK* cleared it. A choice on a card now does too. | None |
 

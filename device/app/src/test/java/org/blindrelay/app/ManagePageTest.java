@@ -28,7 +28,7 @@ class ManagePageTest extends OpenSurvey {
     browser.choose(".schema", Files.writeString(dir.resolve("a.json"), "{\"$id\": \"a\"}"));
     browser.awaitText("dialog .problem", "The form needs \"properties\"");
     browser.choose(".schema", THICKNESS);
-    browser.awaitText("dialog", "is published");
+    browser.awaitText("dialog", "Thickness measurement” is published");
     assertThat(office.forms().list()).containsExactly(Form.parse(Files.readString(THICKNESS)));
 
     browser.tap("dialog .check input");

@@ -10,10 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import javax.imageio.ImageIO;
 import org.blindrelay.client.Form;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
 
 @Tag("slow")
 class SmallFaultsTest extends OpenSurvey {
@@ -65,6 +67,19 @@ class SmallFaultsTest extends OpenSurvey {
                 document.querySelector('.sync span').textContent = 'Working offline · 10 to send · see notice';
                 return document.querySelector('.top select').offsetWidth"""))
         .isGreaterThanOrEqualTo(width - 1);
+  }
+
+  @Test
+  void aNumberShowsWithTheDecimalMarkThatItIsReadBy() {
+    useTable("{\"mm\": 12.345}");
+    browser.driver.executeCdpCommand("Emulation.setLocaleOverride", Map.of("locale", "de-DE"));
+    try {
+      browser.driver.navigate().refresh();
+      browser.field("/rows/0/mm").sendKeys(Keys.END, Keys.BACK_SPACE, "6");
+      eventually(() -> assertThat(ship.ours(SURVEY).json()).contains("\"mm\":12.346"));
+    } finally {
+      browser.driver.executeCdpCommand("Emulation.setLocaleOverride", Map.of());
+    }
   }
 
   private void useTable(String rows) {
