@@ -19,4 +19,6 @@ The revocation list had the same mistake: three nodes with no list agreed on an 
 
 **Cost.** One more command when a cluster is installed on other hosts.
 
-**Left.** Two nodes that start from seeds still take the revocations of a third, which may have been away, once the operator has confirmed. Making them wait for the administrator too left five seeds of the simulation without progress, so that was taken back.
+**Two seeds beside a third that was away.** They took its revocations, so after a confirmation a revoked tablet was served. Two replicas with no list now wait for the named administrator, as two restored ones do,
+unless some node's list is known to be current. `DoubleLossStoriesTest.twoEmptyStoresDoNotRelyOnTheRevocationsOfAThirdThatWasAway` shows it.
+A first try had left five seeds of the simulation without progress. This one counts only the three replicas, never a newcomer.

@@ -204,7 +204,7 @@ final class RevocationLease {
           known.doubt() == Doubt.RESTORED
               || answers.values().stream()
                   .anyMatch(answer -> answer.word.getDoubt() == Doubt.RESTORED);
-      boolean unlisted = words.values().stream().allMatch(Revocations::getUnexplained);
+      boolean unlisted = mayHaveLostAnAck(partition, words);
       if (!(restored || unlisted) || haveEveryAck(map, partition, words)) {
         known.beSure();
       } else if (restored || known.isConfirmed()) {
@@ -212,6 +212,16 @@ final class RevocationLease {
         known.learntFromBackups();
       }
     }
+  }
+
+  /** Two replicas can ack an entry by themselves. A newcomer is empty with good reason. */
+  private static boolean mayHaveLostAnAck(Quorums partition, Map<Integer, Revocations> words) {
+    return words.values().stream().allMatch(Revocations::getUnexplained)
+        || partition.members().stream()
+                .limit(ClusterMap.REPLICAS)
+                .filter(node -> words.containsKey(node) && words.get(node).getUnexplained())
+                .count()
+            > 1;
   }
 
   /**
