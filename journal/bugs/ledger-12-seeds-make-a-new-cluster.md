@@ -21,4 +21,6 @@ The revocation list had the same mistake: three nodes with no list agreed on an 
 
 **Two seeds beside a third that was away.** They took its revocations, so after a confirmation a revoked tablet was served. Two replicas with no list now wait for the named administrator, as two restored ones do,
 unless some node's list is known to be current. `DoubleLossStoriesTest.twoEmptyStoresDoNotRelyOnTheRevocationsOfAThirdThatWasAway` shows it.
-A first try had left five seeds of the simulation without progress. This one counts only the three replicas, never a newcomer.
+
+Two tries left seeds of the simulation without progress. In the second, the nodes asked for the administrator only once confirmed. Until then they could not copy, so some never came to ask for the confirmation either.
+A third that has a list shows that the cluster is not new, so they now ask at once. The simulated operator, too, brought the administrator only when three nodes waited.

@@ -207,11 +207,21 @@ final class RevocationLease {
       boolean unlisted = mayHaveLostAnAck(partition, words);
       if (!(restored || unlisted) || haveEveryAck(map, partition, words)) {
         known.beSure();
-      } else if (restored || known.isConfirmed()) {
+      } else if (restored
+          || known.isConfirmed()
+          || words.values().stream().anyMatch(RevocationLease::isKept)) {
         awaitsAdministrator = true;
         known.learntFromBackups();
+      } else if (!words.values().stream().allMatch(Revocations::getUnexplained)) {
+        // The third has no list either. If it was only the first to be begun, this passes.
+        awaitsAdministrator |= known.word().getUnexplained();
       }
     }
+  }
+
+  /** No node of a new cluster has a list yet. */
+  private static boolean isKept(Revocations word) {
+    return word.getDoubt() == Doubt.SURE || word.getDoubt() == Doubt.KEPT;
   }
 
   /** Two replicas can ack an entry by themselves. A newcomer is empty with good reason. */
@@ -230,10 +240,7 @@ final class RevocationLease {
    * those.
    */
   static boolean haveEveryAck(ClusterMap map, Quorums partition, Map<Integer, Revocations> words) {
-    IntPredicate kept =
-        node ->
-            words.containsKey(node)
-                && Set.of(Doubt.SURE, Doubt.KEPT).contains(words.get(node).getDoubt());
+    IntPredicate kept = node -> words.containsKey(node) && isKept(words.get(node));
     return words.values().stream()
             .anyMatch(word -> word.getDoubt() == Doubt.SURE && word.getFresh())
         || areEnough(map, partition, kept);

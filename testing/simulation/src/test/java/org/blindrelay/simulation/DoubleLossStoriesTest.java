@@ -1,11 +1,11 @@
 package org.blindrelay.simulation;
 
-import org.blindrelay.access.RevocationEntry.Erase;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.List;
+import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.format.Hash;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Disk;
