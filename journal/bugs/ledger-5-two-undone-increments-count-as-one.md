@@ -18,5 +18,4 @@ Its case of a shipmate's 20 expected a conflict of 5 and 20. It now demands 20 a
 
 **Cost.** A new form of operation, which 0.4.0 cannot read. So bundles, founding records and Upgrade records have new kinds, and a device with 0.4.0 stops and asks for an upgrade.
 
-**Still open (stamp-1).** A number that an undo writes back swallows the increments in it. A shipmate's crossing undo of one then takes nothing off, with no conflict, where 0.4.0 showed one.
-And two undos of increments inside such numbers are writes, which can still count as one.
+An undo that crosses a number which another undo writes back is [stamp-1](stamp-1-an-undone-increment-is-lost.md).

@@ -14,4 +14,6 @@ Where the undo left something other than the place would have held without it an
 
 **Cost.** An undo is about 20 bytes longer. A document with both held work and undos reads its history to list conflicts.
 
-**Still open.** An attachment that an undo brought back is not questioned. Nor is an undo that 0.4.0 made, which has no mark.
+**Attachments.** `RestoredFile` disputes the file that an undo brought back. Once that is removed, it offers the one that had the name before. The test is `aFileThatAnUndoBroughtBackIsDisputedOnceItIsHeld`.
+
+**Still open.** An undo that 0.4.0 made has no mark, and is not questioned.

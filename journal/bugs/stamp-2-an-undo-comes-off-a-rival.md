@@ -4,6 +4,6 @@
 
 **Cause.** The first fix of [ledger-5](ledger-5-two-undone-increments-count-as-one.md) filed the correction under the undo that had written the number back. The shipmate's write had not seen that, and a counter is added to every rival.
 
-**Fix.** That part is taken back: in such a number, the undo writes the sum, as in 0.4.0. Our test of two such undos went with it, and that case is open again under stamp-1.
+**Fix.** That part is taken back: in such a number, the undo writes the sum, as in 0.4.0. Our test of two such undos went with it, and that case is part of [stamp-1](stamp-1-an-undone-increment-is-lost.md).
 
 **Test.** `UndoneIncrementTest.anUndoInANumberThatAnUndoWroteAgainLeavesAShipmatesFigureWhole`.

@@ -116,6 +116,16 @@ class EveryCallTest {
     }
   }
 
+  // hatch-5
+  @Test
+  void restoringAnUnknownNameCreatesNothing() {
+    for (String more : List.of("", ", 'seen': []", ", 'seen': [], 'id': 'once'")) {
+      api.fails(
+          409, "POST", SURVEY + "s/edits", "{'deleted': false" + more + "}", "nothing to restore");
+    }
+    assertThat(ship.ours("surveys").exists()).isFalse();
+  }
+
   @Test
   void anEditRestoresAndASpacesNameMayBeDecomposed() {
     api.ok("DELETE", SURVEY, "");

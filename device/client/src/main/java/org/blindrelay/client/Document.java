@@ -204,7 +204,7 @@ public interface Document {
   /** The same one at a time, and not under the device's lock, for a history of any length. */
   void history(Consumer<Revision> reader);
 
-  /** The same, with what each change does to the result of all that are listed before it. */
+  /** The same, with what each change did to the version that it was made in. */
   void historyWithValues(BiConsumer<Revision, List<Difference>> reader);
 
   /**

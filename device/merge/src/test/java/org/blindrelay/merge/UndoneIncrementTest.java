@@ -12,12 +12,15 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
+import org.blindrelay.merge.edit.Resolution;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class UndoneIncrementTest extends TwoDevices {
+  private static final String SLIP = "{'op':'add','path':'/n','value':99}";
+
   // count-1
   @ParameterizedTest
   @CsvSource(
@@ -65,6 +68,75 @@ class UndoneIncrementTest extends TwoDevices {
     b.patch("{'op':'add','path':'/n','value':5000}");
     merged();
     assertThat(Device.offers(a.conflicts())).containsOnly("/n 500", "/n 5000");
+  }
+
+  // stamp-1
+  @ParameterizedTest
+  @CsvSource({"true, true, 0", "true, false, 1", "false, true, 1", "false, false, 0"})
+  void anUndoThatCrossesAnUndoneSlipIsOffered(boolean removes, boolean meetFirst, int choice) {
+    start("{'n':500}");
+    Hash increment = add(b, 5);
+    merged();
+    b.undo(increment);
+    var slip = a.patch(removes ? "{'op':'remove','path':'/n'}" : SLIP);
+    if (meetFirst) {
+      merged();
+    }
+    a.undo(slip);
+    merged();
+    assertThat(Device.offers(a.conflicts())).containsOnly("/n 505", "/n 500");
+    a.commit(null, new Resolution(a.conflicts().get(0).id(), choice, a.log.values()::forEach));
+    assertCounts(choice == 0 ? 505 : 500);
+  }
+
+  // stamp-1
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void besideUndoneSlipsTheTrueCountShowsOrIsOffered(int seed) {
+    Random random = new Random(seed);
+    start("{'n':500}");
+    int count = 500;
+    Map<Device, Hash> increments = Map.of(a, add(a, 1), b, add(b, 1));
+    merged();
+    for (Device one : List.of(a, b)) {
+      if (random.nextBoolean()) {
+        one.undo(one.patch(SLIP));
+      }
+      Hash last = increments.get(one);
+      int flips = random.nextInt(4);
+      for (int flip = 0; flip < flips; flip++) {
+        last = one.undo(last);
+      }
+      count += 1 - flips % 2;
+      if (random.nextBoolean()) {
+        add(one, 10);
+        count += 10;
+      }
+    }
+    if (!merged().equals("{'n':" + count + "}")) {
+      assertThat(Device.offers(a.conflicts())).contains("/n " + count);
+    }
+  }
+
+  // stamp-8
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void anUndoneIncrementLeavesTheNumberAsItWasWritten(boolean slips) {
+    start("{'n':12.50}");
+    Hash increment = add(a, 1);
+    if (slips) {
+      a.undo(a.patch(SLIP));
+    }
+    a.undo(increment);
+    assertThat(merged()).isEqualTo("{'n':12.50}");
+  }
+
+  @Test
+  void incrementsThatMerelyCancelReadAsInEarlierReleases() {
+    start("{'n':12.50}");
+    add(a, 1);
+    add(a, -1);
+    assertThat(merged()).isEqualTo("{'n':12.5}");
   }
 
   static IntStream seeds() {

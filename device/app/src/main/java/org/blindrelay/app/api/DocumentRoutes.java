@@ -176,12 +176,15 @@ final class DocumentRoutes {
     Optional<List<Hash>> seen = body.texts("seen").map(Targets::changes);
     Optional<String> id = body.text("id");
     boolean isRepeat = body.flag("repeat");
+    boolean restores = body.value("deleted").isPresent() && !body.flag("deleted");
+    if (restores && !document.exists() && !document.isDeleted()) {
+      return new Written(document.restore()); // It refuses, where an empty edit would create.
+    }
     if (seen.isEmpty()) {
       if (isRepeat || id.isPresent()) {
         throw HttpError.badRequest(
             (isRepeat ? "\"repeat\"" : "\"id\"") + " needs \"seen\"; add it");
       }
-      boolean restores = body.value("deleted").isPresent() && !body.flag("deleted");
       return new Written(
           restores && document.isDeleted() ? document.restore() : document.edit(edit));
     }

@@ -481,7 +481,7 @@ final class StoredDocument implements Document {
 
   @Override
   public void historyWithValues(BiConsumer<Revision, List<Difference>> reader) {
-    ValueHistory values = new ValueHistory();
+    ValueHistory values = new ValueHistory(() -> locked(() -> History.of(withHistory())).inOrder());
     readHistory(entry -> reader.accept(entry.revision(), values.apply(entry.change())));
   }
 

@@ -57,6 +57,49 @@ class SignOffTest {
     settle();
   }
 
+  // stamp-3
+  @Test
+  void aSignOffSettlesTheSentencesThatItSawMergedAndNoLaterOnes() {
+    office.report(ben).put("{\"notes\":\"Checked the vent.\"}");
+    settle();
+    addSentencesApart(" Pump works.", " Mesh is whole.");
+    assertThat(office.report(ben).conflicts()).hasSize(1);
+
+    // As a release does whose rules find no conflict here.
+    office.report(rita).edit(edit -> TextMark.SIGN_OFF.add(edit, "earlier"));
+    settle();
+    assertThat(office.report(ben).conflicts()).isEmpty();
+    sign(rita, "");
+    settle();
+    assertThat(of(ben).state()).isEqualTo(SIGNED);
+
+    addSentencesApart(" Flap sticks.", " Flap is free.");
+    assertThat(office.report(ben).conflicts()).isNotEmpty();
+  }
+
+  @Test
+  void aSignOffSettlesNothingAboutWordsThatWereHeldFromItsSigner() {
+    office.report(ben).put("{\"notes\":\"Plate is 12 mm.\"}");
+    settle();
+    office.report(ben).edit(edit -> edit.splice("/notes", 9, 2, "9"));
+    office.report(rita).edit(edit -> edit.splice("/notes", 9, 2, "8"));
+    office.carry(ben, rita);
+    office.report(rita).edit(edit -> edit.set("/mm", 8));
+    office.admin.remove(office.space, "ben");
+    office.settle(office.admin, rita);
+    sign(rita, "");
+    office.settle(office.admin, rita);
+    office.admitAll(office.admin);
+    office.settle(office.admin, rita);
+    assertThat(office.report(rita).conflicts()).isNotEmpty();
+  }
+
+  private void addSentencesApart(String bens, String ritas) {
+    office.report(ben).edit(edit -> edit.splice("/notes", 17, 0, bens));
+    office.report(rita).edit(edit -> edit.splice("/notes", 17, 0, ritas));
+    settle();
+  }
+
   @Test
   void anEditFromSeaIsAnAmendmentUntilASignOffWithAReasonTakesItIn() {
     office.report(ben).put("{\"mm\":7.9}");

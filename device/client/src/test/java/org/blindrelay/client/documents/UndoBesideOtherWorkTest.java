@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
+import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
@@ -257,6 +258,42 @@ class UndoBesideOtherWorkTest {
     assertThat(offered(bo)).hasSize(2).endsWith(saved).isEqualTo(offered(ada));
     bo.report().resolve(bo.report().conflicts().get(0).id(), 1);
     assertBothShow("{'v':" + saved + "}");
+  }
+
+  // ledger-7
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, false"})
+  void aFileThatAnUndoBroughtBackIsDisputedOnceItIsHeld(boolean replaces, boolean slipDetaches) {
+    start("{}");
+    ada.report().attach("bow.jpg", new byte[] {1});
+    meet();
+    cy.pullFrom(ada);
+    if (replaces) {
+      cy.report().attach("bow.jpg", new byte[] {2});
+    } else {
+      cy.report().edit(edit -> edit.detach("bow.jpg"));
+    }
+    ada.pullFrom(cy);
+    for (int slips = 0; slips < 2; slips++) {
+      if (slipDetaches) {
+        ada.report().edit(edit -> edit.detach("bow.jpg"));
+      } else {
+        ada.report().attach("bow.jpg", new byte[] {3});
+      }
+      ada.report().undo();
+    }
+    assertThat(offered(ada)).isEmpty();
+    office.admin.remove(office.space, "cy");
+    meet();
+
+    for (int left = replaces ? 2 : 1; left > 0; left--) {
+      assertThat(bo.report().conflicts()).hasSize(1);
+      bo.report().resolve(bo.report().conflicts().get(0).id(), 1);
+    }
+    assertBothShow("{}");
+    ByteArrayOutputStream photo = new ByteArrayOutputStream();
+    ada.report().attachment("bow.jpg", photo);
+    assertThat(photo.toByteArray()).containsExactly(1);
   }
 
   @Test

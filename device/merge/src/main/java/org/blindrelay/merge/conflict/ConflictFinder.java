@@ -96,6 +96,7 @@ public final class ConflictFinder {
   private final Outcomes outcomes;
   private final Predicate<Path> within;
   private @Nullable KeptFindings kept;
+  private @Nullable SignedTexts signed;
 
   private ConflictFinder(State state, History history, Predicate<Path> within) {
     this.history = history;
@@ -146,6 +147,7 @@ public final class ConflictFinder {
   }
 
   private void examineContent(State state, @Nullable Steps past) {
+    signed = past != null && state.mayBeSigned ? new SignedTexts(state, history, past) : null;
     List<Suspect> suspects = Suspects.in(state, history);
     suspects.removeIf(suspect -> !within.test(suspect.path()));
     List<Path> places = new ArrayList<>();
@@ -174,6 +176,8 @@ public final class ConflictFinder {
         places.add(site);
       }
     }
+    List<Site> counts = correctedCounts(state);
+    counts.forEach(count -> places.add(count.path()));
     PathHistory recall = past == null ? null : state.recall(places, past);
     KeptFindings known = kept;
     if (known != null) {
@@ -193,17 +197,68 @@ public final class ConflictFinder {
       sites.forEach(place -> unseen.at(place, recall, veils).forEach(this::examine));
     }
     found = known == null ? found : known.with(found, suspects);
+    if (past != null && recall != null) {
+      for (Site count : counts) {
+        CrossedCount.at(count.path(), recall.at(count.path()), history, past)
+            .ifPresent(crossed -> examine(crossed, count));
+      }
+    }
+    List<Finding> files = new ArrayList<>();
     if (past != null && state.hasHeld && state.hasUndos) {
-      RestoredHeldWork.find(history, past).forEach(dispute -> examine(dispute, state));
+      RestoredHeldWork restored = new RestoredHeldWork(history, past);
+      restored.disputes.forEach(dispute -> examine(dispute, state));
+      examineRestored(restored.files, state, files);
     }
     Attachments.contested(state).forEach(this::examine);
     if (past != null) {
-      List<Finding> files = new ArrayList<>();
       state.blind.files().forEach(covered -> files.add(finding(covered)));
       if (!state.reopened.isEmpty()) {
         examineReopened(state, past, files);
       }
       addUnlisted(files, state);
+    }
+  }
+
+  /** The numbers that show, and in which an increment was undone. */
+  private List<Site> correctedCounts(State state) {
+    List<Site> counts = new ArrayList<>();
+    for (Path place : Path.inOrder(state.corrected.places(), history)) {
+      Site site = Site.of(place, state.value);
+      if (!history.isLinear()
+          && site.slot() != null
+          && site.path().equals(place)
+          && within.test(place)) {
+        counts.add(site);
+      }
+    }
+    return counts;
+  }
+
+  private void examine(CrossedCount count, Site site) {
+    if (!Json.equal(count.rightful(), requireNonNull(site.slot()).toJson())) {
+      offer(
+          site,
+          shownBy(site, count.undo()),
+          List.of(outcomes.value(count.rightful(), count.undo())));
+    }
+  }
+
+  private static int shownBy(Site site, int otherwise) {
+    Slot slot = site.slot();
+    return slot == null || slot.writes().isEmpty() ? otherwise : slot.winner().node();
+  }
+
+  private void examineRestored(List<RestoredFile> restored, State state, List<Finding> unlisted) {
+    Set<Value> listed = new HashSet<>();
+    Attachments.list(state).values().forEach(file -> listed.add(file.value()));
+    for (RestoredFile each : restored) {
+      Attachments.File file = each.file();
+      if (!each.isListed()) {
+        unlisted.add(finding(new CoveredFile(file, each.undo())));
+      } else if (listed.remove(file.value())) {
+        Conflict.Value shown = outcomes.value(new JsonPrimitive(file.name()), file.node());
+        found.add(finding(file, shown, outcomes.removal(each.undo())));
+      }
     }
   }
 
@@ -326,12 +381,11 @@ public final class ConflictFinder {
   }
 
   private void examine(UnseenEdits.Version version) {
-    Slot slot = version.site().slot();
     int shown = version.remover() < 0 ? version.editor() : version.remover();
-    if (slot != null && !slot.writes().isEmpty()) {
-      shown = slot.winner().node();
-    }
-    offer(version.site(), shown, List.of(outcomes.value(version.value(), version.editor())));
+    offer(
+        version.site(),
+        shownBy(version.site(), shown),
+        List.of(outcomes.value(version.value(), version.editor())));
   }
 
   /**
@@ -461,7 +515,9 @@ public final class ConflictFinder {
     }
     TextReview review = at.review();
     if (!report(whole.kind(), at.path(), at.pointer(), -1, whole.values) && review != null) {
-      review.conflicts().forEach(text -> reportText(at, text));
+      List<Integer> readers =
+          signed == null || review.conflicts().isEmpty() ? List.of() : signed.readersOf(at.path());
+      review.conflictsUnseenBy(readers).forEach(text -> reportText(at, text));
     }
   }
 

@@ -128,10 +128,9 @@ final class ReopenedWork implements Memo {
   private void noteFile(Step step, MarkedUndos undos) {
     if (step.operation().kind() == Kind.ATTACH && !step.held() && undos.stands(step.node())) {
       String key = String.valueOf(step.target().key);
-      String name = Attachments.listed(key);
       files.merge(
           key,
-          new Attachments.File(name, name, key, step.operation().value(), step.node()),
+          Attachments.File.attachedBy(step.operation(), step.node()),
           (one, other) -> history.compare(one.node(), other.node()) > 0 ? one : other);
     }
   }

@@ -2,11 +2,9 @@ package org.blindrelay.merge.conflict;
 
 import com.google.gson.JsonElement;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -16,8 +14,6 @@ import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.PathHistory;
 import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Steps;
-import org.blindrelay.merge.crdt.TakeBackMark;
-import org.blindrelay.merge.crdt.UndoMark;
 import org.blindrelay.merge.graph.History;
 import org.jspecify.annotations.Nullable;
 
@@ -30,61 +26,37 @@ final class RestoredHeldWork {
   record Dispute(Path place, int undo, @Nullable JsonElement rightful) {}
 
   private final History history;
+  private final TakenBack undos;
+  final List<Dispute> disputes = new ArrayList<>();
+  final List<RestoredFile> files = new ArrayList<>();
 
-  /** By node, in the total order: the tags that each undo or redo names. */
-  private final NavigableMap<Integer, Set<String>> undos;
-
-  /** By tag, the undo that has taken a change back, and has not been taken back itself. */
-  private final Map<String, Integer> undoneBy = new HashMap<>();
-
-  private RestoredHeldWork(History history, Steps past) {
+  RestoredHeldWork(History history, Steps past) {
     this.history = history;
-    undos = new TreeMap<>(history::compare);
-    past.forEach(TakeBackMark::is, change -> change.forEach(this::noteMark));
-    undos
-        .descendingMap()
-        .forEach(
-            (undo, tags) -> {
-              if (undoOf(undo) == null) {
-                tags.forEach(tag -> undoneBy.putIfAbsent(tag, undo));
-              }
-            });
+    this.undos = new TakenBack(history, past);
+    find(past);
   }
 
-  static List<Dispute> find(History history, Steps past) {
-    return new RestoredHeldWork(history, past).disputes(past);
-  }
-
-  private void noteMark(Step step) {
-    if (!step.held() && TakeBackMark.is(step.operation())) {
-      undos
-          .computeIfAbsent(step.node(), unused -> new HashSet<>())
-          .addAll(TakeBackMark.tags(step.operation()));
-    }
-  }
-
-  private @Nullable Integer undoOf(int node) {
-    return undoneBy.get(UndoMark.tag(history.ids.id(node)));
-  }
-
-  private List<Dispute> disputes(Steps past) {
+  private void find(Steps past) {
     Steps undoneEdits =
         (concerns, action) ->
             past.forEach(
                 concerns,
                 change -> {
-                  if (undoOf(change.get(0).node()) != null) {
+                  if (undos.undoOf(change.get(0).node()) != null) {
                     action.accept(change);
                   }
                 });
     Map<Integer, Set<Path>> places = new TreeMap<>(history::compare);
+    Map<Integer, Set<Path>> names = new TreeMap<>(history::compare);
     Set<Path> all = new HashSet<>();
     HeldSince.beneath(undoneEdits, history, past)
         .forEach(
             (edit, targets) -> {
-              Integer undo = undoOf(edit);
+              Integer undo = undos.undoOf(edit);
               for (HeldSince.Target target : targets) {
-                if (undo != null && !target.isFile()) {
+                if (undo != null && target.isFile()) {
+                  names.computeIfAbsent(undo, unused -> new HashSet<>()).add(target.path());
+                } else if (undo != null) {
                   // A row comes back as a new one, so its list is what is in dispute.
                   Path path = target.path();
                   Path place = path.key == null ? path.prefix(path.length - 1) : path;
@@ -93,18 +65,21 @@ final class RestoredHeldWork {
                 }
               }
             });
-    List<Dispute> disputes = new ArrayList<>();
+    names.forEach(
+        (undo, own) ->
+            Path.inOrder(own, history)
+                .forEach(
+                    name ->
+                        RestoredFile.at(name, undo, undos, history, past).ifPresent(files::add)));
     if (!all.isEmpty()) {
       PathHistory recall = new PathHistory(all, past);
       places.forEach(
           (undo, own) ->
-              Path.inOrder(own, history)
-                  .forEach(place -> judge(undo, place, recall.at(place), disputes)));
+              Path.inOrder(own, history).forEach(place -> judge(undo, place, recall.at(place))));
     }
-    return disputes;
   }
 
-  private void judge(int undo, Path place, List<Step> steps, List<Dispute> disputes) {
+  private void judge(int undo, Path place, List<Step> steps) {
     if (steps.stream().anyMatch(step -> step.clears(place) && settles(step.node(), undo))) {
       return;
     }
@@ -112,7 +87,7 @@ final class RestoredHeldWork {
     JsonElement made = Removed.valueIn(seen, place, steps, history);
     JsonElement rightful =
         Removed.valueIn(
-            seen.and(node -> !Integer.valueOf(undo).equals(undoOf(node)) && node != undo),
+            seen.and(node -> !Integer.valueOf(undo).equals(undos.undoOf(node)) && node != undo),
             place,
             steps,
             history);
@@ -124,6 +99,6 @@ final class RestoredHeldWork {
   }
 
   private boolean settles(int edit, int undo) {
-    return history.saw(edit, undo) && !undos.containsKey(edit) && undoOf(edit) == null;
+    return history.saw(edit, undo) && undos.stands(edit);
   }
 }

@@ -37,6 +37,11 @@ public final class Attachments {
    * @param node the change that attached it
    */
   public record File(String listedName, String name, String key, Value value, int node) {
+    public static File attachedBy(Operation attach, int node) {
+      String key = String.valueOf(attach.path().key);
+      return new File(listed(key), listed(key), key, attach.value(), node);
+    }
+
     boolean isRival() {
       return !listedName.equals(name);
     }

@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  * that saw any of them cancels them all.
  */
 final class Counter implements Container {
-  private record Increment(int node, BigDecimal amount) {}
+  /** In a snapshot it precedes a correction, and is the sum of increments that are all undone. */
+  private static final String UNDO = "u";
+
+  private record Increment(int node, BigDecimal amount, boolean isCorrection) {}
 
   private Lazy<List<Increment>> increments = Lazy.of(new ArrayList<>());
 
@@ -43,24 +46,34 @@ final class Counter implements Container {
   /** The changes that have increments here, once a correction has asked. */
   private @Nullable Set<Integer> changes;
 
+  /** What its snapshot says, which holds while the increments are unread. */
+  private boolean wasUndone;
+
   static Counter read(StateReader in) {
     Counter counter = new Counter();
-    BigDecimal sum = ExactNumber.parseSum(in.root.string());
+    String text = in.root.string();
+    counter.wasUndone = text.equals(UNDO);
+    BigDecimal sum = counter.wasUndone ? BigDecimal.ZERO : ExactNumber.parseSum(text);
     counter.sum = sum;
-    counter.increments = in.detail(detail -> readIncrements(detail, in.nodes, sum));
+    counter.increments =
+        in.detail(detail -> readIncrements(detail, in.nodes, sum, counter.wasUndone));
     return counter;
   }
 
-  private static List<Increment> readIncrements(Decoder in, int nodes, BigDecimal expected) {
+  private static List<Increment> readIncrements(
+      Decoder in, int nodes, BigDecimal expected, boolean undone) {
     List<Increment> increments = new ArrayList<>();
     BigDecimal sum = BigDecimal.ZERO;
     for (int node = 0; in.remaining() > 0; ) {
       node += in.varint(nodes - 1 - node);
-      BigDecimal amount = ExactNumber.parse(in.string());
-      increments.add(new Increment(node, amount));
+      String text = in.string();
+      boolean isCorrection = text.startsWith(UNDO);
+      BigDecimal amount = ExactNumber.parse(text.substring(isCorrection ? UNDO.length() : 0));
+      increments.add(new Increment(node, amount, isCorrection));
       sum = sum.add(amount);
     }
     check(!increments.isEmpty() && sum.compareTo(expected) == 0, "a counter does not add up");
+    check(areUndone(increments) == undone, "a counter contradicts its corrections");
     return increments;
   }
 
@@ -69,14 +82,19 @@ final class Counter implements Container {
     List<Increment> sorted = all();
     sorted.sort(
         Comparator.<Increment>comparingInt(increment -> out.numbering.of(increment.node()))
-            .thenComparing(Increment::amount));
-    out.root.string(ExactNumber.format(sum));
+            .thenComparing(Increment::amount)
+            .thenComparing(Increment::isCorrection));
+    out.root.string(isUndone() ? UNDO : ExactNumber.format(sum));
     out.detail(
         detail -> {
           int previous = 0;
           for (Increment increment : sorted) {
             int node = out.numbering.of(increment.node());
-            detail.varint(node - previous).string(ExactNumber.format(increment.amount()));
+            detail
+                .varint(node - previous)
+                .string(
+                    (increment.isCorrection() ? UNDO : "")
+                        + ExactNumber.format(increment.amount()));
             previous = node;
           }
         });
@@ -89,13 +107,13 @@ final class Counter implements Container {
     if (increment.correctsIncrement()) {
       boolean isOwn = context.write != null && node == context.node;
       if (twin == context.node && !isOwn && has(node)) {
-        add(node, amount, context);
+        add(new Increment(node, amount, true), context);
       }
     } else if (twin == node) {
-      add(node, amount, context);
+      add(new Increment(node, amount, false), context);
     } else if (has(twin)) {
-      add(node, amount, context);
-      add(context.isAfter(twin) ? node : twin, amount.negate(), context);
+      add(new Increment(node, amount, false), context);
+      add(new Increment(context.isAfter(twin) ? node : twin, amount.negate(), false), context);
     }
   }
 
@@ -121,14 +139,14 @@ final class Counter implements Container {
     return amounts;
   }
 
-  private void add(int node, BigDecimal amount, Context context) {
+  private void add(Increment increment, Context context) {
     List<Increment> list = increments.get();
     BigDecimal old = sum;
-    list.add(new Increment(node, amount));
+    list.add(increment);
     if (changes != null) {
-      changes.add(node);
+      changes.add(increment.node());
     }
-    sum = sum.add(amount);
+    sum = sum.add(increment.amount());
     context.onUndo(
         () -> {
           list.remove(list.size() - 1);
@@ -183,7 +201,7 @@ final class Counter implements Container {
       if (seen.node() != context.node) {
         twins.addAll(context.twinsOf(seen.node()));
       } else if (!context.isAfter(own)) {
-        left.remove(new Increment(own, seen.amount().negate()));
+        left.remove(new Increment(own, seen.amount().negate(), false));
       }
     }
     left.removeIf(increment -> twins.contains(increment.node()));
@@ -202,7 +220,22 @@ final class Counter implements Container {
     return all;
   }
 
-  JsonElement addedTo(BigDecimal base) {
+  private boolean isUndone() {
+    return increments.isRead() ? sum.signum() == 0 && areUndone(all()) : wasUndone;
+  }
+
+  private static boolean areUndone(List<Increment> all) {
+    return all.stream().anyMatch(Increment::isCorrection)
+        && all.stream().map(Increment::amount).reduce(BigDecimal.ZERO, BigDecimal::add).signum()
+            == 0;
+  }
+
+  /** A number that an undo has brought back reads as it was written, such as 12.50. */
+  JsonElement addedTo(Value written) {
+    return isUndone() ? written.toJson() : addedTo(new BigDecimal(written.text()));
+  }
+
+  private JsonElement addedTo(BigDecimal base) {
     return new JsonPrimitive(new ExactNumber(ExactNumber.format(base.add(sum))));
   }
 

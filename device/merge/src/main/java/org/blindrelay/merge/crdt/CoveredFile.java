@@ -25,9 +25,7 @@ public record CoveredFile(Attachments.File file, int remover) {
           later.removeIf(edit -> edit.equals(attached) || !history.saw(edit, attached));
           if (!later.isEmpty()
               && later.stream().allMatch(e -> blind.missed(e, attached, history))) {
-            String key = String.valueOf(write.path().key);
-            String name = Attachments.listed(key);
-            Attachments.File file = new Attachments.File(name, name, key, write.value(), attached);
+            Attachments.File file = Attachments.File.attachedBy(write, attached);
             covered.add(new CoveredFile(file, history.latest(later)));
           }
         });

@@ -170,15 +170,19 @@ public final class Editor {
 
   /**
    * Adds to what a change added to a number. If an undo has written that number again since, it
-   * writes the sum, which a shipmate's figure then meets as a rival.
+   * writes the sum, which a shipmate's figure then meets as a rival. The correction then adds
+   * nothing, and only tells the merge what the write is.
+   *
+   * @param earlier the number before the increment, whose spelling such a write keeps
    */
-  public void correctIncrement(Location number, int node, BigDecimal by) {
-    if (number.slot().counter().has(node)) {
-      Value amount = Value.number(ExactNumber.format(by));
-      emit(Kind.INCREMENT, number.path, Place.START, Ids.of(node, 0), amount);
-    } else {
+  public void correctIncrement(Location number, int node, BigDecimal by, JsonElement earlier) {
+    boolean counts = number.slot().counter().has(node);
+    Value amount = Value.number(ExactNumber.format(by));
+    emit(Kind.INCREMENT, number.path, Place.START, Ids.of(node, 0), amount);
+    if (!counts) {
       BigDecimal sum = new BigDecimal(number.toJson().getAsString()).add(by);
-      set(number.path, Value.number(ExactNumber.format(sum)).toJson());
+      JsonElement written = Value.number(ExactNumber.format(sum)).toJson();
+      set(number.path, Json.equal(written, earlier) ? earlier : written);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Past;
 import org.blindrelay.merge.crdt.Operation.Kind;
@@ -55,6 +56,12 @@ public final class HeldSince {
   /** Whether such work lies at, in or around a place that these applied changes replaced. */
   public static boolean isBeneath(Collection<Change> edit, History history, Past past) {
     return !beneath(Steps.of(edit::forEach, history), history, Steps.of(past, history)).isEmpty();
+  }
+
+  /** Tests whether another change was held for this one's author. */
+  public static IntPredicate heldFor(List<Step> change, History history) {
+    List<HeldRun> runs = new HeldSince(change).heldThen;
+    return other -> HeldRun.anyHas(runs, other, history);
   }
 
   /** Those places, by the node of the change that replaced them. */

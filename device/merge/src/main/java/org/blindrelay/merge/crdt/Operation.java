@@ -79,7 +79,7 @@ public record Operation(Kind kind, Path path, Place place, long subject, Value v
   }
 
   /** Whether it is an increment that counts only while those of its subject do. */
-  boolean correctsIncrement() {
+  public boolean correctsIncrement() {
     return kind == Kind.INCREMENT && subject != Ids.START;
   }
 

@@ -242,8 +242,7 @@ public final class Slot {
       case MAP -> map().toJson();
       case LIST -> list().toJson();
       case TEXT -> text().toJson();
-      case NUMBER ->
-          isEmpty(at(COUNTER)) ? value.toJson() : counter().addedTo(new BigDecimal(value.text()));
+      case NUMBER -> isEmpty(at(COUNTER)) ? value.toJson() : counter().addedTo(value);
       default -> value.toJson();
     };
   }

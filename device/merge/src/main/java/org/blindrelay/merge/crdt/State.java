@@ -24,6 +24,7 @@ public final class State {
   private static final int MAY_BE_SIGNED = 64;
   private static final int HAS_UNDOS = 128;
   private static final int MAY_HAVE_TWINS = 256;
+  private static final int HAS_CORRECTED = 512;
 
   public final SharedMap value;
   final SharedMap attachments;
@@ -36,6 +37,9 @@ public final class State {
 
   /** The places that {@link BeneathMark}s name. */
   public final MarkedPlaces veiled = new MarkedPlaces();
+
+  /** The numbers in which an increment was undone. */
+  public final MarkedPlaces corrected = new MarkedPlaces();
 
   public final ReopenedPlaces reopened = new ReopenedPlaces();
   public final Twins twins = new Twins();
@@ -74,7 +78,8 @@ public final class State {
                 | HAS_VEILED
                 | MAY_BE_SIGNED
                 | HAS_UNDOS
-                | MAY_HAVE_TWINS);
+                | MAY_HAVE_TWINS
+                | HAS_CORRECTED);
     this.exists = (flags & EXISTS) != 0;
     if ((flags & HAS_BLIND_EDITS) != 0) {
       blind.decode(in.root.string());
@@ -91,6 +96,9 @@ public final class State {
     if ((flags & MAY_HAVE_TWINS) != 0) {
       twins.readFrom(in);
     }
+    if ((flags & HAS_CORRECTED) != 0) {
+      corrected.readFrom(in);
+    }
     String claimed = in.root.string();
     this.name = !claimed.isEmpty() && isName.test(claimed) ? claimed : null;
     this.deletions = Slot.read(in, 1);
@@ -104,6 +112,7 @@ public final class State {
             | (blind.isEmpty() ? 0 : HAS_BLIND_EDITS)
             | (reopened.isEmpty() ? 0 : HAS_REOPENED)
             | (hasHeld ? HAS_HELD : 0)
+            | (corrected.isEmpty() ? 0 : HAS_CORRECTED)
             | (hasUndos ? HAS_UNDOS : 0)
             | (twins.isEmpty() ? 0 : MAY_HAVE_TWINS)
             | (mayBeSigned ? MAY_BE_SIGNED : 0)
@@ -120,6 +129,9 @@ public final class State {
     if (!twins.isEmpty()) {
       twins.write(out);
     }
+    if (!corrected.isEmpty()) {
+      corrected.write(out);
+    }
     out.root.string(name == null ? "" : name);
     deletions.write(out);
     attachments.write(out, List.of());
@@ -128,7 +140,10 @@ public final class State {
 
   public void apply(Operation operation, Context context) {
     if (TextMark.isAny(operation)) {
-      mayBeSigned |= TextMark.SIGN_OFF.is(operation) && !context.isTrial();
+      if (TextMark.SIGN_OFF.is(operation) && !context.isTrial()) {
+        mayBeSigned = true;
+        findingsByKey.clear();
+      }
       return;
     }
     if (TakeBackMark.is(operation)) {
@@ -140,6 +155,10 @@ public final class State {
       veiled.forgetSeen(place -> true, context); // It names those that stay as reopened.
     }
     reopened.apply(operation, context);
+    if (!context.held && operation.correctsIncrement()) {
+      corrected.forgetSeen(operation.path()::equals, context);
+      corrected.add(operation.path(), context);
+    }
     if (!context.held && PathHistory.isClearing(operation)) {
       Path veil = BeneathMark.placeOf(operation);
       veiled.settle(operation.path(), context);
@@ -233,6 +252,7 @@ public final class State {
         + attachments.footprint()
         + blind.footprint()
         + veiled.footprint()
+        + corrected.footprint()
         + twins.footprint()
         + reopened.footprint();
   }

@@ -101,17 +101,31 @@ public final class TextReview {
   /** The conflicts of its sentences, in the text's order. */
   public List<TextConflict> conflicts() {
     if (listed == null) {
-      listed = list();
+      listed = list(clash -> true);
     }
     return new ArrayList<>(listed);
   }
 
-  private List<TextConflict> list() {
+  /** The same, without those whose merges all lie in the past of one of these changes. */
+  public List<TextConflict> conflictsUnseenBy(List<Integer> readers) {
+    return readers.isEmpty()
+        ? conflicts()
+        : list(
+            clash ->
+                readers.stream()
+                    .noneMatch(
+                        reader -> clash.disputes.stream().allMatch(each -> each.isSeenBy(reader))));
+  }
+
+  private List<TextConflict> list(Predicate<Clash> isOpen) {
     List<TextConflict> conflicts = new ArrayList<>();
     BitSet shown = shown();
     long length = shown.cardinality();
     long characters = 0;
     for (int i = 0; i < clashes().size() && characters < MAX_LISTED_CHARACTERS; i++) {
+      if (!isOpen.test(clashes().get(i))) {
+        continue;
+      }
       TextConflict conflict = new TextConflict(clashes().get(i), transcript, shown, history);
       if (conflict.wordings.size() > 1) {
         conflicts.add(conflict);

@@ -18,7 +18,7 @@ public record Dispute(int from, int to, List<Frontier> sides, Frontier merge) {
     this(from, to, sides, Frontier.union(sides));
   }
 
-  boolean isSeenBy(int change) {
+  public boolean isSeenBy(int change) {
     return sides.stream().allMatch(side -> side.isSeenBy(change));
   }
 

@@ -1,5 +1,6 @@
 package org.blindrelay.merge.undo;
 
+import com.google.gson.JsonElement;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param left the increments that the edit left
  */
 record IncrementInverse(
-    long write, Map<Integer, BigDecimal> corrections, Map<Integer, BigDecimal> left)
+    long write,
+    JsonElement earlier,
+    Map<Integer, BigDecimal> corrections,
+    Map<Integer, BigDecimal> left)
     implements Inverse {
   static @Nullable Inverse between(Scalar before, Scalar after) {
     if (Json.equal(before.value(), after.value())) {
@@ -29,7 +33,8 @@ record IncrementInverse(
         .increments()
         .forEach((node, amount) -> corrections.merge(node, amount.negate(), BigDecimal::add));
     corrections.values().removeIf(amount -> amount.signum() == 0);
-    return new IncrementInverse(after.writes().id(), corrections, after.increments());
+    return new IncrementInverse(
+        after.writes().id(), before.value(), corrections, after.increments());
   }
 
   private static BigDecimal numberIn(Scalar scalar) {
@@ -55,7 +60,9 @@ record IncrementInverse(
       if (!counts(correction.getKey(), number) || twinWasUndone) {
         throw target.changed();
       }
-      target.steps().correctIncrement(target.pointer(), correction.getKey(), correction.getValue());
+      target
+          .steps()
+          .correctIncrement(target.pointer(), correction.getKey(), correction.getValue(), earlier);
       sum = sum.add(correction.getValue());
     }
     return new Scalar(

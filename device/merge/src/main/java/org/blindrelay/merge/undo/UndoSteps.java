@@ -81,13 +81,13 @@ final class UndoSteps {
     add(listener -> write(pointer, value, listener));
   }
 
-  void correctIncrement(String pointer, int node, BigDecimal by) {
+  void correctIncrement(String pointer, int node, BigDecimal by, JsonElement earlier) {
     Hash change = planned.ids.id(node);
     addSmall(
         edit -> {
           Editor editor = Editor.of(edit);
           int corrected = editor.history().ids.find(change, 0);
-          editor.correctIncrement(editor.root().require(pointer), corrected, by);
+          editor.correctIncrement(editor.root().require(pointer), corrected, by, earlier);
         });
   }
 

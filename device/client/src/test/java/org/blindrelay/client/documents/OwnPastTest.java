@@ -1,0 +1,74 @@
+package org.blindrelay.client.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.runtime.Core;
+import org.junit.jupiter.api.Test;
+
+/** An edit is told, and merged, by what its author really had. */
+class OwnPastTest {
+  private final Office office = new Office(1);
+  private final Tablet tablet = Tablet.join(office, "rita");
+  private final Core rita = tablet.core;
+  private final Core ben = office.member("ben", Role.WRITER);
+  private final Core cy = office.member("cy", Role.WRITER);
+
+  OwnPastTest() {
+    office.report(ben).put("{\"mm\":0}");
+    office.settle(ben, rita, cy, office.admin);
+  }
+
+  // ledger-11
+  @Test
+  void theHistoryGivesTheValueThatEachAuthorReplaced() {
+    Random random = new Random(11);
+    List<Core> crew = List.of(rita, ben, cy);
+    List<String> made = new ArrayList<>(List.of("null 0"));
+    for (int step = 1; step <= 90; step++) {
+      Core one = crew.get(random.nextInt(3));
+      Core other = crew.get(random.nextInt(3));
+      if (random.nextBoolean() && !one.equals(other)) {
+        office.carry(other, one);
+      }
+      made.add(office.report(one).read().get("mm") + " " + step);
+      office.report(one).put("{\"mm\":" + step + "}");
+    }
+    office.settle(ben, rita, cy);
+
+    List<String> told = new ArrayList<>();
+    office
+        .report(ben)
+        .historyWithValues(
+            (revision, found) -> found.forEach(at -> told.add(at.before() + " " + at.after())));
+    assertThat(told).containsExactlyInAnyOrderElementsOf(made);
+  }
+
+  // index-7
+  @Test
+  void aHeldCopyOfAnEditInEffectDoesNotMakeItUnseen() {
+    office.report(rita).put("{\"mm\":2,\"remark\":\"wrong tank\"}");
+    Core restored = tablet.backup().core;
+    office.report(rita).edit(edit -> edit.set("/a", 1));
+    office.settle(rita, ben, office.admin);
+    office.report(restored).edit(edit -> edit.set("/b", 1));
+    office.carry(restored, cy);
+    office.report(cy).edit(edit -> edit.set("/c", 1));
+    office.admin.remove(office.space, "rita");
+    office.settle(office.admin, cy, ben);
+
+    office
+        .report(ben)
+        .edit(
+            edit -> {
+              edit.set("/mm", 3);
+              edit.remove("/remark");
+            });
+    office.settle(ben, office.admin);
+    assertThat(office.report(office.admin).conflicts()).isEmpty();
+  }
+}

@@ -1,0 +1,56 @@
+package org.blindrelay.merge.conflict;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.blindrelay.merge.crdt.PathHistory.Step;
+import org.blindrelay.merge.crdt.Steps;
+import org.blindrelay.merge.crdt.TakeBackMark;
+import org.blindrelay.merge.crdt.UndoMark;
+import org.blindrelay.merge.graph.History;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link TakeBackMark}s of a history say. */
+final class TakenBack {
+  private final History history;
+
+  /** By node, in the total order: the tags that each undo or redo names. */
+  private final NavigableMap<Integer, Set<String>> undos;
+
+  /** By tag, the undo that has taken a change back, and has not been taken back itself. */
+  private final Map<String, Integer> undoneBy = new HashMap<>();
+
+  TakenBack(History history, Steps past) {
+    this.history = history;
+    undos = new TreeMap<>(history::compare);
+    past.forEach(TakeBackMark::is, change -> change.forEach(this::noteMark));
+    undos
+        .descendingMap()
+        .forEach(
+            (undo, tags) -> {
+              if (undoOf(undo) == null) {
+                tags.forEach(tag -> undoneBy.putIfAbsent(tag, undo));
+              }
+            });
+  }
+
+  private void noteMark(Step step) {
+    if (!step.held() && TakeBackMark.is(step.operation())) {
+      undos
+          .computeIfAbsent(step.node(), unused -> new HashSet<>())
+          .addAll(TakeBackMark.tags(step.operation()));
+    }
+  }
+
+  @Nullable Integer undoOf(int node) {
+    return undoneBy.get(UndoMark.tag(history.ids.id(node)));
+  }
+
+  /** Whether a change is an ordinary edit that has not been undone. */
+  boolean stands(int node) {
+    return !undos.containsKey(node) && undoOf(node) == null;
+  }
+}
