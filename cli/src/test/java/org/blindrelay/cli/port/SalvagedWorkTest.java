@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
@@ -135,14 +136,34 @@ class SalvagedWorkTest extends WithPort {
     assertThat(tablet.sync(SYNC).problems())
         .anyMatch(problem -> problem.contains("device salvage"));
 
-    assertThat(salvage().notes())
-        .anyMatch(note -> note.contains("given up"))
-        .anyMatch(note -> note.contains("made again; check [hull]"));
+    SalvageReport report = salvage();
+    assertThat(report.toEnterAgain()).containsExactly("hull: set \"/verdict\" 2");
+    assertThat(report.notes()).anyMatch(note -> note.contains("given up"));
+    document("hull").edit(edit -> edit.set("/verdict", 2));
 
     assertThat(saved())
         .isEqualTo(Map.of("hull", "{\"verdict\":2}", "deck", "{\"notes\":\"wet planks\"}"));
     ByteArrayOutputStream photo = new ByteArrayOutputStream();
     office.space(space).document("deck").attachment("bow", photo);
+    assertThat(photo.toByteArray()).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void oneSyncSavesAFileThatWaitedForItWhateverTheBudget() {
+    List<ByteString> lost = sealed(BODIES, () -> document("hull").edit(edit -> edit.set("/mm", 1)));
+    document("hull").attach("bow", PHOTO);
+    Internals.core(tablet).seal();
+    rot(lost);
+    salvage();
+    tablet.setAttachmentBudget(1L);
+
+    sync(tablet);
+
+    assertThat(tablet.status().unackedChanges()).isZero();
+    assertThat(document("hull").status()).isEqualTo(DocumentStatus.SAVED);
+    sync(office);
+    ByteArrayOutputStream photo = new ByteArrayOutputStream();
+    office.space(space).document("hull").attachment("bow", photo);
     assertThat(photo.toByteArray()).isEqualTo(PHOTO);
   }
 

@@ -320,8 +320,9 @@ public final class Device implements AutoCloseable {
       TimeLimit limit) {
     Hash space = core.spaceId(spaceName);
     Topic document = core.documents().topicOf(core, space, documentName);
+    Attachments download = new Attachments(core, this::syncer, limit);
     try {
-      new Attachments(core, this::syncer, limit).fetch(space, document, roots);
+      download.fetch(space, document, roots);
     } catch (FormatException e) {
       boolean isUnsent =
           space(spaceName).document(documentName).attachmentInfo().stream()
@@ -335,7 +336,8 @@ public final class Device implements AutoCloseable {
     } finally {
       core.run(() -> core.workspace().afterFetch(space, document, roots));
     }
-    core.run(() -> core.outbox().cache().fetched(space, document, roots));
+    core.run(
+        () -> core.outbox().cache().fetched(space, document, roots, download.bytesReceived() > 0));
   }
 
   /**

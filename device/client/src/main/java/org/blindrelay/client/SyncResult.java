@@ -1,8 +1,11 @@
 package org.blindrelay.client;
 
+import static java.util.stream.Collectors.toList;
+
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.blindrelay.sync.SyncProblem;
 import org.jspecify.annotations.Nullable;
 
@@ -62,5 +65,21 @@ public record SyncResult(
         more,
         losses,
         notCovered);
+  }
+
+  /** The outcome of a later sync, with all that both did and told of. */
+  SyncResult then(SyncResult later) {
+    return new SyncResult(
+        later.asOf,
+        later.completedNanos,
+        later.currentAsOf,
+        changesSent + later.changesSent,
+        changesReceived + later.changesReceived,
+        bytesSent + later.bytesSent,
+        bytesReceived + later.bytesReceived,
+        later.causes,
+        Stream.concat(warnings.stream(), later.warnings.stream()).distinct().collect(toList()),
+        Stream.concat(losses.stream(), later.losses.stream()).distinct().collect(toList()),
+        later.leftOut);
   }
 }

@@ -29,7 +29,7 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
     Set<Hash> wantedBefore =
         core.transact(() -> wanted().map(AttachmentIndex.Row::id).collect(toSet()));
     int meterings = core.transact(coverage::meterings);
-    SyncResult result = snapshotWorker.sync(limit.cut(options), clusterSync);
+    SyncResult result = sync(limit, options, clusterSync);
     // A later sync may have begun to fetch another. That was not left out, if the link was free.
     Predicate<Hash> wasLeft =
         id -> wantedBefore.contains(id) || coverage.wasMeteredSince(meterings);
@@ -50,6 +50,23 @@ record SyncRun(Core core, SnapshotWorker snapshotWorker, Supplier<Syncer> syncer
         warnings,
         attachments.bytesReceived(),
         core.transact(() -> leftOut(coverage, options, wasLeft)));
+  }
+
+  /** The files that a salvage kept for a complete sync go up in a second one. */
+  private SyncResult sync(
+      TimeLimit limit, SyncOptions options, Function<SyncOptions, SyncResult> clusterSync) {
+    SyncResult first = snapshotWorker.sync(limit.cut(options), clusterSync);
+    List<String> attached =
+        first.currentAsOf() == null || options.accessOnly()
+            ? List.of()
+            : core.with(parts -> parts.attachWaitingFiles());
+    if (attached.isEmpty()) {
+      return first;
+    }
+    attached.forEach(options.listener()::warning);
+    return first
+        .with(attached, 0, List.of())
+        .then(snapshotWorker.sync(limit.cut(options), clusterSync));
   }
 
   private Stream<AttachmentIndex.Row> wanted() {

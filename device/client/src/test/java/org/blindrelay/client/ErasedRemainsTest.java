@@ -1,6 +1,7 @@
 package org.blindrelay.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.nio.file.Path;
@@ -132,28 +133,77 @@ class ErasedRemainsTest {
   }
 
   @Test
-  void aPurgeThatFailsIsToldOfAndShutsNothing() {
+  void aStandInGoesWithItsOriginal() {
+    Core core = admin.core();
+    String standIn = "salvaged-" + core.documents().topicOf(core, space, "memo").brief();
+    tablet.space("aurora").document(standIn).put("{}");
+    assertThatThrownBy(() -> tablet.space("aurora").erasures().plan(MEMO))
+        .hasMessageContaining(standIn);
+    erase();
+    carry(tablet, admin);
+    assertThat(admin.space("aurora").erasures().planPending().documents())
+        .extracting(ErasurePlan.Entry::name)
+        .containsExactly(standIn);
+  }
+
+  @Test
+  void anErasureIsStoredThoughNoCatalogCanBeDeleted() {
     boolean[] fails = {false};
-    Platform failing =
-        new Platform() {
+    tablet.close();
+    tablet = Device.open(home, KEY, OPTIONS.withPlatform(failing(fails)));
+    assertThat(tablet.space("aurora").documents()).isEqualTo(MEMO);
+    tablet.space("aurora").query(Query.all());
+    fails[0] = true;
+    erase();
+    assertThat(memo().isErased()).isTrue();
+    assertThat(tablet.status().notices()).anyMatch(notice -> notice.contains("Erased bytes"));
+    fails[0] = false;
+    assertThat(tablet.core().<List<String>>with(parts -> parts.carryOutErasures())).isEmpty();
+    assertThat(tablet.core().<List<byte[]>>with(parts -> PrivateRow.CATALOG.values(parts.engine)))
+        .isEmpty();
+  }
+
+  /** A disk that for a while has no room to shrink the store, or to delete a catalog. */
+  private static Platform failing(boolean[] fails) {
+    return new Platform() {
+      @Override
+      public Engine openStore(Path file, boolean fsync) {
+        return new ForwardingEngine(SqliteEngine.open(file, fsync)) {
           @Override
-          public Engine openStore(Path file, boolean fsync) {
-            return new ForwardingEngine(SqliteEngine.open(file, fsync)) {
-              @Override
-              public void shrink() {
-                if (fails[0]) {
-                  throw new StoreException("the disk is full");
-                }
-                super.shrink();
-              }
-            };
+          public void shrink() {
+            if (fails[0]) {
+              throw new StoreException("the disk is full");
+            }
+            super.shrink();
           }
 
           @Override
-          public long elapsedMillis() {
-            return 0;
+          public void write(Batch batch) {
+            if (fails[0]
+                && batch.writes().stream()
+                    .anyMatch(
+                        row ->
+                            row.table() == PRIVATE
+                                && row.value() == null
+                                && PrivateRow.CATALOG.isKindOf(row.key()))) {
+              throw new StoreException("the disk is full");
+            }
+            super.write(batch);
           }
         };
+      }
+
+      @Override
+      public long elapsedMillis() {
+        return 0;
+      }
+    };
+  }
+
+  @Test
+  void aPurgeThatFailsIsToldOfAndShutsNothing() {
+    boolean[] fails = {false};
+    Platform failing = failing(fails);
     tablet.close();
     tablet = Device.open(home, KEY, OPTIONS.withPlatform(failing));
     fails[0] = true;

@@ -22,6 +22,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -224,6 +225,10 @@ class SalvageTest {
     List<String> spelledOut = Device.salvage(home, KEY, OPTIONS).toEnterAgain();
 
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(tablet.status().unackedChanges()).isOne();
+      assertThatThrownBy(tablet.space("aurora")::freeStorage)
+          .isInstanceOf(BlindrelayException.class);
+      tablet.core().with(parts -> parts.attachWaitingFiles());
       assertThat(fileBytes(tablet, tablet.space("aurora").documents().get(0))).isEqualTo(1000);
       Core core = tablet.core();
       core.seal();
@@ -332,6 +337,43 @@ class SalvageTest {
       carry(tablet, admin);
     }
     assertThat(hull(admin).json()).isEqualTo(meant);
+  }
+
+  @Test
+  void aRemovalOfWhatMayComeBackIsSpelledOut() {
+    hull(admin).put("{}");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(admin, tablet);
+      sealALargeEdit(tablet);
+      hull(tablet).edit(edit -> edit.remove("/log"));
+    }
+    rotOneBody(row -> row.length > 30_000);
+
+    assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
+        .containsExactly("hull: remove \"/log\"");
+  }
+
+  @Test
+  void aSignOffAndAFormBehindALostEditAreSpelledOut() {
+    String schema = "{'$id':'hull','properties':{'state':{'enum':['%s']}}}".replace('\'', '"');
+    admin.space("aurora").add("tablet", Role.ADMIN);
+    hull(admin).put("{}");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(admin, tablet);
+      sealALargeEdit(tablet);
+      hull(tablet).signOffs().sign(hull(tablet).heads(), "");
+      tablet.core().seal();
+      Forms forms = tablet.space("aurora").forms();
+      forms.publish(Form.parse(schema.formatted("x".repeat(4000))));
+      forms.publish(Form.parse(schema.formatted("Second")));
+    }
+    rotOneBody(row -> row.length > 30_000);
+    rotFirstPage();
+
+    assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
+        .hasSize(2)
+        .contains("hull: sign off")
+        .anyMatch(line -> line.contains("publish the form") && line.contains("Second"));
   }
 
   @Test

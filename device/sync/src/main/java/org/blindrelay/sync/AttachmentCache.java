@@ -60,6 +60,7 @@ public final class AttachmentCache {
   private final VerifiedStore verifiedStore;
   private final AttachmentIndex index;
   private final Saved saved;
+  private final LooseFiles loose;
   private @Nullable Map<Hash, Map<Topic, Policy>> policies;
   private LongSupplier defaultBudget = () -> Long.MAX_VALUE;
 
@@ -70,6 +71,12 @@ public final class AttachmentCache {
     this.verifiedStore = verifiedStore;
     this.index = index;
     this.saved = saved;
+    this.loose = new LooseFiles(verifiedStore, index);
+  }
+
+  /** All that counts against the budget. */
+  public long heldBytes() {
+    return index.heldBytes() + AttachmentIndex.bytesOf(loose.rows());
   }
 
   public long budget() {
@@ -196,8 +203,11 @@ public final class AttachmentCache {
     return !index.lacksParts(header) || (row != null && settle(row, false, unused -> {}));
   }
 
-  /** The parts under these roots were fetched on demand. */
-  public void fetched(Hash space, Topic document, List<Hash> roots) {
+  /** The parts under these roots were fetched on demand, unless all were here already. */
+  public void fetched(Hash space, Topic document, List<Hash> roots, boolean downloadedAny) {
+    if (downloadedAny && loose.add(space, document, roots)) {
+      inUse = AttachmentIndex.contentOf(roots);
+    }
     for (Row row : index.rows(space, document)) {
       if (row.content().equals(AttachmentIndex.contentOf(roots))
           && settle(row, true, header -> {})) {
@@ -289,9 +299,11 @@ public final class AttachmentCache {
   /** One that is not covered stays for now, and no newer one goes in its place. */
   void trim(Covered covered) {
     long budget = budget();
-    if (index.heldBytes() > budget) {
+    loose.forgetNamed();
+    if (heldBytes() > budget) {
       List<Row> surplus = beyond(budget - budget / SLACK_FRACTION, List.of());
-      surplus.removeIf(row -> !covered.includes(row.space(), index.position(row)));
+      surplus.removeIf(
+          row -> !LooseFiles.includes(row) && !covered.includes(row.space(), index.position(row)));
       spareSharedParts(surplus);
       if (!surplus.isEmpty()) {
         put(TIGHT_BUDGET, budget);
@@ -301,13 +313,18 @@ public final class AttachmentCache {
     }
   }
 
-  /** After a salvage two headers may name one file. It goes only with both. */
+  /**
+   * After a salvage two headers may name one file. It goes only with both, and not while it waits
+   * to be attached again.
+   */
   private void spareSharedParts(List<Row> surplus) {
     Set<Row> staying = new HashSet<>(index.rows(State.HELD));
     surplus.forEach(staying::remove);
     Set<Hash> needed = new HashSet<>();
     staying.forEach(row -> needed.add(row.content()));
     surplus.removeIf(row -> needed.contains(row.content()));
+    surplus.removeIf(
+        row -> !PrivateRow.WAITING_FILE.values(engine(), row.space(), row.document()).isEmpty());
   }
 
   /** How much may be fetched between two calls of {@link #trim}. */
@@ -324,8 +341,12 @@ public final class AttachmentCache {
   private void evict(List<Row> rows, State state) {
     long bytes = 0;
     for (Row row : rows) {
-      saved.stopOffering(row.space(), row.id());
-      index.evict(row, state);
+      if (LooseFiles.includes(row)) {
+        loose.evict(row);
+      } else {
+        saved.stopOffering(row.space(), row.id());
+        index.evict(row, state);
+      }
       if ((bytes += row.bytes()) >= EVICTED_BYTES_PER_STEP) {
         engine().sync();
         bytes = 0;
@@ -336,6 +357,7 @@ public final class AttachmentCache {
   /** Of the held attachments and some more, those that so many bytes leave no room for. */
   private List<Row> beyond(long bytes, List<Row> more) {
     List<Row> all = index.rows(State.HELD);
+    all.addAll(loose.rows());
     all.addAll(more);
     Map<Hash, Set<Hash>> unsaved = new HashMap<>();
     List<Row> evictable = new ArrayList<>(all);

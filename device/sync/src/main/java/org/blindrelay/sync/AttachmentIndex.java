@@ -117,7 +117,7 @@ public final class AttachmentIndex {
     withUnused().computeIfAbsent(row.space, unused -> new TreeSet<>()).add(row.document);
   }
 
-  private long nextArrival(Batch batch) {
+  long nextArrival(Batch batch) {
     byte[] last = engine().get(PRIVATE, LAST_ARRIVAL);
     long next = last == null ? 1 : new Decoder(last).varint() + 1;
     batch.put(PRIVATE, LAST_ARRIVAL, new Encoder().varint(next).toBytes());

@@ -149,6 +149,8 @@ public enum PrivateRow {
   LEFTOVERS(tag("ul"), SPACE, SPACE_ERASED, "some of what an earlier salvage kept is lost"),
   /** A change that attached a file, to what a salvage could not yet make again. */
   RESCUED(tag("ur"), SPACE, SPACE_FREED, "some of what an earlier salvage kept is lost"),
+  /** A document, a number and a change, to the same for a file that waits for a complete sync. */
+  WAITING_FILE(tag("uw"), SPACE, SPACE_FREED, "some of what an earlier salvage kept is lost"),
   /** A chunk, to the batch that it starts of an attachment not yet made. */
   UPLOAD(tag("da"), SPACE, SPACE_FREED, DELETE),
   /** An undo or redo of this device's, to the changes that it took back. */
@@ -235,6 +237,8 @@ public enum PrivateRow {
   ATTACHMENT_WANTED(tag("Pw"), SPACE, SPACE_FREED, DELETE),
   ATTACHMENT_LEFT(tag("Pl"), SPACE, SPACE_FREED, DELETE),
   ATTACHMENT_UNUSED(tag("Pu"), SPACE, SPACE_FREED, DELETE),
+  /** The content of a file that came without its header, to its arrival, size and roots. */
+  LOOSE_FILE(tag("Pf"), DOCUMENT, SPACE_FREED, DELETE),
   /** An attachment that a quorum had and then lacked, while only its header was here. */
   LOST_ATTACHMENT(tag("Px"), SPACE, SPACE_ERASED, BLANK),
   /** A document or the whole space, to its policy. */
@@ -415,10 +419,10 @@ public enum PrivateRow {
     }
   }
 
-  /** Deletes an erased document's rows. */
+  /** Deletes an erased document's rows, but for its sections, which may not fit in one commit. */
   public static void delete(Engine engine, Hash space, Topic document) {
     for (PrivateRow row : ALL) {
-      if (row.scope == DOCUMENT) {
+      if (row.scope == DOCUMENT && row != SECTION) {
         Deletion.inPages(engine, PRIVATE, row.key(space, document));
       }
     }

@@ -36,6 +36,7 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.edit.Leftover;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
@@ -53,8 +54,8 @@ import org.jspecify.annotations.Nullable;
  * were given up because they need a lost one. Needs the lock.
  *
  * <p>A change whose past is whole is kept as it is. One that follows a lost change could never be
- * applied anywhere, so it is made again if that can neither overwrite a colleague's work nor count
- * twice, and is otherwise spelled out.
+ * applied anywhere, so it is made again if it has never left the device and can overwrite no
+ * colleague's work, and is otherwise spelled out.
  */
 public final class BacklogSalvage {
   /** Where a change stands among a document's orphans; see {@link Leftover.Orphan}. */
@@ -66,6 +67,8 @@ public final class BacklogSalvage {
           next.id(), number + 1, next.dependencies().equals(List.of(id)) ? chained + 1 : 0);
     }
   }
+
+  private static final String NAMELESS = "(a document whose name is lost)";
 
   private final Documents documents;
   private final DocumentSource.Shared shared;
@@ -142,7 +145,8 @@ public final class BacklogSalvage {
     if (context != null) {
       List<OpenBundle.Stored> changes = new ArrayList<>();
       pages.forEach(page -> changes.addAll(OpenBundle.decodePage(context, page)));
-      restore(changes, plaintext -> true);
+      // A removal that is made again would miss what comes back with a bundle that was given up.
+      restore(changes, false, plaintext -> givenUp.isEmpty() || !Leftover.removes(plaintext));
     }
     UndoLog.forgetLostReversals(shared, space);
     if (context != null || !givenUp.isEmpty()) {
@@ -170,16 +174,16 @@ public final class BacklogSalvage {
   }
 
   /**
-   * A shipmate has all that its own changes follow, so they are only spelled out. This device's may
-   * have left it too, and then come back beside what is made again.
+   * A sealed change may have left the device, so none is made again: the copy would count beside
+   * it, and outlive a colleague's removal of it. A shipmate still has its own files.
    */
   private void restore(Bundle bundle) {
     List<OpenBundle.Stored> changes = new ArrayList<>();
-    for (Change change : bundle.changes()) {
-      changes.add(new OpenBundle.Stored(change, List.of(), partsOf(change)));
-    }
     boolean isOurs = bundle.context().author().equals(self);
-    restore(changes, plaintext -> isOurs && Leftover.mayHappenTwice(plaintext));
+    for (Change change : bundle.changes()) {
+      changes.add(new OpenBundle.Stored(change, List.of(), isOurs ? partsOf(change) : List.of()));
+    }
+    restore(changes, true, plaintext -> false);
   }
 
   /** Those of the file that it attaches, unless that is not on this device at all. */
@@ -193,7 +197,8 @@ public final class BacklogSalvage {
         .orElse(List.of());
   }
 
-  private void restore(List<OpenBundle.Stored> changes, Predicate<byte[]> mayMakeAgain) {
+  private void restore(
+      List<OpenBundle.Stored> changes, boolean areSealed, Predicate<byte[]> mayMakeAgain) {
     List<OpenBundle.Stored> orphans = new ArrayList<>();
     for (OpenBundle.Stored stored : changes) {
       if (!keep(stored)) {
@@ -214,14 +219,20 @@ public final class BacklogSalvage {
       Link link = lastOrphans.getOrDefault(topic, Link.NONE).then(orphan.change());
       lastOrphans.put(topic, link);
       unseenIn(topic).saw(orphan.change().dependencies());
-      if (mayMakeAgain.test(plaintext) && !orphan.parts().isEmpty()) {
-        rescue(orphan, name != null ? name : "salvaged-" + topic.brief(), plaintext);
+      if (!orphan.parts().isEmpty() && (areSealed || name == null)) {
+        new WaitingFiles(documents).add(space, orphan, name, plaintext);
+        notes.accept(
+            "a file of "
+                + names.getOrDefault(topic, NAMELESS)
+                + " is kept for the next complete sync");
+      } else if (!orphan.parts().isEmpty()) {
+        rescue(orphan, requireNonNull(name), plaintext);
       } else if (mayMakeAgain.test(plaintext)
           && name != null
           && makeAgain(name, plaintext, List.of())) {
         remade.add(name);
         remadeChanges++;
-      } else if (!ChangeSummary.isEmpty(plaintext)) {
+      } else if (!ChangeSummary.isEmpty(plaintext) || !TextMark.spellOut(plaintext).isEmpty()) {
         unusable
             .computeIfAbsent(topic, unused -> new ArrayList<>())
             .add(new Leftover.Orphan(link.number, link.chained, plaintext));
@@ -271,7 +282,8 @@ public final class BacklogSalvage {
 
   /** Whether a salvage has kept files of a space, which deleting its chunks would destroy. */
   public static boolean keepsFiles(Engine engine, Hash space) {
-    return !keys(engine, PrivateRow.RESCUED.key(space)).isEmpty();
+    return !keys(engine, PrivateRow.RESCUED.key(space)).isEmpty()
+        || !keys(engine, PrivateRow.WAITING_FILE.key(space)).isEmpty();
   }
 
   /** Whether a salvage has kept anything of a space that exists nowhere else. */
@@ -383,7 +395,7 @@ public final class BacklogSalvage {
           byte[] key = PrivateRow.LEFTOVERS.key(space, topic);
           Encoder row = new Encoder();
           Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).ifPresent(row::raw);
-          String name = names.getOrDefault(topic, "(a document whose name is lost)");
+          String name = names.getOrDefault(topic, NAMELESS);
           Leftover.spellOut(plaintexts).forEach(line -> row.string(name + ": " + line));
           engine.write(new Batch().put(PRIVATE, key, row.toBytes()));
         });

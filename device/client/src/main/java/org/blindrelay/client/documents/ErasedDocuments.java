@@ -4,12 +4,14 @@ import static java.util.stream.Collectors.toList;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.ErasureIndex;
@@ -29,6 +31,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.AttachmentIndex;
@@ -88,8 +91,8 @@ public final class ErasedDocuments {
   }
 
   /**
-   * Deletes all that was worked out from some erased documents. The catalogs go whole, since the
-   * inner pages of their trees keep words of entries that are deleted.
+   * Deletes what was worked out from some erased documents. Inner pages of catalogs keep words of
+   * deleted entries, so those must go whole. That takes room, so it only marks them.
    */
   public void forget(Hash space, Set<Topic> erased) {
     boolean any = false;
@@ -104,10 +107,20 @@ public final class ErasedDocuments {
       }
     }
     if (any) {
-      SpaceReader.dropCatalog(space, engine);
-      SpaceReader.dropCatalog(SpaceReader.ALL_SPACES, engine);
+      SpaceReader.condemnCatalog(space, engine);
+      SpaceReader.condemnCatalog(SpaceReader.ALL_SPACES, engine);
       documents.reload();
     }
+  }
+
+  /**
+   * Deletes those catalogs, and the sections of snapshots. On a full disk it commits as it goes.
+   */
+  public void dropLargeCaches(Hash space, Set<Topic> erased) {
+    erased.forEach(
+        topic -> Deletion.inSteps(engine, PRIVATE, PrivateRow.SECTION.key(space, topic)));
+    SpaceReader.dropCatalogIfCondemned(SpaceReader.ALL_SPACES, engine);
+    SpaceReader.dropCatalogIfCondemned(space, engine);
   }
 
   private boolean isKnown(Address document) {
@@ -153,6 +166,24 @@ public final class ErasedDocuments {
     return shared.verifiedStore().item(space, position) instanceof AttachmentHeader header
         && shared.outbox().attachments().lacksParts(header)
         && !shared.outbox().saved().wasVouchedFor(space, header.id());
+  }
+
+  /** The living documents to which salvages have moved files of these, with their names. */
+  public Map<Topic, String> standIns(Hash space, Collection<Topic> originals) {
+    Map<Topic, String> standIns = new TreeMap<>();
+    if (shared.keyring().lackedKeys(space).contains(space)) {
+      return standIns;
+    }
+    for (Topic original : originals) {
+      String name = WaitingFiles.standInFor(original);
+      Address standIn = new Address(space, shared.keyring().topic(space, name));
+      if (!new DocumentSource(shared, standIn).isErased()
+          && (!stored(space).positions(standIn.topic(), 0, 1).isEmpty()
+              || !shared.backlog().changes(standIn).isEmpty())) {
+        standIns.put(standIn.topic(), name);
+      }
+    }
+    return standIns;
   }
 
   /** The document that a name opens. Throws if there is none, erased or not, or if two fit. */

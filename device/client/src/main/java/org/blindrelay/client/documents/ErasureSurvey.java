@@ -24,6 +24,8 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.secrets.DocumentKey;
+import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.AttachmentIndex;
 import org.jspecify.annotations.Nullable;
 
 /** What one erasure of some documents would list. It reads each of their items once. */
@@ -57,6 +59,7 @@ public final class ErasureSurvey {
       }
     }
     positions.forEach(this::add);
+    amounts.keySet().forEach(this::addFormerHeaders);
     items.sort(Comparator.comparing(Action.Erased::item));
   }
 
@@ -65,12 +68,18 @@ public final class ErasureSurvey {
     return new DocumentSource(shared, new Address(space, document)).firstName().orElse(null);
   }
 
-  private void add(long position, Topic document) {
+  private Item item(long position) {
     Item item = shared.verifiedStore().item(space, position);
     if (item == null) {
       throw new BlindrelayException(
           "part of what would be erased is damaged here; sync, and retry");
-    } else if (item instanceof Bundle bundle) {
+    }
+    return item;
+  }
+
+  private void add(long position, Topic document) {
+    Item item = item(position);
+    if (item instanceof Bundle bundle) {
       add(bundle);
       return;
     }
@@ -82,6 +91,31 @@ public final class ErasureSurvey {
       amount.snapshots++;
     }
     items.add(Action.Erased.header(item));
+  }
+
+  /**
+   * A salvage may have moved a document's files here from one of which only their headers are left.
+   * Those would keep the parts, and no erasure could name them.
+   */
+  private void addFormerHeaders(Topic standIn) {
+    AttachmentIndex index = shared.outbox().attachments();
+    Set<Hash> files = new TreeSet<>();
+    index.rows(space, standIn).forEach(row -> files.add(row.content()));
+    String name = files.isEmpty() ? null : nameOf(standIn);
+    if (name == null || !name.startsWith(WaitingFiles.STAND_IN_PREFIX)) {
+      return;
+    }
+    SpaceStore stored = shared.verifiedStore().store().space(space);
+    for (AttachmentIndex.State state : AttachmentIndex.State.values()) {
+      for (AttachmentIndex.Row row : index.rows(state, space)) {
+        if (files.contains(row.content())
+            && name.equals(WaitingFiles.standInFor(row.document()))
+            && !amounts.containsKey(row.document())
+            && stored.positions(row.document(), 0, 1).isEmpty()) {
+          items.add(Action.Erased.header(item(index.position(row))));
+        }
+      }
+    }
   }
 
   private void add(Bundle bundle) {

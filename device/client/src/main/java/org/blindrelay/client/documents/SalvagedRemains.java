@@ -30,7 +30,8 @@ public final class SalvagedRemains {
   /** The deletions that are due. Finding them writes nothing. */
   public List<Runnable> deletions() {
     List<Runnable> due = new ArrayList<>();
-    for (PrivateRow kind : List.of(PrivateRow.LEFTOVERS, PrivateRow.RESCUED)) {
+    for (PrivateRow kind :
+        List.of(PrivateRow.LEFTOVERS, PrivateRow.RESCUED, PrivateRow.WAITING_FILE)) {
       for (byte[] key : BacklogSalvage.keys(engine, kind.key())) {
         Decoder ids = kind.parse(key);
         Hash space = ids.hash();
@@ -39,11 +40,17 @@ public final class SalvagedRemains {
           continue;
         }
         if (kind == PrivateRow.RESCUED) {
-          findFile(space, key, new Decoder(row), due);
+          if (isErased(space, new Decoder(row).string())) {
+            dropFile(space, key, new Decoder(row), due);
+          }
         } else if (ids.remaining() == 0) {
           findLines(space, key, row, due);
         } else if (store.access(space).erasures().isErased(ids.topic())) {
-          due.add(() -> purge(new Batch().delete(PRIVATE, key)));
+          if (kind == PrivateRow.WAITING_FILE) {
+            dropFile(space, key, new Decoder(row), due);
+          } else {
+            due.add(() -> purge(new Batch().delete(PRIVATE, key)));
+          }
         }
       }
     }
@@ -55,13 +62,12 @@ public final class SalvagedRemains {
         && !documents.shared.keyring().lackedKeys(space).contains(space);
   }
 
-  private void findFile(Hash space, byte[] key, Decoder row, List<Runnable> due) {
-    if (isErased(space, row.string())) {
-      byte[] unusedPlaintext = row.bytes();
-      List<Hash> roots = row.hashes();
-      due.add(() -> store.eraser().discard(space, roots));
-      due.add(() -> purge(new Batch().delete(PRIVATE, key)));
-    }
+  private void dropFile(Hash space, byte[] key, Decoder row, List<Runnable> due) {
+    String unusedName = row.string();
+    byte[] unusedPlaintext = row.bytes();
+    List<Hash> roots = row.hashes();
+    due.add(() -> store.eraser().discard(space, roots));
+    due.add(() -> purge(new Batch().delete(PRIVATE, key)));
   }
 
   /** Such a row has the lines of many documents, and knows them only by name. */

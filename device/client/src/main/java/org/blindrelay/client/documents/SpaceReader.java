@@ -140,14 +140,26 @@ public final class SpaceReader {
   }
 
   /** The last of a catalog's keys. It is there while only some of the others are deleted. */
-  public static Encoder halfDroppedKey(Hash space) {
+  private static Encoder halfDroppedKey(Hash space) {
     return catalogKey(space).u8('~');
   }
 
-  static void dropCatalogInSteps(Hash space, Engine engine) {
+  /** Keeps a catalog from being read again, in one small write. */
+  static void condemnCatalog(Hash space, Engine engine) {
     engine.write(
         new Batch().put(Engine.Table.PRIVATE, halfDroppedKey(space).toBytes(), new byte[0]));
-    Deletion.inSteps(engine, Engine.Table.PRIVATE, catalogKey(space).toBytes());
+  }
+
+  public static void dropCatalogIfCondemned(Hash space, Engine engine) {
+    if (!BacklogSalvage.keys(engine, halfDroppedKey(space).toBytes()).isEmpty()) {
+      Deletion.inSteps(engine, Engine.Table.PRIVATE, catalogKey(space).toBytes());
+    }
+  }
+
+  /** Call it with nothing half written, since on a full disk it commits as it goes. */
+  public static void dropCatalogInSteps(Hash space, Engine engine) {
+    condemnCatalog(space, engine);
+    dropCatalogIfCondemned(space, engine);
   }
 
   /** The present view. Its cost follows the outbox and the held bundles, not the log. */

@@ -89,6 +89,7 @@ public final class Erasing implements Eraser.Owner {
   @Override
   public void erasing(Hash space, Set<Topic> erased) {
     documents.erased().forget(space, erased);
+    documents.erased().dropLargeCaches(space, erased);
   }
 
   @Override

@@ -169,8 +169,17 @@ public final class ErasureOrders {
 
   private List<ErasureSurvey> survey(Collection<String> names) {
     requireWhole();
+    List<Topic> topics = topics(names);
+    Map<Topic, String> standIns = erased.standIns(space, topics);
+    topics.forEach(standIns::remove);
+    if (!names.isEmpty() && !standIns.isEmpty()) {
+      throw new BlindrelayException(
+          ("A salvage has put files of these documents in " + String.join(", ", standIns.values()))
+              + ", where they would stay. Nothing was done. Name that too.");
+    }
+    topics.addAll(standIns.keySet());
     List<ErasureSurvey> surveys = new ArrayList<>();
-    for (List<Topic> some : Chunks.of(topics(names), DOCUMENTS_PER_RECORD)) {
+    for (List<Topic> some : Chunks.of(topics, DOCUMENTS_PER_RECORD)) {
       surveys.add(erased.survey(space, new TreeSet<>(some)));
     }
     return surveys;
@@ -219,6 +228,7 @@ public final class ErasureOrders {
     if (names.isEmpty()) {
       topics.addAll(requested().keySet());
       topics.addAll(erased.withHeldWork().getOrDefault(space, List.of()));
+      topics.addAll(erased.standIns(space, access().erasures().documents()).keySet());
     }
     for (String name : names) {
       Topic topic = erased.named(space, name);

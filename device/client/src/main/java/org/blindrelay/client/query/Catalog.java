@@ -58,9 +58,7 @@ final class Catalog {
     this.engine = engine;
     space = scope;
     rows = new CatalogRows(engine, scope);
-    if (rows.get(SpaceReader.halfDroppedKey(scope)) != null) {
-      throw new CatalogRows.Rotten(null);
-    }
+    SpaceReader.dropCatalogIfCondemned(scope, engine);
     schema = Schema.load(engine, scope);
     byte[] saved = rows.get(rows.key(Kind.PROGRESS));
     progress = saved == null ? new Progress() : Progress.decode(saved);

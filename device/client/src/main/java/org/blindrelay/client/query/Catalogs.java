@@ -102,7 +102,7 @@ final class Catalogs {
         host.run(
             () -> {
               forget();
-              SpaceReader.dropCatalog(space, engine());
+              SpaceReader.dropCatalogInSteps(space, engine());
             });
       }
     }

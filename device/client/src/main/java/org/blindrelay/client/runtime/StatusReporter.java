@@ -16,6 +16,7 @@ import org.blindrelay.client.auth.KeyGaps;
 import org.blindrelay.client.auth.RevocationNotices;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.auth.SuspensionNotices;
+import org.blindrelay.client.documents.WaitingFiles;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -36,6 +37,14 @@ public final class StatusReporter {
     List<String> notices = new ArrayList<>();
     RevocationNotices.add(workspace, notices);
     notices.addAll(workspace.erasing.warnings());
+    int waiting = new WaitingFiles(workspace.documents).count();
+    if (waiting > 0) {
+      notices.add(
+          ("A salvage has kept files ("
+                  + waiting
+                  + ") that are not saved. A complete sync attaches")
+              + " them, if this device follows their space and may write to it.");
+    }
     Set<Hash> damaged = new HashSet<>();
     workspace
         .verifiedStore
@@ -86,7 +95,9 @@ public final class StatusReporter {
         stored.items()
             + workspace.revocations.unacked().size()
             + workspace.directory.unsharedCount(),
-        stored.changes() + workspace.documents.unsealedChanges());
+        stored.changes()
+            + workspace.documents.unsealedChanges()
+            + new WaitingFiles(workspace.documents).count());
   }
 
   public AttachmentProgress attachments() {
@@ -107,7 +118,7 @@ public final class StatusReporter {
     Sums sums = new Sums();
     workspace.documents.forEachUnsealedAttachment(sums);
     AttachmentIndex index = workspace.outbox.attachments();
-    long stored = sums.totalBytes + index.heldBytes();
+    long stored = sums.totalBytes + workspace.outbox.cache().heldBytes();
     workspace.outbox.forEachAttachment(sums);
     return new AttachmentProgress(
         sums.toSend,

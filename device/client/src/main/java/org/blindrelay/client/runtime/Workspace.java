@@ -15,6 +15,7 @@ import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
 import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.documents.ReadObserver;
+import org.blindrelay.client.documents.WaitingFiles;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.maintenance.Erasing;
 import org.blindrelay.client.maintenance.Erasure;
@@ -66,6 +67,12 @@ public final class Workspace extends AuthContext {
   public List<String> carryOutErasures() {
     erasing.retry();
     return erasing.warnings();
+  }
+
+  /** See {@link WaitingFiles#attach}. */
+  public List<String> attachWaitingFiles() {
+    return new WaitingFiles(documents)
+        .attach(space -> coverage.whyBehind(space) == null, identity.signer());
   }
 
   /** An erasure may have come while parts of the document were being fetched. */

@@ -1,7 +1,9 @@
 package org.blindrelay.merge.crdt;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.toList;
 
+import java.util.List;
 import java.util.Optional;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Json;
@@ -32,8 +34,20 @@ public enum TextMark {
     }
     return ChangeSummary.operations(change.plaintext()).stream()
         .filter(this::is)
-        .map(mark -> String.valueOf(mark.path().key).substring(prefix.length()))
+        .map(this::textOf)
         .findFirst();
+  }
+
+  /** What a user must do again if a change with such marks is lost. */
+  public static List<String> spellOut(byte[] plaintext) {
+    return ChangeSummary.operations(plaintext).stream()
+        .filter(TextMark::isAny)
+        .map(mark -> FORM.is(mark) ? "publish the form " + FORM.textOf(mark) : "sign off")
+        .collect(toList());
+  }
+
+  private String textOf(Operation mark) {
+    return String.valueOf(mark.path().key).substring(prefix.length());
   }
 
   public boolean is(Operation operation) {

@@ -16,6 +16,7 @@ import org.blindrelay.merge.crdt.Operation;
 import org.blindrelay.merge.crdt.Operation.Kind;
 import org.blindrelay.merge.crdt.OperationReader;
 import org.blindrelay.merge.crdt.Place;
+import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.crdt.ValueType;
 
@@ -30,13 +31,13 @@ public final class Leftover {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record Orphan(int number, int chained, byte[] plaintext) {}
 
-  private static final Set<Kind> ADDING = EnumSet.of(Kind.INCREMENT, Kind.TYPE, Kind.INSERT);
+  private static final Set<Kind> REMOVING = EnumSet.of(Kind.REMOVE, Kind.DETACH, Kind.UNDELETE);
 
   private Leftover() {}
 
-  /** Whether it adds nothing to a count, text or list, which a second copy would add again. */
-  public static boolean mayHappenTwice(byte[] plaintext) {
-    return edits(plaintext).stream().noneMatch(operation -> ADDING.contains(operation.kind()));
+  /** Whether it takes something away. That reaches only what its author has seen. */
+  public static boolean removes(byte[] plaintext) {
+    return edits(plaintext).stream().anyMatch(operation -> REMOVING.contains(operation.kind()));
   }
 
   /** Tells the changes that write in, or around, a place where this one does. */
@@ -78,9 +79,12 @@ public final class Leftover {
                     Attachments.attachBeside(Editor.of(transaction), fileName(file), file.value()));
   }
 
-  /** Whether it names no character or list item of an earlier change, and so can be made again. */
+  /**
+   * Whether it can be made again: it names no character or list item of an earlier change, and is
+   * no sign-off or form.
+   */
   public static boolean standsAlone(byte[] plaintext) {
-    return !ownOperations(plaintext, 0).isEmpty();
+    return !ownOperations(plaintext, 0).isEmpty() && TextMark.spellOut(plaintext).isEmpty();
   }
 
   /** An edit that does again what a change that {@link #standsAlone} did. */
@@ -127,6 +131,7 @@ public final class Leftover {
           lines.add(spellOut(operation, path));
         }
       }
+      lines.addAll(TextMark.spellOut(change.plaintext));
     }
     endTyping(typed, place, lines);
     return lines;

@@ -1,0 +1,70 @@
+package org.blindrelay.cli.port;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.cli.port.Port.SYNC;
+import static org.blindrelay.cli.port.Port.sync;
+
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import org.blindrelay.client.Device;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
+import org.blindrelay.format.Hash;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class LooseFilesTest extends WithPort {
+  private static final int BYTES = 200_000;
+  private static final long BUDGET = 300_000;
+
+  @Test
+  void photosFetchedInAFreedSpaceKeepToTheBudgetAndCountOnce() {
+    Device tablet = port.writer("aurora");
+    Document hull = tablet.space("aurora").document("hull");
+    List<String> photos = List.of("bow", "keel", "stern");
+    photos.forEach(name -> hull.attach(name, new byte[BYTES]));
+    sync(tablet);
+    tablet.setAttachmentBudget(BUDGET);
+    tablet.space("aurora").freeStorage();
+    tablet.fetch("aurora", "hull", SYNC);
+
+    for (String name : photos) {
+      tablet.fetchAttachment("aurora", "hull", name, SYNC);
+      assertThat(hull.attachment(name, new ByteArrayOutputStream())).isEqualTo(BYTES);
+    }
+
+    assertThat(photos).filteredOn(name -> isOn(tablet, name)).containsExactly("stern");
+    assertThat(tablet.attachmentProgress().storedBytes()).isBetween((long) BYTES, BUDGET);
+    tablet.space("aurora").follow();
+    sync(tablet);
+    assertThat(tablet.attachmentProgress().storedBytes()).isBetween((long) BYTES, BUDGET);
+  }
+
+  @Test
+  void fetchingAnUnsentPhotoDoesNotLetItBeEvicted() {
+    Device tablet = port.writer("borealis");
+    Document hull = tablet.space("borealis").document("hull");
+    hull.attach("bow", new byte[BYTES]);
+    tablet.fetchAttachment("borealis", "hull", "bow", SYNC);
+    tablet.close();
+
+    tablet = port.open(tablet.name());
+    tablet.setAttachmentBudget(1L);
+
+    assertThat(
+            tablet
+                .space("borealis")
+                .document("hull")
+                .attachment("bow", new ByteArrayOutputStream()))
+        .isEqualTo(BYTES);
+  }
+
+  private static boolean isOn(Device tablet, String name) {
+    Core core = Internals.core(tablet);
+    Hash space = tablet.space("aurora").id();
+    List<Hash> roots = core.documents().attachmentRoots(core, space, "hull", name);
+    return core.transact(() -> core.verifiedStore().missingParts(space, roots).isEmpty());
+  }
+}

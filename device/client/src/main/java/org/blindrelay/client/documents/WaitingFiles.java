@@ -1,0 +1,135 @@
+package org.blindrelay.client.documents;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+import static org.blindrelay.sync.PrivateRow.WAITING_FILE;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.OpenBundle;
+import org.blindrelay.client.documents.changes.UnsealedAttachment;
+import org.blindrelay.client.names.Names;
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
+import org.blindrelay.merge.edit.Leftover;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.StoreException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that a salvage attaches again only after a complete sync. Until then the device cannot
+ * know whether the first edit was saved and its file detached, or its document erased. Needs the
+ * lock.
+ */
+public final class WaitingFiles {
+  static final String STAND_IN_PREFIX = "salvaged-";
+
+  private static final String NAME_IS_LOST = "";
+
+  private final Documents documents;
+  private final DocumentSource.Shared shared;
+  private final Engine engine;
+
+  public WaitingFiles(Documents documents) {
+    this.documents = documents;
+    this.shared = documents.shared;
+    this.engine = shared.verifiedStore().store().engine();
+  }
+
+  /** The document that gets the files of one whose name is lost. */
+  static String standInFor(Topic document) {
+    return STAND_IN_PREFIX + document.brief();
+  }
+
+  void add(Hash space, OpenBundle.Stored edit, @Nullable String name, byte[] plaintext) {
+    Topic topic = edit.change().document();
+    int earlier = BacklogSalvage.keys(engine, WAITING_FILE.key(space, topic)).size();
+    Encoder key = WAITING_FILE.begin(space, topic).fixed(earlier, Integer.BYTES);
+    Encoder row = new Encoder().string(name == null ? NAME_IS_LOST : name);
+    row.bytes(plaintext).ids(edit.parts());
+    engine.write(new Batch().put(PRIVATE, key.id(edit.change().id()).toBytes(), row.toBytes()));
+  }
+
+  public int count() {
+    return BacklogSalvage.keys(engine, WAITING_FILE.key()).size();
+  }
+
+  /** Call it after a complete sync. Returns a line for each file that there now is to send. */
+  public List<String> attach(Predicate<Hash> isReadInFull, Signer self) {
+    List<String> notes = new ArrayList<>();
+    List<byte[]> keys = BacklogSalvage.keys(engine, WAITING_FILE.key());
+    Collections.reverse(keys); // So that the latest of a name gets that name.
+    for (byte[] key : keys) {
+      Decoder ids = WAITING_FILE.parse(key);
+      DocumentSource source = new DocumentSource(shared, new Address(ids.hash(), ids.topic()));
+      ids.skip(Integer.BYTES);
+      byte[] row = engine.getUnlessDamaged(PRIVATE, key);
+      if (row != null
+          && isReadInFull.test(source.address.space())
+          && settle(source, ids.hash(), new Decoder(row), self, notes)) {
+        engine.write(new Batch().delete(PRIVATE, key));
+      }
+    }
+    return notes;
+  }
+
+  /** Returns false if it must wait. {@link SalvagedRemains} deletes an erased document's. */
+  private boolean settle(
+      DocumentSource source, Hash change, Decoder row, Signer self, List<String> notes) {
+    Hash space = source.address.space();
+    if (shared.verifiedStore().isAccessDamaged(space) || source.isErased()) {
+      return false;
+    }
+    for (long position : source.store().positions(source.address.topic(), 0, Integer.MAX_VALUE)) {
+      if (!(shared.verifiedStore().item(space, position) instanceof Bundle bundle)) {
+        return false;
+      } else if (bundle.changes().stream().anyMatch(each -> each.id().equals(change))) {
+        for (UnsealedAttachment file : StrandedFiles.in(documents, space, self.publicKey())) {
+          shared.outbox().publish(file.sign(self, shared.verifiedStore()), new Batch());
+          notes.add("A file that a salvage kept had lost its header, and has a new one.");
+        }
+        return true;
+      }
+    }
+    long before = documents.committer.written();
+    try {
+      notes.add(
+          "A file that a salvage kept is now attached to "
+              + Names.shown(commit(source, row))
+              + ".");
+      return true;
+    } catch (BlindrelayException e) {
+      if (e instanceof StoreException || documents.committer.written() != before) {
+        throw e;
+      }
+      return false; // This device may not write.
+    }
+  }
+
+  /** Returns the name of the document that got the file. */
+  private String commit(DocumentSource source, Decoder row) {
+    Hash space = source.address.space();
+    String known = row.string();
+    String name =
+        known.equals(NAME_IS_LOST)
+            ? source.firstName().orElse(standInFor(source.address.topic()))
+            : known;
+    documents.committer.commit(
+        new Committer.Request(
+            new Address(space, shared.keyring().topic(space, name)),
+            Leftover.attachBeside(row.bytes()).andThen(edit -> edit.name(name)),
+            row.hashes(),
+            true,
+            null));
+    return name;
+  }
+}

@@ -1,0 +1,228 @@
+package org.blindrelay.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.store.Engine.Table.BODIES;
+
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.format.Topic;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.sqlite.SqliteEngine;
+import org.blindrelay.sync.Relaying;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A tablet adds fields, counts and files behind a bundle that then rots. Couriers take some to the
+ * office, which removes some, and may erase the report. The tablet is salvaged before it hears.
+ */
+class RandomSalvageTest {
+  private static final Unlock KEY = Unlock.key(new byte[32]);
+  private static final DeviceOptions OPTIONS = DeviceOptions.defaults().withoutFsync();
+  private static final int EDITS = 8;
+
+  private final Set<String> fields = new HashSet<>();
+  private final Set<String> files = new HashSet<>();
+  private final List<Hash> roots = new ArrayList<>();
+  private int increments;
+  private Random random;
+  private Path home;
+  private Device office;
+  private Device tablet;
+  private Hash space;
+  private String recovery;
+
+  static LongStream seeds() {
+    return new Random(1).longs(Integer.getInteger("salvage.seeds", 32));
+  }
+
+  @BeforeEach
+  void enrol(@TempDir Path dir) {
+    home = dir.resolve("tablet");
+    office = Device.createOrganization(dir.resolve("office"), KEY, "Tidewater", OPTIONS);
+    space = office.createSpace("aurora").id();
+    recovery = office.organization().exportRecoveryKey();
+    tablet = Device.request(home, KEY, "tablet", OPTIONS);
+    tablet.join(office.enroll(tablet.enrolmentRequest()));
+    office.space("aurora").add("tablet", Role.WRITER);
+    carry(office, tablet);
+  }
+
+  @AfterEach
+  void close() {
+    office.close();
+    tablet.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void nothingIsLostDoubledOrBroughtBack(long seed) {
+    random = new Random(seed);
+    report(tablet).put("{\"count\": 0}");
+    if (random.nextBoolean()) {
+      carry(tablet, office);
+      report(tablet).edit(edit -> edit.set("/lost", true));
+    }
+    Set<ByteString> before = bodies();
+    tablet.core().seal();
+    Set<ByteString> doomed = bodies();
+    doomed.removeAll(before);
+    work(random.nextInt(3) > 0);
+    boolean isErased = !office.space("aurora").documents().isEmpty() && random.nextInt(3) == 0;
+    if (isErased) {
+      erase(List.of("report"));
+    }
+
+    List<String> spelledOut = salvage(doomed).toEnterAgain();
+    if (random.nextBoolean()) {
+      salvage(Set.of());
+    }
+    exchange();
+    tablet.core().with(parts -> parts.attachWaitingFiles());
+    exchange();
+
+    if (isErased) {
+      assertThat(office.space("aurora").documents()).isEmpty();
+    } else {
+      checkValues(spelledOut);
+      checkFiles();
+    }
+    erase(office.space("aurora").documents());
+    exchange();
+    assertThat(roots).noneMatch(tablet.core().verifiedStore().store().space(space)::holdsPart);
+    assertThat(tablet.status().notices()).isEmpty();
+  }
+
+  private void work(boolean hasCouriers) {
+    for (int edits = 0; edits < EDITS; edits++) {
+      String name = "x" + edits;
+      switch (random.nextInt(3)) {
+        case 0 -> {
+          report(tablet).edit(edit -> edit.set("/" + name, true));
+          fields.add(name);
+        }
+        case 1 -> {
+          report(tablet).edit(edit -> edit.increment("/count", 1));
+          increments++;
+        }
+        default -> {
+          report(tablet).attach(name, new byte[100]);
+          files.add(name);
+          Core core = tablet.core();
+          roots.addAll(core.documents().attachmentRoots(core, space, "report", name));
+        }
+      }
+      int next = random.nextInt(5);
+      if (next == 0) {
+        tablet.core().seal();
+      } else if (next == 1 && hasCouriers) {
+        carry(tablet, office);
+        if (fields.remove(name)) {
+          report(office).edit(edit -> edit.remove("/" + name));
+        } else if (files.remove(name)) {
+          report(office).edit(edit -> edit.detach(name));
+        }
+      }
+    }
+  }
+
+  private void checkValues(List<String> spelledOut) {
+    boolean exists = office.space("aurora").documents().contains("report");
+    Set<String> shown = new HashSet<>(exists ? report(office).read().keySet() : Set.of());
+    shown.removeAll(Set.of("count", "lost"));
+    assertThat(shown).isSubsetOf(fields);
+    assertThat(fields)
+        .allMatch(name -> shown.contains(name) || spelledOut.toString().contains("/" + name));
+    long count = exists ? report(office).read().get("count").getAsLong() : 0;
+    long toEnter = spelledOut.stream().filter(line -> line.contains("/count")).count();
+    assertThat(count).isBetween(increments - toEnter, (long) increments);
+  }
+
+  private void checkFiles() {
+    List<String> shown = new ArrayList<>();
+    for (String document : office.space("aurora").documents()) {
+      for (AttachmentInfo file : office.space("aurora").document(document).attachmentInfo()) {
+        shown.add(file.name());
+        Document onTablet = tablet.space("aurora").document(document);
+        assertThat(onTablet.attachment(file.name(), new ByteArrayOutputStream())).isEqualTo(100);
+      }
+    }
+    assertThat(shown).containsExactlyInAnyOrderElementsOf(files);
+  }
+
+  private static Document report(Device device) {
+    return device.space("aurora").document("report");
+  }
+
+  private Set<ByteString> bodies() {
+    Set<ByteString> keys = new HashSet<>();
+    Engine engine = tablet.core().verifiedStore().store().engine();
+    tablet
+        .core()
+        .run(
+            () ->
+                engine.scanKeys(
+                    BODIES,
+                    new byte[1],
+                    new byte[] {-1},
+                    key -> keys.add(ByteString.copyFrom(key))));
+    return keys;
+  }
+
+  private SalvageReport salvage(Set<ByteString> rotten) {
+    tablet.close();
+    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
+      rotten.forEach(key -> file.write(new Batch().put(BODIES, key.toByteArray(), new byte[100])));
+    }
+    SalvageReport report = Device.salvage(home, KEY, OPTIONS);
+    assertThat(report.damagedRows()).isEqualTo(rotten.size());
+    tablet = Device.open(home, KEY, OPTIONS);
+    return report;
+  }
+
+  /** With no names, it confirms the follow-up. */
+  private void erase(List<String> names) {
+    Erasures erasures = office.space("aurora").erasures();
+    if (names.isEmpty()) {
+      erasures.confirmPending(erasures.planPending().code(), recovery, null);
+    } else {
+      erasures.confirm(names, erasures.plan(names).code(), recovery, null);
+    }
+  }
+
+  private void exchange() {
+    carry(tablet, office);
+    carry(office, tablet);
+  }
+
+  /** Access records first, as in a sync, and without the parts of attachments. */
+  private void carry(Device from, Device to) {
+    List<Item> items = Office.items(from.core(), space);
+    items.sort(Comparator.comparing(item -> !item.topics().contains(Topic.ACCESS)));
+    for (Item item : items) {
+      if (item instanceof AttachmentHeader) {
+        Relaying.withoutParts(item, to.core());
+      } else {
+        Office.deliver(from.core(), List.of(item), to.core());
+      }
+    }
+  }
+}
