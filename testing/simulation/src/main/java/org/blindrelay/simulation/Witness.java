@@ -117,9 +117,13 @@ final class Witness implements SyncListener {
   /** Inside the fault model, only rot can leave two voting replicas without an acked item. */
   @Override
   public void warning(String message) {
+    boolean isOfBuckets =
+        world.buckets != null
+            && world.buckets.haveBothLied()
+            && message.startsWith("the host cannot read ");
     if (world.scenario.host() == Scenario.Host.HONEST
         && !world.durability.hasSeenRot()
-        && (world.buckets == null || !world.buckets.haveBothLied())) {
+        && !isOfBuckets) {
       throw new Violation("false alarm: " + tablet + " warns that " + message);
     }
     world.note("device warns of a loss, host " + world.scenario.host(), tablet + " " + message);

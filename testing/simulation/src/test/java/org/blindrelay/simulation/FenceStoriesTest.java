@@ -26,6 +26,7 @@ import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica is dead, and a second reboots. The fourth node holds nothing at first. */
@@ -140,8 +141,8 @@ class FenceStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void nobodyWaitsForAFencedReplicaToDateALateItem(boolean fencedFirst) {
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void nobodyWaitsForAFencedReplicaToDateALateItem(boolean fencedFirst, boolean sourceRestarts) {
     if (fencedFirst) {
       dieAndBeFenced();
     }
@@ -152,7 +153,9 @@ class FenceStoriesTest {
       dieAndBeFenced();
     }
 
-    source.kill(0);
+    if (sourceRestarts) {
+      source.kill(0);
+    }
     rebooted.replaceDisk(quay.world.newDisk(), 0);
 
     assertThat(within(20, () -> isIn(Phase.VOTING, rebooted))).isTrue();

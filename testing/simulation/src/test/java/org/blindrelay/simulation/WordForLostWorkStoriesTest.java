@@ -34,7 +34,7 @@ class WordForLostWorkStoriesTest {
   private final Tablet mate = quay.ben;
   private final Tablet chief = quay.world.tablets.get(3);
   private final Tablet carrier = quay.world.tablets.get(4);
-  private Hash space = foundUnder(FormatVersion.V0_3);
+  private Hash space = quay.found(author, mate, chief, carrier);
   private Runnable backup = backUpAndEdit();
 
   enum Leaving {
@@ -43,11 +43,11 @@ class WordForLostWorkStoriesTest {
     REVOKED
   }
 
-  private Hash foundUnder(FormatVersion rules) {
-    Hash id = core(admin).with(parts -> publishFounding(parts, rules));
-    quay.world.spaces.add(id);
-    List.of(author, mate, chief, carrier).forEach(tablet -> quay.grant(id, tablet));
-    return id;
+  private void startAgainUnder(FormatVersion rules) {
+    space = core(admin).with(parts -> publishFounding(parts, rules));
+    quay.world.spaces.add(space);
+    List.of(author, mate, chief, carrier).forEach(tablet -> quay.grant(space, tablet));
+    backup = backUpAndEdit();
   }
 
   private static Hash publishFounding(AuthContext auth, FormatVersion rules) {
@@ -131,6 +131,7 @@ class WordForLostWorkStoriesTest {
   @ParameterizedTest
   @EnumSource
   void theWordOfAFormerWriterKeepsNothing(Leaving leaving) {
+    startAgainUnder(FormatVersion.V0_3);
     quay.upToDate(chief);
     Hash late = editUnsaved();
     restore();
@@ -152,6 +153,7 @@ class WordForLostWorkStoriesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aWordThatAnEarlierReleaseStoredStillKeepsWorkThatHasNoReceipts(boolean isSettledFirst) {
+    startAgainUnder(FormatVersion.V0_3);
     Hash spokenFor = editUnsaved();
     Hash late = editUnsaved();
     restore();
@@ -168,8 +170,7 @@ class WordForLostWorkStoriesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void suchAWordKeepsNothingInASpaceThatItsReleaseCouldNotOpen(boolean isSettledFirst) {
-    space = foundUnder(FormatVersion.V0_4);
-    backup = backUpAndEdit();
+    startAgainUnder(FormatVersion.V0_4);
     Hash late = editUnsaved();
     restore();
     Decision.REVOKE.makeUnsettled(quay, author, chief, space);
