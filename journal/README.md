@@ -182,3 +182,4 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [A second reading of the checks that 0.4.0 changed](second-reading-of-changed-checks.md)
 - [Checking 0.4.0 against earlier bugs and earlier data](release-check-0.4.0.md)
 - [Checks that were weaker than their promises](stricter-checks.md)
+- [Checks that 0.4.0 had loosened](loosened-checks.md)

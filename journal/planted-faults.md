@@ -128,7 +128,7 @@ Those 17 were all caught, each by a seed that passes without its patch.
 | `registrations-ignored`, `answer-nonce-unsigned` | 200000134, 670 |
 
 The six of the last two rows lie past the seeds that CI sweeps: 600 plain ones, 60 with moves and 40 with fences. Four of them fail `StaleAnswerStoriesTest`, `FenceStoriesTest` or `MoveStoriesTest`.
-**`finish-without-copying` and `old-epoch-accepted` pass `MoveStoriesTest` and the pinned seeds,** so it takes `plant` or a longer sweep to show them. No other test was tried.
+`finish-without-copying` and `old-epoch-accepted` passed those and the pinned seeds, until [each got a story](loosened-checks.md).
 
 ## Which were run at which commit
 

@@ -1,0 +1,36 @@
+# Checks that 0.4.0 had loosened
+
+The tester of the project's record listed ten. This is where each stands in 0.5.0.
+
+## Restored
+
+| What was loose | Now |
+| --- | --- |
+| `UndoModelTest` lost its model of increments. | `UndoneIncrementTest` has one ([ledger-5](bugs/ledger-5-two-undone-increments-count-as-one.md)). It runs on the merge, not on whole devices. |
+| The test of a held value that an undo brought back was deleted. | `UndoBesideOtherWorkTest.whatAnUndoBroughtBackIsDisputedOnceItIsHeld`. It demands a conflict, where the old one had the value go. |
+| K15 had no script. | It has one in `known-bugs/`, which runs only by name or with `--all`. |
+| CI stopped short of two failing seeds. | `RandomUndoTest` pins 3358, and `ConvergenceTest` 1495. |
+| CI passed with `finish-without-copying` or `old-epoch-accepted` planted. | `MoveStoriesTest` has a story for each. A second reader saw both fail. |
+| `Witness` allowed any warning once both buckets had lied. | It then allows only "the host cannot read". 120 seeds with buckets pass, and none of them needs the excuse. |
+
+## Not restored
+
+| What is loose | Why |
+| --- | --- |
+| `Outage` waits for the voters before its kill, and restarts no process until the fence. | A restart there would race with the fence. `VoterTest` and `LostVotersTest` have the case that it missed, ledger-27. |
+| `seedsThatOnceFailedPass` has five seeds that may no longer play out as they did. | It takes a story of an old process beside a lagging replica. None was written for it. |
+| `AttachmentClaims.mayLackParts` excuses every photo on the tablet with a small budget. It was listed together with `Witness`. | It takes a model of what the cache would have kept. Not tried. |
+| `AdmissionTest` no longer has an older device at another gateway go first. | The product [dropped that rule](one-line.md), so no test can demand it. |
+| `Sought.onNode` leaves out all late chunks. | Unchanged at this reading. One story catches ledger-8; no seed can. |
+
+## Loosened on the way to 0.5.0, and restored
+
+- All of `WordForLostWorkStoriesTest` had moved to a space under 0.3.0's rules. Only two stories need that; nine cases are back under today's.
+- The story that replaced fence-6's wait always restarted the source. It now runs both ways.
+- The planted faults `old-epoch-accepted` and `saved-without-its-photos` no longer applied.
+
+## Loosened on the way to 0.5.0, because the product changed
+
+- `WebAppTest` and `SlipsTest` keep the shipmate's edit out of the caret's sentence, where the page now holds it back.
+- `OwnFormsTest` no longer demands the old date back once one on the way was stored. So 04, a pause of four seconds, and 31 leave a date in April, which the page names.
+- `Calm` has the administrator sync once two stores were empty together and a node asks for that. It used to take three.
