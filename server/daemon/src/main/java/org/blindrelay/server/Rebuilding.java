@@ -6,6 +6,7 @@ import java.util.TreeSet;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.NodeConfig;
+import org.blindrelay.membership.Endangered;
 import org.blindrelay.membership.FailureDetector;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.membership.link.ConfigStore;
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Sets aside a store whose index is damaged, so that the node rebuilds as after a lost disk.
  *
  * <p>It does so only while both other replicas of each of its partitions vote, since one of them
- * then has whatever was acked. It asks with its store closed. So of two damaged nodes, at most one
- * can see the other vote. Nothing is deleted.
+ * then has whatever was acked, and while declaring the node lost would endanger nothing: the store
+ * may have what a replica lacks, also of a partition that it has left. It asks with its store
+ * closed. So of two damaged nodes, at most one can see the other vote. Nothing is deleted.
  */
 final class Rebuilding {
   private static final int FAILURES_BETWEEN_CHECKS = 3;
@@ -73,13 +75,16 @@ final class Rebuilding {
     try (Enquiries others = new Enquiries(config.self(), config.signer(), configStore)) {
       failureDetector = others.survey().failureDetector();
     }
-    ClusterMap map = configStore.clusterConfig().map();
+    requireDispensable(config.self(), configStore.clusterConfig().map(), failureDetector);
+  }
+
+  static void requireDispensable(int self, ClusterMap map, FailureDetector failureDetector) {
     TreeSet<Integer> awaited = new TreeSet<>();
     for (int number = 0; number < map.partitions().size(); number++) {
       ClusterMap.Partition partition = map.partitions().get(number);
       for (int node : partition.replicas()) {
-        if (partition.members().contains(config.self())
-            && node != config.self()
+        if (partition.members().contains(self)
+            && node != self
             && !failureDetector.votes(node, number, map)) {
           awaited.add(node);
         }
@@ -90,6 +95,12 @@ final class Rebuilding {
           "it may hold the only copy of a change until "
               + Trouble.name(List.copyOf(awaited))
               + " can vote; see 'cluster status'");
+    }
+    List<String> risks = new Endangered(map, failureDetector, List.of(self)).reasons();
+    if (!risks.isEmpty()) {
+      throw new BlindrelayException(
+          ("that would be like giving this node up, and " + String.join("; ", risks))
+              + ". To rebuild all the same, stop the node, move its store away and keep that");
     }
   }
 }
