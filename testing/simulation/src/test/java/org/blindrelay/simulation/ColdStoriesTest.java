@@ -272,6 +272,39 @@ class ColdStoriesTest {
   }
 
   @Test
+  void aSlowScrubDoesNotHoldUpMoves() {
+    photograph(PHOTO_BYTES, PHOTO_BYTES, PHOTO_BYTES, PHOTO_BYTES);
+    awaitCold();
+    List<ByteString> old = chunks();
+    Buckets slow = restartWith(1000, 16 << 20, 10_000);
+    slow.destroy(slow.second, true);
+    await(30, () -> !slow.second.packs().isEmpty());
+
+    photograph(PHOTO_BYTES, PHOTO_BYTES);
+
+    List<ByteString> fresh = chunks().stream().filter(chunk -> !old.contains(chunk)).toList();
+    await(10, () -> fresh.stream().allMatch(slow::hasTwoCopies));
+    assertThat(old).anyMatch(chunk -> !slow.hasTwoCopies(chunk));
+  }
+
+  @Test
+  void aScrubThatIsUnderWayPutsNoErasedPackBack() {
+    photograph(PHOTO_BYTES, PHOTO_BYTES, PHOTO_BYTES);
+    quay.upToDate(quay.admin);
+    awaitCold();
+    Buckets slow = restartWith(1000, 16 << 20, 100_000);
+    slow.destroy(slow.second, true);
+    await(30, () -> !slow.second.packs().isEmpty());
+
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+    quay.upToDate(quay.admin);
+
+    quay.scheduler.sleep(60 * SECOND);
+    assertThat(slow.first.packs()).isEmpty();
+    assertThat(slow.second.packs()).isEmpty();
+  }
+
+  @Test
   void aMendThatFailsIsTriedAgain() {
     photograph(PHOTO_BYTES);
     awaitCold();
@@ -288,11 +321,15 @@ class ColdStoriesTest {
   }
 
   private Buckets restartWith(long afterMillis, int moveBytesPerSecond) {
+    return restartWith(afterMillis, moveBytesPerSecond, 16 << 20);
+  }
+
+  private Buckets restartWith(long afterMillis, int moveBytesPerSecond, int scrubBytesPerSecond) {
     ColdPolicy policy =
         new ColdPolicy(
             afterMillis,
             moveBytesPerSecond,
-            16 << 20,
+            scrubBytesPerSecond,
             buckets.policy.scrubPeriodMillis(),
             buckets.policy.clock());
     Buckets same = new Buckets(world, buckets.first, buckets.second, policy);

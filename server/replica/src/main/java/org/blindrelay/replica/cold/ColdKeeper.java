@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's work on the buckets, on its shard's loop: it deletes what was erased, moves what is
- * old, and scrubs. It does one pack at a time, so none of its writes can undo one of its deletions.
+ * old, and scrubs. Moves and the scrub go side by side, each at its own pace. A deletion waits for
+ * the steps of both to end, so none of its writes can undo one of its deletions.
  *
  * <p>A part's bytes leave this disk only after this replica has itself read them back from both
  * buckets. A pack is deleted only after an erasure that a quorum has. So whatever a peer, an old
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class ColdKeeper {
   private static final int REST_MILLIS = 1000;
   private static final int DELETE_AGAIN_MILLIS = 10_000;
-  private static final int URGENT_TURN_MILLIS = 3000;
   private static final int PARTS_PER_TASK = 4;
 
   /** The replica that it works for. */
@@ -60,6 +60,10 @@ public final class ColdKeeper {
   private final Map<Prefix, PackDeletion> deletions = new HashMap<>();
   private @Nullable Prefix lastCondemned;
   private long deletesFrom = Long.MIN_VALUE;
+  private boolean scrubbing;
+
+  /** A deletion is under way, or waits for the scrub's step. */
+  private boolean deleting;
 
   public ColdKeeper(ColdTier tier, VerifiedStore verifiedStore, Loop loop, Owner owner) {
     this.tier = tier;
@@ -73,6 +77,7 @@ public final class ColdKeeper {
 
   public void start() {
     stepAfter(REST_MILLIS);
+    scrubLater();
   }
 
   public long millisSinceScrub() {
@@ -94,55 +99,38 @@ public final class ColdKeeper {
     loop.execute(() -> ifRunning(task));
   }
 
+  private boolean works() {
+    return owner.isVoting() && tier.isUsable();
+  }
+
   private void step() {
-    boolean works = owner.isVoting() && tier.probe.pair() != null;
-    if (!works) {
+    if (!works()) {
       stepAfter(REST_MILLIS);
     } else if (!deleteNext()) {
       Walk.Step move = mover.next();
       if (move != null) {
-        secureNext(move, tier.moves, new ArrayList<>(), this::scrubTurn, this::step);
-      } else if (!scrubNext(this::step)) {
+        secureNext(move, tier.moves, new ArrayList<>(), this::step);
+      } else {
         stepAfter(REST_MILLIS);
       }
     }
   }
 
-  /**
-   * Follows each pack that the mover tries, so that no backlog keeps a bucket from being filled.
-   */
-  private void scrubTurn(Runnable then) {
-    scrubUntil(loop.nowMillis() + URGENT_TURN_MILLIS, then);
+  private void scrubLater() {
+    loop.after(REST_MILLIS, () -> ifRunning(this::scrubNext));
   }
 
-  private void scrubUntil(long end, Runnable then) {
-    Runnable more =
-        () -> {
-          if (scrub.isUrgent() && loop.nowMillis() < end) {
-            scrubUntil(end, then);
-          } else {
-            then.run();
-          }
-        };
-    if (!scrubNext(more)) {
-      then.run();
-    }
-  }
-
-  private boolean scrubNext(Runnable then) {
-    Walk.Step step = scrub.next();
+  private void scrubNext() {
+    Walk.Step step = works() && !deleting ? scrub.next() : null;
+    scrubbing = step != null;
     if (step != null) {
-      secureNext(step, tier.scrubs, new ArrayList<>(), Runnable::run, then);
+      secureNext(step, tier.scrubs, new ArrayList<>(), this::scrubNext);
+    } else {
+      scrubLater();
     }
-    return step != null;
   }
 
-  private void secureNext(
-      Walk.Step step,
-      Pacer pacer,
-      List<Outcome> outcomes,
-      Consumer<Runnable> afterEach,
-      Runnable then) {
+  private void secureNext(Walk.Step step, Pacer pacer, List<Outcome> outcomes, Runnable then) {
     boolean failed = outcomes.contains(Outcome.FAILED);
     if (failed || outcomes.size() == step.groups().size()) {
       step.done().accept(outcomes);
@@ -154,7 +142,7 @@ public final class ColdKeeper {
         result -> {
           record(group, result);
           outcomes.add(result.outcome());
-          afterEach.accept(() -> secureNext(step, pacer, outcomes, afterEach, then));
+          secureNext(step, pacer, outcomes, then);
         };
     BucketPair.Origin disk = done -> loop.execute(() -> readParts(group, new ArrayList<>(), done));
     tier.loop.execute(
@@ -224,6 +212,10 @@ public final class ColdKeeper {
     }
     rounds.step();
     Prefix prefix = ColdParts.condemnedAfter(store, lastCondemned);
+    deleting = prefix != null;
+    if (deleting && scrubbing) {
+      return false;
+    }
     lastCondemned = prefix;
     if (prefix != null) {
       deletions.computeIfAbsent(prefix, this::newDeletion).tryOnce();
@@ -237,6 +229,7 @@ public final class ColdKeeper {
   }
 
   private void deleted(Prefix prefix, boolean fromBoth) {
+    deleting = false;
     if (fromBoth) {
       deletions.remove(prefix);
       ColdParts.deleted(store, prefix);

@@ -111,11 +111,6 @@ final class ColdScrub implements Walk {
         outcomes -> passed(stretch, outcomes));
   }
 
-  /** Whether the pass under way may find packs that have only one copy. */
-  boolean isUrgent() {
-    return full && space != null;
-  }
-
   private boolean isRecheckDue() {
     return changedAt != 0
         && Math.abs(now() - lastPassEnd) >= Math.max(MIN_RECHECK_MILLIS, lastPassEnd - changedAt);

@@ -52,6 +52,11 @@ public final class ColdTier {
     loop.execute(probe::start);
   }
 
+  /** Whether two different buckets answer. Any thread may call. */
+  public boolean isUsable() {
+    return probe.pair() != null;
+  }
+
   /** The same on two nodes only if they have the same buckets. */
   public ByteString id() {
     return id;
