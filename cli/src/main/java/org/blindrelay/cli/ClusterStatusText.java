@@ -82,10 +82,7 @@ final class ClusterStatusText {
                 + " lack. Run it with the disk that it had, or give that up: stop it, and"
                 + (" run 'cluster lost --node " + node.node() + "', which says what is at risk."));
       } else if (status.movesLeft() == 0 && node.copies() > node.partitions()) {
-        lines.add(
-            ("Node " + node.node() + " still hands over copies. If that lasts, upgrade any replica")
-                + " of an earlier release, or see its log: it keeps what it cannot read. Mend its"
-                + " disk, or give that up: stop it, and declare it lost.");
+        lines.add("Node " + node.node() + " still hands over copies" + adviceOnCopies(node));
       }
     }
     if (status.troubles().isEmpty()) {
@@ -93,6 +90,15 @@ final class ClusterStatusText {
     }
     status.troubles().forEach(trouble -> explain(trouble, dir, lines));
     return lines;
+  }
+
+  private static String adviceOnCopies(Member node) {
+    return node.bucketsFailing()
+        ? ", and a bucket fails; its log says which. Bring that back. Keep the node and its disk,"
+            + " which may have the only record of where old attachments lie."
+        : ". If that lasts, start or upgrade the replicas, and see its log: it keeps what it cannot"
+            + " read from its disk or its buckets. That may be the only copy, so mend those. If"
+            + " you cannot, stop it; 'cluster lost' then says what is at risk.";
   }
 
   private static void explain(Trouble trouble, Path dir, List<String> lines) {

@@ -54,6 +54,7 @@ public record ClusterStatus(
    * @param copies how many it has data of, those arriving and leaving included
    * @param needed whether it is drained, is handing over no copies, and may have the only one of
    *     something
+   * @param bucketsFailing whether it has a cold tier that it cannot use
    * @param mayStop whether every partition that it is in has a quorum of other nodes that are ready
    *     and can ack
    * @param lagMs the longest time since one of its replicas had all that a peer had
@@ -72,6 +73,7 @@ public record ClusterStatus(
       int voting,
       int copies,
       boolean needed,
+      boolean bucketsFailing,
       boolean mayStop,
       long lagMs,
       long diskFreeBytes,
@@ -152,6 +154,7 @@ public record ClusterStatus(
               entry.state() == ClusterMap.State.DRAINING
                   && loads[node] == 0
                   && Endangered.byRetiring(node, map, failureDetector),
+              condition.getBucketsFailing(),
               !split && mayStop(List.of(node), map, failureDetector),
               condition.getLagMillis(),
               condition.getDiskFreeBytes(),

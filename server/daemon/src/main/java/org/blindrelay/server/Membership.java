@@ -145,6 +145,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         .setLagMillis(withLag ? supervisor.node().map(Membership::lagMillis).orElse(0L) : 0)
         .setHindrance(supervisor.node().map(hindrances::of).orElse(Condition.Hindrance.UNHINDERED))
         .addAllUnreachable(supervisor.node().map(Node::unreachable).orElse(List.of()))
+        .setBucketsFailing(supervisor.node().map(Node::areBucketsFailing).orElse(false))
         .setAwaitsAdministrator(awaitsAdministrator())
         .setUnready(!supervisor.isServing())
         .setOrigin(

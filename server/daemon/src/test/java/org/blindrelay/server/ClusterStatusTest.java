@@ -51,6 +51,13 @@ class ClusterStatusTest {
     assertThat(status(2, condition -> condition).votersReady()).isZero();
   }
 
+  @Test
+  void aNodeWhoseBucketsFailIsNamed() {
+    assertThat(status(condition -> condition.setBucketsFailing(true)).nodes())
+        .map(Member::bucketsFailing)
+        .containsExactly(false, false, true);
+  }
+
   private ClusterStatus status(UnaryOperator<Condition.Builder> restarted) {
     return status(1, restarted);
   }

@@ -60,6 +60,10 @@ public final class Node {
     shards.useColdTier(first, second, policy);
   }
 
+  public boolean areBucketsFailing() {
+    return shards.areBucketsFailing();
+  }
+
   /** Starts catching up. Links may be accepted before or after. */
   public void start() {
     environment.gateway().execute(neighbours::start);

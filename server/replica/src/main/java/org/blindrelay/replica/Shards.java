@@ -192,6 +192,11 @@ public final class Shards {
     shards.forEach(shard -> shard.cold = tier);
   }
 
+  /** Whether it has a cold tier that it cannot use. */
+  public boolean areBucketsFailing() {
+    return shards.stream().anyMatch(shard -> shard.cold != null && !shard.cold.isUsable());
+  }
+
   public void scrub(ScrubPolicy policy) {
     shards.forEach(shard -> shard.loop.execute(() -> shard.scrub(policy.sharedBy(shards.size()))));
   }

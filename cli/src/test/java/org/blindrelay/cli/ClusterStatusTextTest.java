@@ -1,0 +1,46 @@
+package org.blindrelay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.server.ClusterStatus;
+import org.blindrelay.server.ClusterStatus.Member;
+import org.blindrelay.server.LocalCluster.State;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusTextTest {
+  @Test
+  void nobodyIsToldToGiveUpALeaverThatWaitsForItsBuckets() {
+    assertThat(ofALeaver(true)).contains("a bucket fails", "Keep the node").doesNotContain("lost");
+    assertThat(ofALeaver(false)).contains("its buckets", "the only copy", "what is at risk");
+  }
+
+  private static String ofALeaver(boolean bucketsFailing) {
+    Member leaver =
+        new Member(
+            0,
+            "127.0.0.1:1",
+            "",
+            State.SERVING,
+            "",
+            ClusterMap.State.DRAINING,
+            false,
+            false,
+            0,
+            0,
+            0,
+            1,
+            false,
+            bucketsFailing,
+            true,
+            0,
+            0,
+            0);
+    ClusterStatus status =
+        new ClusterStatus(
+            1, List.of(leaver), 1, List.of(0), 1, 0, List.of(), 0, 0, 0, 0, List.of());
+    return String.join("\n", ClusterStatusText.lines(status, Path.of("c")));
+  }
+}
