@@ -10,4 +10,5 @@
 
 **Cost.** One empty row for each erased chunk, and a look-up for each new part in a space with erasures. Neither was measured.
 
-**Test.** Only the bug's script, which does not cover the ten minutes' timer. Two tries at a story never got the chunks onto a node again.
+**Test.** `ErasureStoriesTest.chunksThatComeAgainWithNothingThatNamesThemGoByThemselves` covers the timer and the restart, and fails with the look-up taken out. It adds the chunks to another upload, since no simulated tablet sends them again.
+The seeds' search, `Sought.onNode`, excuses a late chunk only if the erasure had not taken it from that disk.

@@ -147,6 +147,8 @@ final class Erasures {
         world.servers.stream()
             .filter(server -> !server.isDead() && !world.map.isGone(server.node()))
             .toList();
+    // A restart spares the run the ten minutes for which a node leaves such chunks.
+    nodes.stream().filter(server -> sought.cameAgainTo(server.disk())).forEach(Server::restartNow);
     calm.await(
         () -> nodes.stream().allMatch(server -> sought.onNode(server.disk()).isEmpty()),
         () ->

@@ -52,7 +52,7 @@ final class Sought {
 
   /**
    * The same for a node. It leaves out what an upload that broke off has left for the scrub: chunks
-   * that came after the erasure, or that came without their header or their index part.
+   * that first came after the erasure, or that came without their header or their index part.
    */
   Set<String> onNode(Disk disk) {
     Set<ByteString> values = new HashSet<>();
@@ -60,9 +60,16 @@ final class Sought {
     return on(
         disk,
         (chunk, header) ->
-            !disk.wasWrittenLate(chunk)
-                && header.parts().stream()
-                    .allMatch(part -> chunks.containsKey(part) || values.contains(part)));
+            disk.wasSweptOut(chunk)
+                || (!disk.wasWrittenLate(chunk)
+                    && header.parts().stream()
+                        .allMatch(part -> chunks.containsKey(part) || values.contains(part))));
+  }
+
+  /** Whether a chunk that the erasure took from a disk was written to it again. */
+  boolean cameAgainTo(Disk disk) {
+    return chunks.keySet().stream()
+        .anyMatch(one -> disk.wasSweptOut(one) && disk.wasWrittenLate(one));
   }
 
   Set<String> in(ObjectStore bucket) {

@@ -363,6 +363,41 @@ class ErasureStoriesTest {
     assertGoneFromServers();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void chunksThatComeAgainWithNothingThatNamesThemGoByThemselves(boolean restarts) {
+    quay.upToDate(anna);
+    quay.scheduler.sleep(10 * SECOND);
+    Disk disk = quay.world.servers.get(0).disk();
+    List<ByteString> erased = new ArrayList<>();
+    disk.forEachValue(erased::add);
+    saveAndErase();
+    assertGoneFromServers();
+    disk.forEachValue(erased::remove);
+    List<ByteString> chunks = erased.stream().filter(one -> one.size() > 65_000).limit(3).toList();
+    // As from a courier who brings an old file, and dies part way.
+    quay.world.network.tap(
+        (from, frame) ->
+            List.of(
+                Quay.sends(ben, from) && frame.getPut().getItemsCount() > 0
+                    ? frame.toBuilder()
+                        .setPut(frame.getPut().toBuilder().addAllParts(chunks))
+                        .build()
+                    : frame));
+    quay.edit(ben, space, 1);
+    quay.upToDate(ben);
+    Sought bySeeds = new Sought(quay.world.ledger, space, Set.of(topic(MEMO)), List.of());
+    assertThat(quay.world.servers).anyMatch(server -> !bySeeds.onNode(server.disk()).isEmpty());
+
+    if (restarts) {
+      quay.world.servers.forEach(Server::restartNow);
+    } else {
+      quay.scheduler.sleep((long) (600 * SECOND / (1 - World.MAX_DRIFT)));
+    }
+
+    assertGoneFromServers();
+  }
+
   @Test
   void itDoesNotReturnWithTheChunksThatFollowAListing() {
     quay.upToDate(anna);

@@ -67,6 +67,8 @@ public final class Disk {
   /** Those of them that were written after that. */
   private final Set<ByteString> writtenLate = new LinkedHashSet<>();
 
+  private final Set<ByteString> sweptOut = new LinkedHashSet<>();
+
   private final Map<ByteString, Rot> rotten = new HashMap<>();
   private final List<Runnable> afterNextFsync = new ArrayList<>();
   private MemoryEngine visible;
@@ -104,6 +106,7 @@ public final class Disk {
     Disk copy = new Disk(scheduler, fsyncMicros, durable.copy(), bodies, originals);
     copy.erased.addAll(erased);
     copy.writtenLate.addAll(writtenLate);
+    copy.sweptOut.addAll(sweptOut);
     return copy;
   }
 
@@ -124,6 +127,11 @@ public final class Disk {
   /** Whether a part was written when its item had been erased here already. */
   public boolean wasWrittenLate(ByteString part) {
     return writtenLate.contains(part);
+  }
+
+  /** Whether a part was here when its item was erased, and was deleted after that. */
+  public boolean wasSweptOut(ByteString part) {
+    return sweptOut.contains(part);
   }
 
   private ByteString whole(ByteString body) {
@@ -242,6 +250,8 @@ public final class Disk {
     byte[] old = durable.get(write.table(), write.key());
     if (old != null && !erased.contains(Wire.bytes(old))) {
       bodies.remove(whole(Wire.bytes(old)));
+    } else if (old != null && !writtenLate.contains(Wire.bytes(old))) {
+      sweptOut.add(Wire.bytes(old));
     }
     if (write.value() != null) {
       ByteString body = Wire.bytes(write.value());
