@@ -4,31 +4,37 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Eraser;
 import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.PartUses;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one replica's {@link Eraser} in short steps, with pauses for the shard's other work. */
+/** Runs one store's {@link Eraser} in short steps, with pauses for the shard's other work. */
 final class ErasureSteps implements Eraser.Owner {
   private static final int PAUSE_MILLIS = 5;
   private static final int BLOCKED_MILLIS = 4000;
   private static final int UPLOAD_MILLIS = 10 * 60_000;
 
-  private final Replica replica;
+  private final VerifiedStore verifiedStore;
+  private final Loop loop;
+  private final BooleanSupplier isRunning;
   private boolean scheduled;
   private Loop.@Nullable Timer lateSweep;
 
-  ErasureSteps(Replica replica) {
-    this.replica = replica;
+  ErasureSteps(VerifiedStore verifiedStore, Loop loop, BooleanSupplier isRunning) {
+    this.verifiedStore = verifiedStore;
+    this.loop = loop;
+    this.isRunning = isRunning;
   }
 
   /** Also takes up what an earlier process left undone. */
   void start() {
-    replica.verifiedStore.eraser().setOwner(this);
+    verifiedStore.eraser().setOwner(this);
     step();
   }
 
@@ -42,7 +48,7 @@ final class ErasureSteps implements Eraser.Owner {
     if (lateSweep != null) {
       lateSweep.cancel();
     }
-    lateSweep = replica.shard.loop.after(UPLOAD_MILLIS, this::due);
+    lateSweep = loop.after(UPLOAD_MILLIS, this::due);
   }
 
   @Override
@@ -59,25 +65,25 @@ final class ErasureSteps implements Eraser.Owner {
   @Override
   public void destroying(Hash space, Hash item, List<Hash> parts) {
     condemnPacks(space, item, parts);
-    PartUses uses = new PartUses(replica.verifiedStore.store(), space);
+    PartUses uses = new PartUses(verifiedStore.store(), space);
     uses.noteErased(parts);
     for (Hash part : parts) {
       PartUses.Charge charge = uses.chargeFor(part);
       if (charge != null) {
-        Quota.refund(replica.verifiedStore.store(), charge);
+        Quota.refund(verifiedStore.store(), charge);
       }
     }
   }
 
   /** A shared part lies under the header that named it first, which may have been erased before. */
   private void condemnPacks(Hash space, Hash item, List<Hash> parts) {
-    ColdParts cold = new ColdParts(replica.verifiedStore.store(), space);
+    ColdParts cold = new ColdParts(verifiedStore.store(), space);
     Set<Hash> headers = new TreeSet<>(List.of(item));
     parts.stream()
         .map(cold::packOf)
         .filter(Objects::nonNull)
         .forEach(pack -> headers.add(pack.header()));
-    ErasureIndex erasures = replica.verifiedStore.access(space).erasures();
+    ErasureIndex erasures = verifiedStore.access(space).erasures();
     headers.stream()
         .filter(header -> erasures.tombstone(space, header) != null)
         .forEach(cold::condemn);
@@ -86,13 +92,14 @@ final class ErasureSteps implements Eraser.Owner {
   private void schedule(int millis) {
     if (!scheduled) {
       scheduled = true;
-      replica.after(millis, this::step);
+      loop.after(millis, this::step);
     }
   }
 
   private void step() {
     scheduled = false;
-    Eraser.Left left = replica.verifiedStore.eraser().step();
+    Eraser.Left left =
+        isRunning.getAsBoolean() ? verifiedStore.eraser().step() : Eraser.Left.NOTHING;
     if (left != Eraser.Left.NOTHING) {
       schedule(left == Eraser.Left.WORK ? PAUSE_MILLIS : BLOCKED_MILLIS);
     }

@@ -10,6 +10,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.replica.cold.ColdTier;
+import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.Store;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Growth;
@@ -18,7 +20,8 @@ import org.blindrelay.wire.ReplicaHeader;
 
 /**
  * A replica's dealings with nodes that are no members: it takes in whatever their {@link Leftover}
- * copies hold. What it has read counts for one epoch, in which such a copy cannot grow.
+ * copies hold. What it has read counts for one epoch, in which such a copy gains only the replicas'
+ * own erasures.
  */
 final class HandoffReceiver {
   private final Replica replica;
@@ -40,6 +43,8 @@ final class HandoffReceiver {
       if (!frame.hasFollow()) {
         replica.shard.calls.deliver(frame);
       }
+    } else if (frame.getHandover().getErasuresCount() > 0) {
+      replica.shard.refusing(() -> sendErasures(frame, reply), refusal -> {});
     } else if (replica.isVoting() && isOutsider(node)) {
       Long before = offers.put(node, header.getProcess());
       if (before == null || before != header.getProcess()) {
@@ -47,13 +52,12 @@ final class HandoffReceiver {
       }
       boolean taken = hasRead(node);
       if (taken || !replica.shard.disk.hasRoom()) {
-        ReplicaHeader.Builder own = header.toBuilder().setSlot(replica.slot());
         boolean lacking = taken && replica.isLacking();
         Handover.Builder answer = Handover.newBuilder().setFull(!taken).setLacking(lacking);
         if (lacking) {
           nameLacked(answer);
         }
-        reply.accept(Frame.newBuilder().setReplica(own).setHandover(answer));
+        reply.accept(replyTo(frame).setHandover(answer));
         if (lacking) {
           forget(node); // If it offers again, it may be able to read more.
         }
@@ -61,15 +65,36 @@ final class HandoffReceiver {
     }
   }
 
+  private void sendErasures(Frame question, Consumer<Frame.Builder> reply) {
+    if (isOutsider(question.getReplica().getOutsider())) {
+      Handover answer = LeftoverErasures.answer(replica.verifiedStore, question.getHandover());
+      // An empty one would say that the copy is taken.
+      if (answer.getErasuresCount() > 0) {
+        reply.accept(replyTo(question).setHandover(answer));
+      }
+    }
+  }
+
+  private Frame.Builder replyTo(Frame request) {
+    return Frame.newBuilder().setReplica(request.getReplica().toBuilder().setSlot(replica.slot()));
+  }
+
   /** Names all or nothing, since the outsider takes what is not named to be here. */
   private void nameLacked(Handover.Builder answer) {
     List<Store.Damage> all = replica.verifiedStore.store().damage(Follower.MAX_REPAIRS + 1);
     if (all.size() <= Follower.MAX_REPAIRS) {
       for (Store.Damage one : all) {
-        answer.addLacked(
+        Growth.Space lacked =
             Growth.Space.newBuilder()
                 .setSpace(Wire.bytes(one.space()))
-                .setIds(Wire.bytes(one.id())));
+                .setIds(Wire.bytes(one.id()))
+                .build();
+        answer.addLacked(lacked);
+        ColdTier tier = replica.shard.cold;
+        if (tier != null
+            && new ColdParts(replica.verifiedStore.store(), one.space()).isLost(one.id())) {
+          answer.addLackedInPacks(lacked).setColdTier(tier.id());
+        }
       }
     }
   }

@@ -30,17 +30,21 @@ record KeptErasures(Replica replica) {
   }
 
   private void putBack(Hash space) {
-    VerifiedStore store = replica.verifiedStore;
     for (byte[] encoded : copies().read(space)) {
       try {
-        Item erasure = Item.parseStored(space, encoded);
-        if (!store.store().space(space).holds(erasure.id())
-            && store.missingNeeds(erasure).isEmpty()) {
-          store.admitTrusted(store.verifier().verify(erasure), new Batch());
-        }
+        admit(replica.verifiedStore, space, encoded);
       } catch (FormatException e) {
         replica.shard.host.events().log("the copy of an erasure is damaged: " + e.getMessage());
       }
+    }
+  }
+
+  /** Stores an erasure out of turn, if its space is here. Throws {@link FormatException}. */
+  static void admit(VerifiedStore store, Hash space, byte[] encoded) {
+    Item erasure = Item.parseStored(space, encoded);
+    FormatException.check(store.eraser().erasureIn(erasure) != null, "it is no erasure");
+    if (!store.store().space(space).holds(erasure.id()) && store.missingNeeds(erasure).isEmpty()) {
+      store.admitTrusted(store.verifier().verify(erasure), new Batch());
     }
   }
 

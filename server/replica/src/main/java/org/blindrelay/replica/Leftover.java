@@ -19,17 +19,19 @@ import org.blindrelay.wire.Handover;
 import org.blindrelay.wire.ReplicaHeader;
 
 /**
- * This node's copy of a partition that it has left, for one epoch. It gains nothing, and may be
- * erased once all three replicas vote and have taken in all that it holds. After a plain move they
- * have it already. After a restore, or beside damage, it may be the only copy.
+ * This node's copy of a partition that it has left, for one epoch. It gains only erasures, and may
+ * be erased once all three replicas vote and have taken in all that it holds. After a plain move
+ * they have it already. After a restore, or beside damage, it may be the only copy.
  *
  * <p>A replica may finish reading without having got everything. So the copy is kept until, in one
- * round of offers, two replicas say that they lack nothing that was ever stored here.
+ * round of offers, two replicas say that they lack nothing that was ever stored here. A part that
+ * the buckets have lost is excepted if they know its pack too.
  *
  * <p>One replica whose disk is full is excused, or full nodes could wait for each other's room.
  */
 final class Leftover {
   private static final int OFFER_EVERY_MILLIS = 1000;
+  private static final int ASK_FOR_ERASURES_MILLIS = 4000;
   private static final int COPIES_NEEDED = 2;
 
   private final Shard shard;
@@ -38,6 +40,7 @@ final class Leftover {
   private final long process;
   final VerifiedStore verifiedStore;
   private final FeedServer feed;
+  private final LeftoverErasures erasures;
 
   /** The replicas that have yet to say that they have taken it. */
   private final Set<Integer> awaited;
@@ -60,6 +63,7 @@ final class Leftover {
     this.verifiedStore =
         new VerifiedStore(store, shard.host.config().organization(), shard.host.verifier());
     this.feed = new FeedServer(store, shard.loop, process);
+    this.erasures = new LeftoverErasures(verifiedStore);
     this.awaited = new HashSet<>(quorums.placement().replicas());
   }
 
@@ -79,7 +83,26 @@ final class Leftover {
   void offer(BooleanSupplier stillWanted, Runnable done) {
     wanted = stillWanted;
     handedOver = done;
+    new ErasureSteps(verifiedStore, shard.loop, () -> !stopped).start();
+    shard.loop.after(ASK_FOR_ERASURES_MILLIS, this::askForErasures);
     offer();
+  }
+
+  private void askForErasures() {
+    if (!stopped) {
+      Handover question = erasures.nextQuestion();
+      if (question.getErasuresCount() > 0 && shard.disk.hasRoom()) {
+        quorums.placement().replicas().forEach(node -> send(node, question));
+      }
+      shard.loop.after(ASK_FOR_ERASURES_MILLIS, this::askForErasures);
+    }
+  }
+
+  private void send(int node, Handover message) {
+    if (node != shard.host.config().self()) {
+      Frame.Builder frame = Frame.newBuilder().setReplica(header()).setHandover(message);
+      shard.disk.whenDurable(() -> shard.host.sendToPeer().accept(node, frame));
+    }
   }
 
   private void offer() {
@@ -88,10 +111,8 @@ final class Leftover {
     }
     if (!stopped) {
       for (int node : quorums.placement().replicas()) {
-        if (awaited.contains(node) && node != shard.host.config().self()) {
-          Frame.Builder offer =
-              Frame.newBuilder().setReplica(header()).setHandover(Handover.getDefaultInstance());
-          shard.disk.whenDurable(() -> shard.host.sendToPeer().accept(node, offer));
+        if (awaited.contains(node)) {
+          send(node, Handover.getDefaultInstance());
         }
       }
       shard.loop.after(OFFER_EVERY_MILLIS, this::offer);
@@ -117,6 +138,8 @@ final class Leftover {
       feed.follow(slot, frame.getFollow(), reply);
     } else if (Responder.serves(frame)) {
       shard.serveReplica(verifiedStore, partition, frame, reply);
+    } else if (frame.getHandover().getErasuresCount() > 0) {
+      shard.refusing(() -> erasures.take(frame.getHandover()), refusal -> {});
     } else if (frame.hasHandover() && from.getProcess() == process) {
       int node = quorums.members().get(slot);
       if (frame.getHandover().getFull()) {
@@ -157,17 +180,24 @@ final class Leftover {
 
   private boolean covers(Handover answer) {
     try {
+      Set<Growth.Space> inSameBuckets =
+          shard.cold != null && shard.cold.id().equals(answer.getColdTier())
+              ? Set.copyOf(answer.getLackedInPacksList())
+              : Set.of();
       return !answer.getLacking()
           || (answer.getLackedCount() > 0
-              && answer.getLackedList().stream().noneMatch(this::storedAny));
+              && answer.getLackedList().stream()
+                  .noneMatch(one -> mayMend(one, inSameBuckets.contains(one))));
     } catch (FormatException e) {
       return false;
     }
   }
 
-  private boolean storedAny(Growth.Space lacked) {
+  private boolean mayMend(Growth.Space lacked, boolean packIsKnownThere) {
     Hash space = Wire.hash(lacked.getSpace());
-    return Wire.hashes(lacked.getIds()).stream().anyMatch(id -> stored(space, id));
+    ColdParts cold = new ColdParts(verifiedStore.store(), space);
+    return Wire.hashes(lacked.getIds()).stream()
+        .anyMatch(id -> stored(space, id) && !(packIsKnownThere && cold.isLost(id)));
   }
 
   /**

@@ -146,7 +146,7 @@ final class Replica implements ColdKeeper.Owner {
     startup.advance();
     absentPeer.recoverRevocations();
     absentPeer.watch();
-    new ErasureSteps(this).start();
+    new ErasureSteps(verifiedStore, shard.loop, () -> running).start();
     keptErasures.start();
     if (coldKeeper != null) {
       coldKeeper.start();

@@ -19,12 +19,14 @@ import java.util.stream.Stream;
 import org.blindrelay.client.Loss;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.MapEdit;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
+import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.Endangered;
@@ -825,26 +827,94 @@ class MoveStoriesTest {
 
   @Test
   void leaversKeepWhatIsColdUntilTheirSuccessorsHaveTheBytes() {
-    Buckets buckets = new Buckets(world, SECOND / 10, 1000, Duration.ofDays(90).toMillis());
     List<Server> founders = List.copyOf(world.servers);
+    long end = leaveInAnOutageOf(withAColdPhoto());
+    quay.scheduler.sleep(end - quay.scheduler.now());
+
+    await(() -> founders.stream().allMatch(one -> one.disk().bodies().isEmpty()));
+    assertThat(quay.upToDate(quay.ben).bytesReceived()).isGreaterThan(700_000);
+  }
+
+  @Test
+  void anErasureReachesTheCopiesThatLeaversKeep() {
+    world.scrubs = false;
+    List<Server> lastTwo = List.copyOf(world.servers.subList(1, 3));
+    long end = leaveInAnOutageOf(withAColdPhoto());
+
+    eraseTheReportFrom(lastTwo);
+
+    assertThat(lastTwo).noneMatch(one -> one.disk().bodies().isEmpty());
+    quay.scheduler.sleep(end - quay.scheduler.now());
+    await(() -> lastTwo.stream().allMatch(one -> one.disk().bodies().isEmpty()));
+    assertThat(quay.upToDate(quay.ben).bytesReceived()).isGreaterThan(700_000);
+  }
+
+  @Test
+  void anErasureReachesALeaverThatWaitsForADeadReplica() {
+    Server leaver = world.servers.get(2);
+    quay.loses = (from, frame) -> frame.hasHandover();
+    replace(2);
+    world.servers.get(0).die();
+    quay.loses = (from, frame) -> false;
+
+    eraseTheReportFrom(List.of(leaver));
+
+    assertThat(leaver.disk().bodies()).isNotEmpty();
+  }
+
+  @Test
+  void aLostPackKeepsALeaverUnlessTwoReplicasNameItToo() {
+    world.scrubs = false;
+    Buckets buckets = withAColdPhoto();
+    long end = quay.scheduler.now() + 200 * SECOND;
+    List.of(buckets.first, buckets.second)
+        .forEach(one -> one.fail(ObjectStore.Fault.RETURNS_WRONG_BYTES, end));
+    quay.sync(quay.ben);
+    world.servers.forEach(one -> await(() -> requireNonNull(one.report()).get(0).lacking()));
+
+    replace(2);
+    await(() -> world.servers.get(2).disk().bodies().isEmpty());
+    replace(1);
+    quay.scheduler.sleep(end - quay.scheduler.now());
+
+    assertThat(world.servers.get(1).disk().bodies()).isNotEmpty();
+    await(() -> world.servers.get(1).disk().bodies().isEmpty());
+    assertThat(quay.upToDate(quay.ben).bytesReceived()).isGreaterThan(700_000);
+  }
+
+  private Buckets withAColdPhoto() {
+    Buckets buckets = new Buckets(world, SECOND / 10, 1000, Duration.ofDays(90).toMillis());
     world.use(buckets);
-    founders.forEach(Server::restartNow);
+    world.servers.forEach(Server::restartNow);
     quay.attach(quay.anna, space, 700_000);
     quay.upToDate(quay.anna);
     quay.scheduler.sleep(20 * SECOND);
+    return buckets;
+  }
+
+  /** Returns when the outage ends. */
+  private long leaveInAnOutageOf(Buckets buckets) {
     long end = quay.scheduler.now() + 200 * SECOND;
     List.of(buckets.first, buckets.second).forEach(one -> one.fail(ObjectStore.Fault.DOWN, end));
-
-    for (Server leaver : founders) {
+    for (Server leaver : List.copyOf(world.servers)) {
       Server successor = world.servers.get(addNode());
       successor.usesBuckets = false;
       successor.restartNow();
       move(leaver.node(), successor.node());
     }
-    quay.scheduler.sleep(end - quay.scheduler.now());
+    return end;
+  }
 
-    await(() -> founders.stream().allMatch(one -> one.disk().bodies().isEmpty()));
-    assertThat(quay.upToDate(quay.ben).bytesReceived()).isGreaterThan(700_000);
+  private void eraseTheReportFrom(List<Server> leavers) {
+    Core admin = Quay.core(quay.admin);
+    Set<Topic> report = Set.of(admin.documents().topicOf(admin, space, "report"));
+    Sought sought = new Sought(world.ledger, space, report, List.of());
+    assertThat(leavers).noneMatch(one -> sought.on(one.disk()).isEmpty());
+    admin.remove(space, quay.anna.name); // The leavers lack a record that came before the erasure.
+    assertThat(Erasures.erase(quay.admin.run(), space, List.of("report"))).isTrue();
+    quay.sync(quay.admin);
+    quay.scheduler.sleep(15 * SECOND);
+    leavers.forEach(one -> assertThat(sought.on(one.disk())).isEmpty());
   }
 
   @Test
