@@ -13,6 +13,6 @@ Status: open. No fix was built.
 | Move nothing out until every node has the buckets | It prevents most cases, but ends trials on one node. |
 
 A run on real processes confirmed that the packs go once one replica is given the buckets.
-The simulation can show the bug too. In seeds from 500,000,000 that erase, new nodes have no buckets. One such run erased a photo after its last replica with buckets had left, and failed with "first keeps [packs/...]".
+The simulation can show the bug too. In seeds from 500,000,000 that erase, new nodes have no buckets. Since the fixes of keel-5 and keel-6 shifted their timing, 500000003 erases a photo after its last replica with buckets has left. `SimulationTest` expects that failure of that seed.
 
 Passing the deletion on is what is left to try. A replica without buckets queues every erased header, so it must first learn which nodes have any, or every cluster without a cold tier would ask for ever.
