@@ -8,4 +8,4 @@
 
 **Test.** `UnicodePropertyTest` compares the two, character by character.
 
-**Cost.** A process scans all code points once for each property that it meets. A pattern may have `\p` at most 100 times.
+**Cost.** A process scans all code points once for each property that it meets. A pattern may have `\p` at most 100 times. The tester of this fix found that 100 in one class took over a minute to compile, so a class takes only about four of the largest.

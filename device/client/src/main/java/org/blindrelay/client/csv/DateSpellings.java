@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** Text that a spreadsheet takes for a date, and writes back in its own way. */
 final class DateSpellings {
   private static final String MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec";
-  private static final String PART = "(?:[0-9]{1,4}|(?:" + MONTHS + ")[a-z]{0,6})";
+  private static final String PART =
+      "(?:[0-9]{1,4}|"
+          + MONTHS
+          + "|sept|january|february|march|april|june|july|august|september|october|november|december)";
   private static final String GAP = "[-/., ]{1,2}";
   private static final Pattern DATE =
       Pattern.compile(
@@ -50,7 +53,19 @@ final class DateSpellings {
     return parts != null
         && parts.equals(parts(cell))
         && mayBeASpreadsheets(cell)
-        && !shape(cell).equals(shape(stored));
+        && !namesAnotherMonth(cell, stored)
+        && (!shape(cell).equals(shape(stored)) || unpadded(cell).equals(unpadded(stored)));
+  }
+
+  private static boolean namesAnotherMonth(String cell, String stored) {
+    Matcher month = Pattern.compile(MONTHS).matcher(cell.toLowerCase(Locale.ROOT));
+    return stored.matches("[0-9]{4}-[0-9]{2}-.*")
+        && month.find()
+        && number(month.group()) != number(stored.substring(5, 7));
+  }
+
+  private static String unpadded(String date) {
+    return date.replaceAll("\\b0(?=[0-9])", "");
   }
 
   private static String shape(String date) {

@@ -21,6 +21,9 @@ final class TextPattern {
   private static final int MAX_DEPTH = 32;
   private static final int MAX_PROPERTIES = 100;
 
+  /** RE2 takes quadratic time to sort the ranges of a class. */
+  private static final int MAX_SPELLED_IN_CLASS = 50_000;
+
   private static final String SPACE =
       "\\t-\\r \\xa0\\x{1680}\\x{2000}-\\x{200a}\\x{2028}\\x{2029}\\x{202f}\\x{205f}\\x{3000}\\x{feff}-\\x{feff}";
   private static final String NOT_SPACE =
@@ -35,6 +38,7 @@ final class TextPattern {
   private final Deque<Long> sizesAtGroups = new ArrayDeque<>();
   private boolean isInClass;
   private int properties;
+  private int spelledInClass;
   private long size;
   private long sizeAtAtom;
 
@@ -84,6 +88,7 @@ final class TextPattern {
 
   private String outsideClass(String token) {
     measure(token);
+    spelledInClass = 0;
     isInClass = token.equals("[");
     return switch (token) {
       case "(" -> "(?:";
@@ -100,8 +105,11 @@ final class TextPattern {
 
   private String ranges(String property) {
     check(++properties <= MAX_PROPERTIES, "it has \\p over " + MAX_PROPERTIES + " times");
+    String ranges = UnicodeProperty.ranges(property);
+    spelledInClass += ranges.length();
+    check(spelledInClass <= MAX_SPELLED_IN_CLASS, "a class has too many \\p");
     // An empty class comes first, so that a hyphen before it cannot start a range.
-    return "\\P{Any}" + UnicodeProperty.ranges(property);
+    return "\\P{Any}" + ranges;
   }
 
   private void measure(String token) {

@@ -25,8 +25,8 @@ class UnicodePropertyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\\p{Nothing}", "[ -\\p{L}]"})
-  void whatHasNoMeaningIsRefused(String source) {
+  @ValueSource(strings = {"\\p{Nothing}", "[ -\\p{L}]", "[\\p{L}\\p{L}\\p{L}\\p{L}\\p{L}\\p{L}]"})
+  void whatHasNoMeaningOrIsSlowToCompileIsRefused(String source) {
     assertThatThrownBy(() -> TextPattern.compile(source)).isInstanceOf(FormatException.class);
   }
 }
