@@ -21,7 +21,7 @@ The tester of the project's record listed ten. This is where each stands in 0.5.
 | `seedsThatOnceFailedPass` has five seeds that may no longer play out as they did. | It takes a story of an old process beside a lagging replica. None was written for it. |
 | `AttachmentClaims.mayLackParts` excuses every photo on the tablet with a small budget. It was listed together with `Witness`. | It takes a model of what the cache would have kept. Not tried. |
 | `AdmissionTest` no longer has an older device at another gateway go first. | The product [dropped that rule](one-line.md), so no test can demand it. |
-| `Sought.onNode` leaves out all late chunks. | Unchanged at this reading. One story catches ledger-8; no seed can. |
+| `Sought.onNode` leaves out all late chunks. | It now counts the late chunks that an erasure had taken from that disk. |
 
 ## Loosened on the way to 0.5.0, and restored
 

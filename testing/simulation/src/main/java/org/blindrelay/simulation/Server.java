@@ -135,7 +135,9 @@ final class Server implements Durability.Replica {
   }
 
   boolean awaitsAdministrator() {
-    return current.program.isAlive() && current.node.awaitsAdministrator();
+    return !world.map.isGone(node())
+        && current.program.isAlive()
+        && current.node.awaitsAdministrator();
   }
 
   boolean hasLostDisk() {

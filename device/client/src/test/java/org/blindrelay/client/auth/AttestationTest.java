@@ -1,5 +1,6 @@
 package org.blindrelay.client.auth;
 
+import org.blindrelay.format.FormatVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,11 +19,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whose word decides what is held of a revoked device's work, and whose does not. */
 class AttestationTest {
-  private final Office office = new Office(4);
-  private final Core admin = office.admin;
-  private final Core lost = office.member("lost", Role.WRITER);
-  private final Core mate = office.member("mate", Role.WRITER);
-  private final Core reader = office.member("reader", Role.READER);
+  private Office office;
+  private Core admin;
+  private Core lost;
+  private Core mate;
+  private Core reader;
+
+  AttestationTest() {
+    staff(new Office(4));
+  }
+
+  private void staff(Office given) {
+    office = given;
+    admin = office.admin;
+    lost = office.member("lost", Role.WRITER);
+    mate = office.member("mate", Role.WRITER);
+    reader = office.member("reader", Role.READER);
+  }
 
   @Test
   void aMemberCannotForgeTheReplicasWord() throws Exception {
@@ -69,14 +82,18 @@ class AttestationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0,mate,false,1",
-    "0,mate,true,1",
-    "1,mate,false,1",
-    "1,reader,true,1",
-    "1,mate,true,2"
+    "V0_3,0,mate,false,1",
+    "V0_3,0,mate,true,1",
+    "V0_3,1,mate,false,1",
+    "V0_3,1,reader,true,1",
+    "V0_3,1,mate,true,2",
+"V0_5,0,mate,false,1",
+"V0_5,1,mate,false,1",
+"V0_5,1,mate,true,1"
   })
   void onlyAWritersWordAfterARestoreAddsToTheReplicas(
-      long generation, String by, boolean ofLostWork, int shown) {
+      FormatVersion rules, long generation, String by, boolean ofLostWork, int shown) {
+    staff(new Office(4, rules));
     Signatories replicas = new Signatories(office, generation, mate, reader);
     Hash saved = write("saved");
     Hash late = write("late");

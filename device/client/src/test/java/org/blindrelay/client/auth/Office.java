@@ -1,5 +1,12 @@
 package org.blindrelay.client.auth;
 
+import java.util.function.Function;
+import org.blindrelay.format.FormatVersion;
+import org.blindrelay.format.BundleBuilder;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.client.auth.keys.Founding;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.AccessRecord;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,10 +47,19 @@ public final class Office {
     this(seed, new MemoryEngine());
   }
 
+  /** With a space that an earlier release founded. */
+  Office(long seed, FormatVersion rules) {
+    this(seed, new MemoryEngine(), admin -> admin.with(auth -> foundUnder(rules, auth)));
+  }
+
   Office(long seed, Engine adminsEngine) {
+    this(seed, adminsEngine, admin -> admin.createSpace("aurora"));
+  }
+
+  private Office(long seed, Engine adminsEngine, Function<Core, Hash> found) {
     random = new Random(seed);
     admin = Core.createOrganization(adminsEngine, fork(), BUNDLE_LIMIT, "Tidewater");
-    space = admin.createSpace("aurora");
+    space = found.apply(admin);
   }
 
   public Random fork() {
@@ -217,5 +233,30 @@ public final class Office {
           engine.write(loss);
           stored.markDamaged(item);
         });
+  }
+
+  static Hash foundUnder(FormatVersion rules, AuthContext auth) {
+    Founding founding =
+        Founding.of(
+            "old",
+            auth.identity,
+            auth.directory.requireAdministrator(),
+            auth.organization.recovery(),
+            List.of(),
+            device -> false,
+            auth.random);
+    Action.Found now = (Action.Found) new AccessRecord(founding.record()).action();
+    Action.Found then =
+        new Action.Found(
+            now.credential(),
+            now.commitment(),
+            now.sealedName(),
+            now.grants(),
+            now.sealedNames(),
+            rules);
+    return auth.recorder.publish(
+        AccessRecord.found(auth.identity.signer(), then, founding.wraps()),
+        founding.wraps(),
+        new Batch());
   }
 }

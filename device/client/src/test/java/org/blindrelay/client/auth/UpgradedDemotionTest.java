@@ -23,7 +23,7 @@ class UpgradedDemotionTest {
   private final Office office = new Office(1);
   private final Core admin = office.admin;
   private final Core ben = office.enrol("ben");
-  private final Hash space = admin.with(UpgradedDemotionTest::foundUnderOldRules);
+  private final Hash space = admin.with(auth -> Office.foundUnder(FormatVersion.V0_4, auth));
 
   @ParameterizedTest
   @CsvSource({"false,V0_4,true", "false,V0_3,true", "false,V0_5,false", "true,V0_4,false"})
@@ -62,30 +62,5 @@ class UpgradedDemotionTest {
     BundleBuilder again = new BundleBuilder(written.context(), null);
     written.changes().forEach(change -> again.add(change, List.of(), List.of()));
     return again.seal(ben.identity().signer(), version);
-  }
-
-  private static Hash foundUnderOldRules(AuthContext auth) {
-    Founding founding =
-        Founding.of(
-            "old",
-            auth.identity,
-            auth.directory.requireAdministrator(),
-            auth.organization.recovery(),
-            List.of(),
-            device -> false,
-            auth.random);
-    Action.Found now = (Action.Found) new AccessRecord(founding.record()).action();
-    Action.Found then =
-        new Action.Found(
-            now.credential(),
-            now.commitment(),
-            now.sealedName(),
-            now.grants(),
-            now.sealedNames(),
-            FormatVersion.V0_4);
-    return auth.recorder.publish(
-        AccessRecord.found(auth.identity.signer(), then, founding.wraps()),
-        founding.wraps(),
-        new Batch());
   }
 }

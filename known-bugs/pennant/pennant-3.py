@@ -1,0 +1,19 @@
+"""What a spreadsheet makes of a date-like text still doubles a row or overwrites a value, in silence.
+
+Control: the cells are spelled as they are stored.
+"""
+from pennantlib import *
+
+CASES = [("03/04/2027", "3/4/2027"), ("1.2.3", "01.02.03"), ("3-4", "3/4/2027"), ("3/4", "03/04/27"), ("1.10", "01. Okt"),
+         ("2027-03-04 10:15:42", "2027-03-04 10:15")]
+with Rig() as rig:
+    app, wrong = App(rig.admin), []
+    for i, (stored, cell) in enumerate(CASES):
+        cell = stored if CONTROL else cell
+        answer, rows = imported(app, f"k{i}", [{"point": stored, "v": 1}], f"point;v\n{cell};2\n")
+        if len(rows) > 1 and not answer["warnings"]:
+            wrong.append(f"key {stored} doubled as {cell}")
+        answer, rows = imported(app, f"v{i}", [{"point": "A", "v": stored}], f"point;v\nA;{cell}\n")
+        if rows[0]["v"] != stored and not answer["warnings"]:
+            wrong.append(f"value {stored} became {cell}")
+    verdict(not wrong, "; ".join(wrong) or "nothing was doubled or overwritten")
