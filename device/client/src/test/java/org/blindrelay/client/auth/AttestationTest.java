@@ -1,6 +1,5 @@
 package org.blindrelay.client.auth;
 
-import org.blindrelay.format.FormatVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.reconcile.Wire;
@@ -87,9 +87,9 @@ class AttestationTest {
     "V0_3,1,mate,false,1",
     "V0_3,1,reader,true,1",
     "V0_3,1,mate,true,2",
-"V0_5,0,mate,false,1",
-"V0_5,1,mate,false,1",
-"V0_5,1,mate,true,1"
+    "V0_5,0,mate,false,1",
+    "V0_5,1,mate,false,1",
+    "V0_5,1,mate,true,1"
   })
   void onlyAWritersWordAfterARestoreAddsToTheReplicas(
       FormatVersion rules, long generation, String by, boolean ofLostWork, int shown) {

@@ -4,17 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import org.blindrelay.access.AccessRecord;
-import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
-import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
-import org.blindrelay.store.Batch;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
