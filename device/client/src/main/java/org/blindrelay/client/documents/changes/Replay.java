@@ -145,20 +145,13 @@ public final class Replay {
   }
 
   private void merge(org.blindrelay.merge.Change change) {
-    Hash id = change.id();
-    int before = merged.changeCount();
-    merged.apply(change);
-    boolean isNew = merged.changeCount() > before;
     if (change.held()) {
-      if (isNew || !(neverHeld.contains(id) || merged.contains(id))) {
-        held.add(id);
-      }
-    } else if (held.contains(id)) {
-      neverHeld.add(id);
+      held.add(change.id());
+    } else if (held.contains(change.id())) {
+      neverHeld.add(change.id());
       spoiled = true;
-    } else if (!isNew && merged.hasWaiting()) {
-      neverHeld.add(id);
     }
+    merged.apply(change);
     appliedChanges++;
   }
 
