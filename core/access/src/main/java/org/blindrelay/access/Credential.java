@@ -3,6 +3,7 @@ package org.blindrelay.access;
 import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.format.Decoder;
@@ -85,6 +86,22 @@ public final class Credential {
       }
     }
     return ids;
+  }
+
+  /** Who signed each certificate in this chain, by {@link #issueId}. */
+  public Map<Hash, PublicKey> issuers(PublicKey root) {
+    Map<Hash, PublicKey> issuers = new LinkedHashMap<>();
+    PublicKey issuer = root;
+    for (Certificate link : chain) {
+      issuers.put(issueId(issuer, link.id(root)), issuer);
+      issuer = link.device;
+    }
+    return issuers;
+  }
+
+  /** How a public file names a certificate, whose own id does not say who signed it. */
+  public static Hash issueId(PublicKey issuer, Hash certificate) {
+    return Domain.CERTIFICATE.begin().id(issuer).id(certificate).hash();
   }
 
   List<Certificate> certificates() {

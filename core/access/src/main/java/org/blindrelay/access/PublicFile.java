@@ -12,7 +12,8 @@ import org.blindrelay.format.PublicKey;
  * An organization's public file, with what those who verify its reports need. It is their root of
  * trust, so nothing in it is signed.
  *
- * @param upheld the access records and seals of revoked devices that still count
+ * @param upheld the access records, certificates and seals of revoked devices that still count, and
+ *     the spaces that count though a revoked device certified their founder
  */
 public record PublicFile(Organization organization, Set<PublicKey> revoked, Set<Hash> upheld) {
   public static PublicFile fromJson(String json) {
@@ -47,7 +48,7 @@ public record PublicFile(Organization organization, Set<PublicKey> revoked, Set<
         .print();
   }
 
-  /** Whether a record or a seal by that device may be a thief's. */
+  /** Whether a record, a certificate or a seal by that device may be a thief's. */
   public boolean disowns(PublicKey author, Hash signed) {
     return revoked.contains(author) && !upheld.contains(signed);
   }

@@ -23,6 +23,8 @@ import org.blindrelay.format.PublicKey;
  * @param organization the root of trust that the file names; compare it with your own
  * @param seal names the sign-off, as the file prints it
  * @param grantors the records on which the signer's right rests, each with its author
+ * @param certifiers the certificates that made the space's founder an administrator, each with its
+ *     issuer
  */
 public record IssuedReport(
     Organization organization,
@@ -32,6 +34,7 @@ public record IssuedReport(
     String signer,
     PublicKey device,
     Map<Hash, PublicKey> grantors,
+    Map<Hash, PublicKey> certifiers,
     Instant signedAt,
     String reason,
     JsonObject value,
@@ -42,8 +45,8 @@ public record IssuedReport(
   }
 
   /**
-   * Those of its signer and grantors that the organization has revoked, without upholding their
-   * part in this report. With any, a thief could have made it.
+   * Those of its signer, grantors and certifiers that the organization has revoked, without
+   * upholding their part in this report. With any, a thief could have made it.
    */
   public List<PublicKey> disownedBy(PublicFile file) {
     Set<PublicKey> disowned = new TreeSet<>();
@@ -51,6 +54,12 @@ public record IssuedReport(
         (grant, author) -> {
           if (file.disowns(author, grant)) {
             disowned.add(author);
+          }
+        });
+    certifiers.forEach(
+        (certificate, issuer) -> {
+          if (file.disowns(issuer, certificate) && file.disowns(issuer, space)) {
+            disowned.add(issuer);
           }
         });
     if (file.disowns(device, seal)) {

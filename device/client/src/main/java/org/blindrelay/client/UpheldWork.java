@@ -7,7 +7,9 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Credential;
 import org.blindrelay.access.PublicFile;
+import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Strangers;
 import org.blindrelay.client.auth.AuthContext;
@@ -17,8 +19,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
 /**
- * Finds the grants and seals of revoked devices that count on this one. An issued file cannot show
- * that it is older than a revocation, so the public file says it.
+ * Finds the grants, certificates and seals of revoked devices that count on this one. An issued
+ * file cannot show that it is older than a revocation, so the public file says it.
  */
 final class UpheldWork {
   private final Core core;
@@ -37,7 +39,9 @@ final class UpheldWork {
       OrganizationView organization = new OrganizationView(core);
       if (organization.isAdministrator()) {
         organization.spacesOutOfReach().forEach(gaps);
-        addStrangers(spaces, organization.devices());
+        List<EnrolledDevice> enrolled = organization.devices();
+        addStrangers(spaces, enrolled);
+        addPromotions(enrolled);
       } else {
         gaps.accept("only an administrator's device has every space");
       }
@@ -48,6 +52,24 @@ final class UpheldWork {
       }
     }
     return new PublicFile(core.organization(), revoked, upheld);
+  }
+
+  /** An administrator whom a revocation keeps may found spaces after this file was made. */
+  private void addPromotions(List<EnrolledDevice> enrolled) {
+    RevocationList list = core.with(parts -> parts.revocations.list());
+    Set<PublicKey> issuers = list.revoked();
+    for (EnrolledDevice device : enrolled) {
+      Hash promotion = Credential.certificateId(root(), device.id(), true);
+      for (PublicKey issuer : issuers) {
+        if (list.keeps(issuer, promotion)) {
+          upheld.add(Credential.issueId(issuer, promotion));
+        }
+      }
+    }
+  }
+
+  private PublicKey root() {
+    return core.organization().recovery().id();
   }
 
   /** A thief can give a role to a key that was never enrolled, and that nobody can revoke. */
@@ -78,6 +100,11 @@ final class UpheldWork {
           && (!record.grants().isEmpty() || record.action() instanceof Action.Note)
           && (record.founds() || auth.holds.cases(access).counts(record))) {
         upheld.add(record.id());
+      }
+      if (record.action() instanceof Action.Found found
+          && !Collections.disjoint(
+              revoked, Credential.decode(found.credential()).issuers(root()).values())) {
+        upheld.add(space);
       }
     }
     return !Collections.disjoint(revoked, access.rights().everGranted());

@@ -13,6 +13,7 @@ import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Test;
 
 class UpheldWorkTest {
@@ -67,6 +68,20 @@ class UpheldWorkTest {
   }
 
   @Test
+  void onlyAnAdministratorWhomALeaverPromotedInTimeFoundsSpacesThatIssue() {
+    Core heir = promotedByChief("heir");
+    office.carryDirectory(chief, admin);
+    Office.revoke(admin, "chief");
+    Core own = promotedByChief("own");
+    office.carryDirectory(chief, admin);
+    PublicFile file = publicFile();
+
+    assertThat(issue(heir, heir.createSpace("borealis"), "true").disownedBy(file)).isEmpty();
+    assertThat(issue(own, own.createSpace("aurora"), "forged").disownedBy(file))
+        .containsExactly(chief.identity().id());
+  }
+
+  @Test
   void aSpaceThatIsNotFollowedIsNamed() {
     Office.revoke(admin, "rita");
     admin.run(() -> admin.keyring().setFollowed(office.space, false));
@@ -81,8 +96,19 @@ class UpheldWorkTest {
     office.carry(chief, approver);
   }
 
+  private Core promotedByChief(String name) {
+    Core device = office.enrol(chief, name);
+    chief.with(parts -> parts.administration.promote(name));
+    office.carryDirectory(chief, device);
+    return device;
+  }
+
   private IssuedReport issue(Core signer, String name) {
-    Document report = signer.documents().document(signer, office.space, name);
+    return issue(signer, office.space, name);
+  }
+
+  private IssuedReport issue(Core signer, Hash space, String name) {
+    Document report = signer.documents().document(signer, space, name);
     report.put("{}");
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     report.signOffs().issue(report.signOffs().sign(report.heads(), "").id(), out);

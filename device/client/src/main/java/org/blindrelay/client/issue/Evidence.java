@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Credential;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Decoder;
@@ -64,6 +66,13 @@ public record Evidence(
       authors.put(grant.id(), grant.author());
     }
     return authors;
+  }
+
+  /** Call it once it is verified. */
+  Map<Hash, PublicKey> certifiers(Hash space) {
+    AccessRecord founding = new AccessRecord((Statement) Item.parseStored(space, grants.get(0)));
+    return Credential.decode(((Action.Found) founding.action()).credential())
+        .issuers(content.organization().recovery().id());
   }
 
   private boolean entitles(AccessRecord authority, Seal seal) {

@@ -70,6 +70,7 @@ public final class IssuedReader {
         seal.signer(),
         seal.device(),
         evidence.grantors(seal.space()),
+        evidence.certifiers(seal.space()),
         seal.signedAt(),
         seal.reason(),
         Json.parsePrinted(content.json()),

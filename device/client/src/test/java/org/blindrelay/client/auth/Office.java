@@ -131,7 +131,7 @@ public final class Office {
     deliver(from, items(from, space), to);
   }
 
-  void carryDirectory(Core from, Core to) {
+  public void carryDirectory(Core from, Core to) {
     deliver(from, items(from, admin.organization().directory()), to);
   }
 
