@@ -109,8 +109,10 @@ public enum PrivateRow {
   REVOCATION_TIMELY(tag("Vt"), DEVICE, NEVER, RESTORE_REVOCATION),
   /** The cluster's generation at the last complete sync, unless it was 0. */
   GENERATION_SYNCED(tag("Vg"), DEVICE, NEVER, DELETE),
-  /** The generation of the gateway that last turned this device away, unless it was 0. */
+  /** The newest generation of a gateway that turned this device away, unless it was 0. */
   GENERATION_HEARD(tag("Vh"), DEVICE, NEVER, DELETE),
+  /** 1 if the last such gateway was being restored. */
+  RESTORE_HEARD(tag("Vr"), DEVICE, NEVER, DELETE),
   /** The list and the rules under which the spaces were last examined. */
   REVOCATIONS_SEEN(config("revocations"), DEVICE, NEVER, DELETE),
 

@@ -23,15 +23,26 @@ public final class Restores {
   /** A sync that fell short may have brought the device's map. */
   public boolean anySinceLastSync(@Nullable ClusterMap map) {
     long newest = Math.max(get(PrivateRow.GENERATION_HEARD), map == null ? 0 : map.generation());
-    return newest > get(PrivateRow.GENERATION_SYNCED);
+    return newest > get(PrivateRow.GENERATION_SYNCED) || get(PrivateRow.RESTORE_HEARD) != 0;
   }
 
   void synced(long generation) {
     put(PrivateRow.GENERATION_SYNCED, generation);
+    put(PrivateRow.GENERATION_HEARD, 0);
+    put(PrivateRow.RESTORE_HEARD, 0);
   }
 
-  void turnedAway(long generation) {
-    put(PrivateRow.GENERATION_HEARD, generation);
+  /** A gateway with an older map takes back nothing that another has said. */
+  void turnedAway(long generation, boolean restoring) {
+    if (restoring) {
+      put(PrivateRow.RESTORE_HEARD, 1);
+    }
+    if (generation >= get(PrivateRow.GENERATION_HEARD)) {
+      put(PrivateRow.GENERATION_HEARD, generation);
+    }
+    if (!restoring && generation >= get(PrivateRow.GENERATION_SYNCED)) {
+      put(PrivateRow.RESTORE_HEARD, 0);
+    }
   }
 
   private long get(PrivateRow row) {

@@ -176,7 +176,8 @@ public final class RevocationStore implements RevocationSync.Holder {
     try {
       List<RevocationEntry> proof = RevocationWire.entries(proofIn(refusal), list());
       if (!proof.isEmpty()) {
-        new Restores(engine).turnedAway(Math.max(0, refusal.getGeneration()));
+        new Restores(engine)
+            .turnedAway(Math.max(0, refusal.getGeneration()), refusal.getRestoring());
       }
       take(proof);
       acked(proof);

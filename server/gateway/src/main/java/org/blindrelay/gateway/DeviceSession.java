@@ -178,7 +178,8 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       serveNoMore();
       Refusal.Builder refusal =
           RevocationWire.refusal(credential, by, revocations.list()).getRefusal().toBuilder();
-      refusal.setGeneration(gateway.maps.current().generation());
+      long generation = gateway.maps.current().generation();
+      refusal.setGeneration(generation).setRestoring(gateway.events.isRestoringIn(generation));
       link.send(Frame.newBuilder().setRefusal(refusal).build());
       link.finish();
     } else {

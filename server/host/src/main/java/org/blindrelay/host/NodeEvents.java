@@ -39,6 +39,12 @@ public interface NodeEvents {
     return false;
   }
 
+  /** Whether the store may have lost acked items, and this generation does not show that yet. */
+  default boolean isRestoringIn(long generation) {
+    return (cameFromBackup() || isEmptinessUnexplained() || wasIdle())
+        && generation < confirmedGeneration();
+  }
+
   /** Whether no node had run from this store for a day, and it has not voted everywhere since. */
   default boolean wasIdle() {
     return false;

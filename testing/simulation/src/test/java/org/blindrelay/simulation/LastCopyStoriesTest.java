@@ -256,6 +256,23 @@ class LastCopyStoriesTest {
   }
 
   @Test
+  void aRevokedTabletKeepsItWhileTheRestoreAwaitsItsConfirmation() {
+    core(quay.admin).with(parts -> parts.revoker().revoke(quay.anna.name, Erase.UNLESS_UNSENT));
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(4 * SECOND);
+    quay.world.rolledBackAt = quay.scheduler.now();
+    quay.world.servers.forEach(one -> one.restore(one.disk().backUp(), quay.scheduler.now()));
+    quay.scheduler.sleep(10 * SECOND);
+    quay.sync(quay.admin);
+    quay.sync(quay.anna);
+
+    List<String> said = core(quay.anna).with(parts -> parts.erasure().obeyRevocation());
+
+    assertThat(said).anyMatch(one -> one.contains("was restored"));
+    assertThat(hasPhoto(quay.anna)).isTrue();
+  }
+
+  @Test
   void aQueryNoticesAnUnsavedPhotoThatComesAfterItsHeader() {
     photograph(quay.anna, "deck");
     report(quay.anna, "deck").edit(edit -> edit.detach("photo"));
