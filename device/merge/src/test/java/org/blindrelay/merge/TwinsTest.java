@@ -47,6 +47,60 @@ class TwinsTest extends TwoDevices {
     assertThat(merged()).isEqualTo("{'n':8}");
   }
 
+  // pennant-1, pennant-2
+  @Test
+  void aQueueOfIncrementsAndUndosCountsOnceWhateverTheOrder() {
+    Seeds.forEach(60, this::queueMadeTwice);
+  }
+
+  private void queueMadeTwice(Random random) {
+    start("{'n':0}");
+    List<Change> backup = new ArrayList<>(a.log.values());
+    long seed = random.nextLong();
+    queue(new Random(seed));
+    String once = a.json();
+    a.document = Device.replay(backup);
+    queue(new Random(seed));
+    a.document = Device.replay(new ArrayList<>(a.log.values()));
+    assertThat(merged()).isEqualTo(once);
+    assertThat(a.conflicts()).isEmpty();
+    List<Hash> known = new ArrayList<>(b.log.keySet());
+    b.commit(List.of(known.get(random.nextInt(known.size()))), edit -> edit.set("/n", 100));
+    checkOrders(new ArrayList<>(b.log.values()), random);
+  }
+
+  private void queue(Random random) {
+    List<Hash> standing = new ArrayList<>();
+    for (int i = 0; i < 7; i++) {
+      standing.add(
+          standing.isEmpty() || random.nextBoolean()
+              ? a.commit(a.document.heads(), write(WriteMark.tagOf("id" + i), ADD))
+              : a.undo(standing.remove(random.nextInt(standing.size()))));
+    }
+  }
+
+  @Test
+  void undosOfTwinsCountOnceWhateverCameBetween() {
+    start("{'n':0}");
+    List<Hash> twins = twice(TAG, ADD);
+    for (Hash twin : twins) {
+      a.document = Device.replay(a.upTo(List.of(twin)));
+      a.commit(List.of(twin), edit -> edit.set("/x", 1));
+      assertThat(a.undo(twin)).isNotNull();
+    }
+    a.document = Device.replay(new ArrayList<>(a.log.values()));
+    assertThat(merged()).isEqualTo("{'n':0,'x':1}");
+  }
+
+  @Test
+  void eachOfTwoRowsKeepsItsIncrement() {
+    start("{'n':0,'rows':[]}");
+    for (Hash twin : twice(TAG, ADD + ",{'op':'add','path':'/rows/-','value':{'n':0}}")) {
+      a.commit(List.of(twin), write(WriteMark.tagOf("next"), ADD.replace("/n", "/rows/0/n")));
+    }
+    assertThat(merged()).isEqualTo("{'n':3,'rows':[{'n':3},{'n':3}]}");
+  }
+
   @Test
   void otherAuthorsIdsAndAmountsAllCount() {
     start("{'n':0}");

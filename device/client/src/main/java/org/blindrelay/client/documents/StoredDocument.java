@@ -63,6 +63,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.merge.Change;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
@@ -186,12 +187,14 @@ final class StoredDocument implements Document {
   public Hash editAt(List<Hash> seen, String id, Consumer<Transaction> edit) {
     if (edit instanceof Tries.Asked asked) {
       String tag = WriteMark.tagOf(id, asked.request());
-      return locked(() -> earlierTry(seen, tag::equals)).orElseGet(() -> editOnce(seen, tag, edit));
+      return locked(() -> earlierTry(seen, tag::equals))
+          .map(Change::id)
+          .orElseGet(() -> editOnce(seen, tag, edit));
     }
     return editOnce(seen, WriteMark.tagOf(id), edit);
   }
 
-  private Optional<Hash> earlierTry(List<Hash> seen, Predicate<@Nullable String> isTag) {
+  private Optional<Change> earlierTry(List<Hash> seen, Predicate<@Nullable String> isTag) {
     return Tries.find(past(), host.signer().publicKey(), base(seen, null).heads(), isTag);
   }
 
@@ -200,9 +203,19 @@ final class StoredDocument implements Document {
       return editTagged(seen, tag, edit);
     } catch (TooLargeException | SeenVersion.Unknown e) {
       // That version cannot be rebuilt, but another try is still known by its id.
-      return locked(() -> earlierTry(seen, other -> WriteMark.haveOneId(tag, other)))
-          .orElseThrow(() -> e);
+      Change earlier =
+          locked(() -> earlierTry(seen, other -> WriteMark.haveOneId(tag, other)))
+              .orElseThrow(() -> e);
+      if (e instanceof SeenVersion.Unknown) {
+        Tries.requireSame(earlier, () -> locked(() -> draftAsHeldNow(seen, edit)));
+      }
+      return earlier.id();
     }
+  }
+
+  private Draft draftAsHeldNow(List<Hash> seen, Consumer<Transaction> edit) {
+    SeenVersion.Base base = SeenVersion.Base.asHeldNow(List.copyOf(base(seen, null).heads()));
+    return SeenVersion.of(source(), base).merged.edit(request(edit).edit());
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.format.BlindrelayException;
@@ -47,8 +48,7 @@ final class Tries {
    * @param later the changes that may follow the draft's version, held or not
    */
   static @Nullable Hash made(Draft draft, PublicKey self, List<Change> later) {
-    List<Change> sealed = draft.seal(self, (dependencies, plaintext) -> Hash.ZERO);
-    Change ours = sealed.get(sealed.size() - 1);
+    Change ours = lastOf(draft, self);
     List<Hash> heads = new ArrayList<>(ours.dependencies());
     heads.remove(Hash.ZERO); // Each try joins very many heads by changes of its own.
     for (Change other : later) {
@@ -62,16 +62,40 @@ final class Tries {
     return null;
   }
 
+  private static Change lastOf(Draft draft, PublicKey self) {
+    List<Change> sealed = draft.seal(self, (dependencies, plaintext) -> Hash.ZERO);
+    return sealed.get(sealed.size() - 1);
+  }
+
+  /**
+   * Throws unless the draft does what that change did. It is of a version in which other edits may
+   * be held, so a difference does not prove that it is another write.
+   */
+  static void requireSame(Change earlier, Supplier<Draft> draft) {
+    String doubt =
+        "an edit with that id was made, and this device cannot tell whether it was this one; read"
+            + " the document, and if this edit is still needed, send it with a new id";
+    boolean isSame;
+    try {
+      isSame = WriteMark.doTheSame(lastOf(draft.get(), earlier.author()), earlier);
+    } catch (BlindrelayException e) {
+      throw new BlindrelayException(doubt, e);
+    }
+    if (!isSame) {
+      throw new BlindrelayException(doubt);
+    }
+  }
+
   /** The change that this device made after these heads under such a tag, held or not. */
-  static Optional<Hash> find(
+  static Optional<Change> find(
       Past past, PublicKey self, Set<Hash> heads, Predicate<@Nullable String> isTag) {
-    List<Hash> found = new ArrayList<>();
+    List<Change> found = new ArrayList<>();
     past.forEach(
         change -> {
           if (change.author().equals(self)
               && change.dependencies().containsAll(heads)
               && isTag.test(WriteMark.read(change))) {
-            found.add(change.id());
+            found.add(change);
           }
         });
     return found.stream().findFirst();
@@ -95,9 +119,9 @@ final class Tries {
       return requireInHistory(source, Hash.fromBytes(made));
     }
     String tag = WriteMark.tagOf(request.hash().toString());
-    Optional<Hash> marked = find(new StoredPast(source, false), self, Set.of(), tag::equals);
+    Optional<Change> marked = find(new StoredPast(source, false), self, Set.of(), tag::equals);
     if (marked.isPresent()) {
-      return marked.get();
+      return marked.get().id();
     }
     Hash change = write.apply(edit -> WriteMark.add(edit, tag));
     engine.write(new Batch().put(PRIVATE, key, change.toBytes()));

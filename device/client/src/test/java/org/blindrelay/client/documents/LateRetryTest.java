@@ -86,6 +86,9 @@ class LateRetryTest {
 
     assertThat(restored.report().editAt(seen, "id", edit -> edit.increment("/n", 1)))
         .isEqualTo(made);
+    // pennant-4
+    assertThatThrownBy(() -> restored.report().editAt(seen, "id", edit -> edit.set("/other", 1)))
+        .hasMessageContaining("an edit with that id was made");
   }
 
   private void assertKnownWithoutItsRow(Function<Document, Hash> request) {

@@ -119,7 +119,7 @@ public final class ConflictFinder {
       finder.examineContent(state, null);
       return ConflictIds.nest(finder.found.all());
     }
-    Steps steps = Steps.of(past, history);
+    Steps steps = Steps.of(past, history, state.twins);
     if (state.isDeleted()) {
       finder.examineDeletion(state, steps, () -> beneathDeletion(state, history, past));
     } else {
@@ -135,14 +135,14 @@ public final class ConflictFinder {
     }
     ConflictFinder finder = new ConflictFinder(state, history, path -> true);
     finder.kept = new KeptFindings(state);
-    finder.examineContent(state, Steps.of(past, history));
+    finder.examineContent(state, Steps.of(past, history, state.twins));
     return ConflictIds.nest(finder.found.all());
   }
 
   /** Those that a deleted document would have once it is restored. */
   private static List<Finding> beneathDeletion(State state, History history, Past past) {
     ConflictFinder finder = new ConflictFinder(state, history, path -> true);
-    finder.examineContent(state, Steps.of(past, history));
+    finder.examineContent(state, Steps.of(past, history, state.twins));
     return finder.found.all();
   }
 

@@ -34,7 +34,12 @@ final class Counter implements Container {
   /** In a snapshot it precedes a correction, and is the sum of increments that are all undone. */
   private static final String UNDO = "u";
 
-  private record Increment(int node, BigDecimal amount, boolean isCorrection) {}
+  private record Increment(int node, BigDecimal amount, boolean isCorrection) {
+    /** Which twin has the correction depends on the order of arrival, and a snapshot must not. */
+    int numberIn(StateWriter out) {
+      return isCorrection ? out.twins.firstNumber(node, out) : out.numbering.of(node);
+    }
+  }
 
   private Lazy<List<Increment>> increments = Lazy.of(new ArrayList<>());
 
@@ -81,7 +86,7 @@ final class Counter implements Container {
   public void write(StateWriter out, List<Slot.Write> writes) {
     List<Increment> sorted = all();
     sorted.sort(
-        Comparator.<Increment>comparingInt(increment -> out.numbering.of(increment.node()))
+        Comparator.<Increment>comparingInt(increment -> increment.numberIn(out))
             .thenComparing(Increment::amount)
             .thenComparing(Increment::isCorrection));
     out.root.string(isUndone() ? UNDO : ExactNumber.format(sum));
@@ -89,7 +94,7 @@ final class Counter implements Container {
         detail -> {
           int previous = 0;
           for (Increment increment : sorted) {
-            int node = out.numbering.of(increment.node());
+            int node = increment.numberIn(out);
             detail
                 .varint(node - previous)
                 .string(

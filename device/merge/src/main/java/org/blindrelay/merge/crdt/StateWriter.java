@@ -12,6 +12,10 @@ public final class StateWriter {
   public final Encoder root = new Encoder();
   public final Encoder details = new Encoder();
   final Numbering numbering;
+
+  /** The state's, which are written before any counter. */
+  Twins twins = new Twins();
+
   final History history;
 
   public StateWriter(History history, Numbering numbering) {

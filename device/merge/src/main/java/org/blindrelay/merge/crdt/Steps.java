@@ -21,7 +21,12 @@ public interface Steps {
    */
   void forEach(Predicate<Operation> concerns, Consumer<List<Step>> change);
 
+  /** For a reader that adds up no increments. */
   static Steps of(Past past, History history) {
+    return of(past, history, new Twins());
+  }
+
+  static Steps of(Past past, History history, Twins twins) {
     return (concerns, action) ->
         past.forEach(
             change -> {
@@ -33,7 +38,9 @@ public interface Steps {
                         change.plaintext(),
                         node,
                         (distance, rank) -> history.resolve(node, distance, rank));
-                Hash write = Twins.writeOf(change, operations);
+                boolean increments =
+                    operations.stream().anyMatch(each -> each.kind() == Operation.Kind.INCREMENT);
+                Hash write = increments ? twins.writeOf(node) : null;
                 operations.forEach(each -> steps.add(new Step(each, node, change.held(), write)));
                 if (!steps.isEmpty()) {
                   action.accept(steps);

@@ -12,16 +12,18 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.crdt.Operation.Kind;
+import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.graph.Ids;
 import org.blindrelay.merge.snapshot.Lazy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes that are one write with an id, which a restored device made again: they differ only
- * in their time. A {@link Counter} counts them once. Only changes in effect that increment are
- * noted.
+ * The changes that are one write with an id, which a restored device made again. They do the same
+ * after the same changes, or twins of those. Undos need only correct the same increments, or twins
+ * of those. A {@link Counter} counts them once. Only changes in effect that increment are noted.
  */
 public final class Twins {
-  private static final int ENTRY_BYTES = 128;
+  private static final int ENTRY_BYTES = 192;
 
   /** One change of each write. */
   private Lazy<Map<Hash, Integer>> writes = Lazy.of(new TreeMap<>());
@@ -29,24 +31,95 @@ public final class Twins {
   /** For each change that has a twin, all the changes of its write. */
   private final Map<Integer, List<Integer>> groups = new HashMap<>();
 
-  /** What a change shares with its twins, or null if it can have none. */
-  public static @Nullable Hash writeOf(Change change, List<Operation> operations) {
-    boolean increments = false;
+  /** The reverse of {@link #writes}, for every change of each write, once it is needed. */
+  private @Nullable Map<Integer, Hash> writesByNode;
+
+  /** What the newest change shares with its twins, or null if it can have none. */
+  public @Nullable Hash writeOfNewest(Change change, List<Operation> operations, History history) {
+    List<Operation> increments = new ArrayList<>();
     boolean hasId = false;
     for (Operation operation : operations) {
-      increments |= operation.kind() == Kind.INCREMENT;
-      hasId |= WriteMark.countsOnce(operation);
+      if (operation.kind() == Kind.INCREMENT) {
+        increments.add(operation);
+      }
+      hasId |=
+          WriteMark.countsOnce(operation)
+              || (operation.correctsIncrement() && writeOf(Ids.node(operation.subject())) != null);
     }
-    if (!increments || !hasId) {
+    if (increments.isEmpty() || !hasId || change.held()) {
       return null;
     }
-    byte[] plaintext = change.plaintext();
-    int start = Timestamp.end(plaintext);
-    return new Encoder()
-        .id(change.author())
-        .ids(change.dependencies())
-        .raw(plaintext, start, plaintext.length - start)
-        .hash();
+    Encoder shared = new Encoder().id(change.author()).varint(increments.size());
+    increments.forEach(increment -> describe(increment, history, shared));
+    if (!increments.stream().allMatch(Operation::correctsIncrement)) {
+      byte[] plaintext = change.plaintext();
+      int start = Timestamp.end(plaintext);
+      shared.ids(followedBy(change, history)).raw(plaintext, start, plaintext.length - start);
+    }
+    Hash write = shared.hash();
+    while (newestSaw(write, history)) { // An undo after a redo is a new write.
+      write = new Encoder().id(write).hash();
+    }
+    return write;
+  }
+
+  private void describe(Operation increment, History history, Encoder out) {
+    Path path = increment.path();
+    out.varint(path.length);
+    for (int length = 1; length <= path.length; length++) {
+      Path step = path.prefix(length);
+      if (step.key != null) {
+        out.u8(0).string(step.key);
+      } else {
+        // Twins each insert a row of their own, so a row is known by its change.
+        out.u8(1).id(idOf(Ids.node(step.item), history)).fixed(Ids.code(step.item), Long.BYTES);
+      }
+    }
+    out.string(increment.value().text())
+        .id(
+            increment.correctsIncrement()
+                ? nameOf(Ids.node(increment.subject()), history)
+                : Hash.ZERO);
+  }
+
+  private List<Hash> followedBy(Change change, History history) {
+    int hint = OperationReader.pageHint(change.plaintext());
+    return change.dependencies().stream()
+        .map(dependency -> nameOf(history.ids.find(dependency, hint), history))
+        .sorted()
+        .collect(Collectors.toList());
+  }
+
+  /** Twins have one name. */
+  private Hash nameOf(int node, History history) {
+    Hash write = writeOf(node);
+    return write != null ? write : idOf(node, history);
+  }
+
+  /** A bad change may refer to nothing. */
+  private static Hash idOf(int node, History history) {
+    return node >= 0 && node < history.size() ? history.ids.id(node) : Hash.ZERO;
+  }
+
+  private boolean newestSaw(Hash write, History history) {
+    Integer one = writes.get().get(write);
+    return one != null
+        && groups.getOrDefault(one, List.of(one)).stream()
+            .anyMatch(node -> history.saw(history.size() - 1, node));
+  }
+
+  /** The write of a change that was noted, or null. */
+  @Nullable Hash writeOf(int node) {
+    if (writesByNode == null) {
+      Map<Integer, Hash> all = new HashMap<>();
+      writes
+          .get()
+          .forEach(
+              (write, one) ->
+                  groups.getOrDefault(one, List.of(one)).forEach(each -> all.put(each, write)));
+      writesByNode = all;
+    }
+    return writesByNode.get(node);
   }
 
   /** The changes of that one's write, with itself; or none, if it has no twin. */
@@ -63,6 +136,9 @@ public final class Twins {
   }
 
   void add(Hash write, int node) {
+    if (writesByNode != null) {
+      writesByNode.put(node, write);
+    }
     Integer other = writes.get().putIfAbsent(write, node);
     if (other != null && other != node && !groups.containsKey(node)) {
       join(groups.computeIfAbsent(other, first -> new ArrayList<>(List.of(first))), node);
@@ -91,6 +167,7 @@ public final class Twins {
   }
 
   void write(StateWriter out) {
+    out.twins = this;
     List<Integer> firsts =
         groups.keySet().stream()
             .filter(node -> out.numbering.of(node) == firstNumber(node, out))
@@ -103,7 +180,7 @@ public final class Twins {
             writes.get().forEach((write, node) -> detail.id(write).varint(firstNumber(node, out))));
   }
 
-  private int firstNumber(int node, StateWriter out) {
+  int firstNumber(int node, StateWriter out) {
     return of(node).stream().mapToInt(out.numbering::of).min().orElse(out.numbering.of(node));
   }
 

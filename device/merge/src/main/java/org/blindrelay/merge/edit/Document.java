@@ -40,7 +40,6 @@ import org.blindrelay.merge.crdt.SeenMark;
 import org.blindrelay.merge.crdt.State;
 import org.blindrelay.merge.crdt.StateReader;
 import org.blindrelay.merge.crdt.StateWriter;
-import org.blindrelay.merge.crdt.Twins;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Numbering;
 import org.blindrelay.merge.graph.WaitingChanges;
@@ -193,7 +192,7 @@ public final class Document {
       List<Operation> operations = OperationReader.read(change.plaintext(), context.node, resolver);
       context.seenTags = SeenMark.readNewest(operations, history);
       context.origin = Origin.of(operations);
-      Hash write = Twins.writeOf(change, operations);
+      Hash write = state.twins.writeOfNewest(change, operations, history);
       context.meet(state.twins, write);
       if (context.seenTags != null && !change.held()) {
         state.blind.add(context.seenTags);

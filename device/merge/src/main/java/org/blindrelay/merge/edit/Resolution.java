@@ -130,7 +130,8 @@ public final class Resolution implements Consumer<Transaction> {
       }
       int index = bringBack(editor, parent, conflict, chosen.value(), start);
       if (Row.of(chosen.value()).needsLineage()) {
-        PathHistory pathHistory = new PathHistory(List.of(path), Steps.of(past, editor.history()));
+        PathHistory pathHistory =
+            new PathHistory(List.of(path), Steps.of(past, editor.history(), editor.state().twins));
         Lineage.ofRemoved(path, pathHistory.at(path), editor.history())
             .mark(editor, parent.item(index).path);
       }
