@@ -4,8 +4,6 @@
 
 **Cause.** The restored tablet had sealed the change again, in a bundle that was then held. `Replay.merge` listed it as held though it was in effect, so later edits said that they had not seen it.
 
-**Fix.** A held copy of a change that is in effect, or waits to be, is not listed.
+**Tried, and taken back.** We left such a copy out of the list. Devices that got a hostile member's bundles in different orders then showed different heads and values, as `HostileMemberTest` found. That is worse than a false conflict, so this is open.
 
-**Test.** `OwnPastTest.aHeldCopyOfAnEditInEffectDoesNotMakeItUnseen`.
-
-**Cost.** None known. Edits that already carry the wrong mark keep their conflicts until someone settles them.
+**Test.** `OwnPastTest.aHeldCopyOfAnEditInEffectDoesNotMakeItUnseen`, which is expected to fail.

@@ -109,8 +109,17 @@ class DamageTest {
   private static void awaitOnEveryNode(Vessel vessel, List<Hash> ids) {
     for (int node : Harbour.NODES) {
       Hash space = vessel.space.id();
-      Waiting.until(Harbour.PATIENCE, () -> vessel.cluster.missing(node, space, ids).isEmpty());
-      assertThat(vessel.cluster.missing(node, space, ids)).as("on node %d", node).isEmpty();
+      // A node lists a rotten item until it notices, which may be between two looks.
+      List<Hash> missing = new ArrayList<>();
+      Waiting.until(
+          Harbour.PATIENCE,
+          () -> {
+            missing.clear();
+            missing.addAll(vessel.cluster.missing(node, space, ids));
+            missing.addAll(vessel.cluster.missing(node, space, ids));
+            return missing.isEmpty();
+          });
+      assertThat(missing).as("on node %d", node).isEmpty();
     }
   }
 
