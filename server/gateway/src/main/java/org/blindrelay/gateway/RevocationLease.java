@@ -204,34 +204,14 @@ final class RevocationLease {
           known.doubt() == Doubt.RESTORED
               || answers.values().stream()
                   .anyMatch(answer -> answer.word.getDoubt() == Doubt.RESTORED);
-      boolean unlisted = mayHaveLostAnAck(partition, words);
+      boolean unlisted = words.values().stream().allMatch(Revocations::getUnexplained);
       if (!(restored || unlisted) || haveEveryAck(map, partition, words)) {
         known.beSure();
-      } else if (restored
-          || known.isConfirmed()
-          || words.values().stream().anyMatch(RevocationLease::isKept)) {
+      } else if (restored || known.isConfirmed()) {
         awaitsAdministrator = true;
         known.learntFromBackups();
-      } else if (!words.values().stream().allMatch(Revocations::getUnexplained)) {
-        // The third has no list either. If it was only the first to be begun, this passes.
-        awaitsAdministrator |= known.word().getUnexplained();
       }
     }
-  }
-
-  /** No node of a new cluster has a list yet. */
-  private static boolean isKept(Revocations word) {
-    return word.getDoubt() == Doubt.SURE || word.getDoubt() == Doubt.KEPT;
-  }
-
-  /** Two replicas can ack an entry by themselves. A newcomer is empty with good reason. */
-  private static boolean mayHaveLostAnAck(Quorums partition, Map<Integer, Revocations> words) {
-    return words.values().stream().allMatch(Revocations::getUnexplained)
-        || partition.members().stream()
-                .limit(ClusterMap.REPLICAS)
-                .filter(node -> words.containsKey(node) && words.get(node).getUnexplained())
-                .count()
-            > 1;
   }
 
   /**
@@ -240,7 +220,10 @@ final class RevocationLease {
    * those.
    */
   static boolean haveEveryAck(ClusterMap map, Quorums partition, Map<Integer, Revocations> words) {
-    IntPredicate kept = node -> words.containsKey(node) && isKept(words.get(node));
+    IntPredicate kept =
+        node ->
+            words.containsKey(node)
+                && Set.of(Doubt.SURE, Doubt.KEPT).contains(words.get(node).getDoubt());
     return words.values().stream()
             .anyMatch(word -> word.getDoubt() == Doubt.SURE && word.getFresh())
         || areEnough(map, partition, kept);

@@ -537,14 +537,6 @@ final class Server implements Durability.Replica {
 
     @Override
     public boolean isEmptinessUnexplained() {
-      world.hadTwoEmptyStores |=
-          isUnexplained()
-              && world.servers.stream()
-                  .anyMatch(other -> !other.equals(Server.this) && other.current.isUnexplained());
-      return isUnexplained();
-    }
-
-    private boolean isUnexplained() {
       return recovering && beganEmpty;
     }
 

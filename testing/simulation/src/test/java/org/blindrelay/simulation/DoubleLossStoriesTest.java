@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.List;
-import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.format.Hash;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Disk;
@@ -96,30 +95,6 @@ class DoubleLossStoriesTest {
     quay.awaitVoting();
     List.of(quay.admin, quay.anna).forEach(quay::upToDate);
     assertThat(quay.upToDate(quay.ben).changesReceived()).isOne();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true", "false"})
-  void twoEmptyStoresDoNotRelyOnTheRevocationsOfAThirdThatWasAway(boolean rebooted) {
-    sail(3);
-    Quay.core(quay.admin).with(parts -> parts.revoker().revoke(quay.ben.name, Erase.NO));
-    assertThat(quay.syncPatiently(quay.admin).upToDate()).isTrue();
-    lose(0, false);
-    lose(1, false);
-    if (rebooted) {
-      replicas.get(2).loseMark();
-    }
-    replicas.get(2).restartNow();
-    quay.scheduler.sleep(20 * SECOND);
-
-    replicas.forEach(Server::confirm);
-    quay.scheduler.sleep(20 * SECOND);
-
-    assertThat(quay.sync(quay.ben).upToDate()).isFalse();
-    quay.syncPatiently(quay.admin);
-    quay.awaitVoting();
-    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
-    assertThat(quay.sync(quay.ben).upToDate()).isFalse();
   }
 
   @Test
