@@ -421,6 +421,11 @@ public enum PrivateRow {
     }
   }
 
+  /** Deletes an erased document's sections. On a full disk it commits as it goes. */
+  public static void deleteSections(Engine engine, Hash space, Topic document) {
+    Deletion.inSteps(engine, PRIVATE, SECTION.key(space, document));
+  }
+
   /** Deletes an erased document's rows, but for its sections, which may not fit in one commit. */
   public static void delete(Engine engine, Hash space, Topic document) {
     for (PrivateRow row : ALL) {

@@ -31,7 +31,6 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.store.Batch;
-import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.sync.AttachmentIndex;
@@ -117,8 +116,7 @@ public final class ErasedDocuments {
    * Deletes those catalogs, and the sections of snapshots. On a full disk it commits as it goes.
    */
   public void dropLargeCaches(Hash space, Set<Topic> erased) {
-    erased.forEach(
-        topic -> Deletion.inSteps(engine, PRIVATE, PrivateRow.SECTION.key(space, topic)));
+    erased.forEach(topic -> PrivateRow.deleteSections(engine, space, topic));
     SpaceReader.dropCatalogIfCondemned(SpaceReader.ALL_SPACES, engine);
     SpaceReader.dropCatalogIfCondemned(space, engine);
   }

@@ -68,6 +68,7 @@ class PrivateRowsTest {
   void anErasedDocumentTakesItsOwnRowsButNoUnsentWork() {
     plant();
     PrivateRow.delete(engine, space, document);
+    PrivateRow.deleteSections(engine, space, document);
     assertThat(rowsOf(space))
         .contains(OPEN_PAGE, OUTBOX)
         .doesNotContain(SNAPSHOT, SECTION, PREVIEW, REVERSAL, VERSION_NAME);
