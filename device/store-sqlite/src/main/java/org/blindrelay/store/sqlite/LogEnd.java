@@ -13,9 +13,12 @@ import java.nio.file.Path;
  *
  * @param salt which differs each time that the log starts again
  * @param sum the log's running checksum there
+ * @param fileName the name of {@link LogStamps} that the store's file has until it gets these
+ *     commits. That shows that they are missing, however little is left of the log
  */
-record LogEnd(long salt, long bytes, long sum) {
-  static final LogEnd NONE = new LogEnd(0, 0, 0);
+record LogEnd(long salt, long bytes, long sum, long fileName) {
+  static final long NO_NAME = -1;
+  static final LogEnd NONE = new LogEnd(0, 0, 0, NO_NAME);
 
   static File of(Path store) {
     return new File(store + "-end");
@@ -23,7 +26,7 @@ record LogEnd(long salt, long bytes, long sum) {
 
   static LogEnd read(Path store) {
     try (RandomAccessFile file = new RandomAccessFile(of(store), "r")) {
-      LogEnd end = new LogEnd(file.readLong(), file.readLong(), file.readLong());
+      LogEnd end = new LogEnd(file.readLong(), file.readLong(), file.readLong(), file.readLong());
       return file.readLong() == end.check() ? end : NONE;
     } catch (IOException absent) {
       return NONE;
@@ -31,9 +34,10 @@ record LogEnd(long salt, long bytes, long sum) {
   }
 
   void write(Path store) throws IOException {
-    ByteBuffer note = ByteBuffer.allocate(4 * Long.BYTES);
+    ByteBuffer note = ByteBuffer.allocate(5 * Long.BYTES);
     try (RandomAccessFile file = new RandomAccessFile(of(store), "rw")) {
-      file.write(note.putLong(salt).putLong(bytes).putLong(sum).putLong(check()).array());
+      note.putLong(salt).putLong(bytes).putLong(sum).putLong(fileName).putLong(check());
+      file.write(note.array());
     }
   }
 
@@ -42,6 +46,6 @@ record LogEnd(long salt, long bytes, long sum) {
   }
 
   private long check() {
-    return salt ^ bytes ^ sum;
+    return salt ^ bytes ^ sum ^ fileName;
   }
 }

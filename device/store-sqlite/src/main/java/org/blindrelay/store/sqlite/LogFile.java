@@ -17,6 +17,7 @@ import org.blindrelay.store.StoreException;
  * silence: that it is another file's, or that rot has cut it short. The store must not be open.
  */
 public final class LogFile {
+  private static final int BIG_ENDIAN_MAGIC = 0x377f0683;
   private static final int HEADER_BYTES = 32;
   private static final int HEADER_PAGE_BYTES = 8;
   private static final int HEADER_SALT = 16;
@@ -32,6 +33,7 @@ public final class LogFile {
   private final List<Integer> stamps = new ArrayList<>();
 
   private int fileStamp;
+  private long salt;
   private long soundBytes;
 
   /** Whether a commit that was fsynced lies past {@link #soundBytes}. */
@@ -46,19 +48,26 @@ public final class LogFile {
   private final Map<Integer, Long> lastFrames = new HashMap<>();
 
   private LogFile(Path store) throws IOException {
-    if (of(store).length() < HEADER_BYTES + FRAME_BYTES || store.toFile().length() == 0) {
+    LogEnd noted = LogEnd.read(store);
+    boolean hasFrames = of(store).length() >= HEADER_BYTES + FRAME_BYTES;
+    if ((!hasFrames && noted.bytes() == 0) || store.toFile().length() == 0) {
       return;
     }
-    try (RandomAccessFile file = new RandomAccessFile(store.toFile(), "r");
-        RandomAccessFile log = new RandomAccessFile(of(store), "r")) {
+    try (RandomAccessFile file = new RandomAccessFile(store.toFile(), "r")) {
       ByteBuffer firstPage = read(file, 0, LogStamps.OFFSET + Integer.BYTES);
       fileStamp = firstPage.getInt(LogStamps.OFFSET);
       int pageBytes = firstPage.getChar(FILE_PAGE_BYTES);
-      if (pageBytes >= MIN_PAGE_BYTES && Integer.bitCount(pageBytes) == 1) {
-        readFrames(log, pageBytes, LogEnd.read(store));
-        spent = hasBadFrame && !stamps.isEmpty() && isCheckpointed(file, log, pageBytes);
-        cutShort &= !spent;
+      if (hasFrames && pageBytes >= MIN_PAGE_BYTES && Integer.bitCount(pageBytes) == 1) {
+        try (RandomAccessFile log = new RandomAccessFile(of(store), "r")) {
+          readFrames(log, pageBytes);
+          spent = hasBadFrame && !stamps.isEmpty() && isCheckpointed(file, log, pageBytes);
+        }
       }
+      cutShort |=
+          noted.salt() == salt
+              ? noted.bytes() > soundBytes
+              : noted.fileName() == LogStamps.name(fileStamp);
+      cutShort &= !spent;
     }
   }
 
@@ -148,20 +157,17 @@ public final class LogFile {
 
   /**
    * A power cut can tear only the last commit. So a bad frame is rot if one commit after it builds
-   * on another: that one had been fsynced. So had all before the noted end.
+   * on another: that one had been fsynced.
    */
-  private void readFrames(RandomAccessFile log, int pageBytes, LogEnd noted) throws IOException {
+  private void readFrames(RandomAccessFile log, int pageBytes) throws IOException {
     ByteBuffer header = read(log, 0, HEADER_BYTES);
     ByteOrder order = orderOf(header);
     long sum = header.getLong(HEADER_SUM);
-    boolean sound = sum(0, header, 0, HEADER_SUM, order) == sum;
-    long salt =
-        sound
-            ? header.getLong(HEADER_SALT)
-            : read(log, HEADER_BYTES, FRAME_BYTES).getLong(FRAME_SALT);
+    boolean sound = isSound(header);
+    int size = FRAME_BYTES + pageBytes;
+    salt = sound ? header.getLong(HEADER_SALT) : saltOfFrames(log, size, order);
     List<Integer> uncommitted = new ArrayList<>();
     boolean buildsOnCommit = false;
-    int size = FRAME_BYTES + pageBytes;
     for (long at = HEADER_BYTES, end = log.length(); at + size <= end; at += size) {
       ByteBuffer frame = read(log, at, size);
       boolean isOurs = frame.getLong(FRAME_SALT) == salt;
@@ -186,7 +192,21 @@ public final class LogFile {
         buildsOnCommit = commits || (follows && buildsOnCommit);
       }
     }
-    cutShort |= noted.salt() == salt && noted.bytes() > soundBytes;
+  }
+
+  /** That of the first frame which follows the one before it. */
+  private static long saltOfFrames(RandomAccessFile log, int size, ByteOrder order)
+      throws IOException {
+    ByteBuffer first = read(log, HEADER_BYTES, FRAME_BYTES);
+    long sum = first.getLong(FRAME_SUM);
+    for (long at = HEADER_BYTES + (long) size, end = log.length(); at + size <= end; at += size) {
+      ByteBuffer frame = read(log, at, size);
+      if (sum != 0 && sumWith(sum, frame, order) == frame.getLong(FRAME_SUM)) {
+        return frame.getLong(FRAME_SALT);
+      }
+      sum = frame.getLong(FRAME_SUM);
+    }
+    return first.getLong(FRAME_SALT);
   }
 
   /** The end of an open store's last commit. It reads only what follows an earlier end. */
@@ -195,28 +215,39 @@ public final class LogFile {
       ByteBuffer header = read(log, 0, HEADER_BYTES);
       long salt = header.getLong(HEADER_SALT);
       long sum = header.getLong(HEADER_SUM);
-      if (sum(0, header, 0, HEADER_SUM, orderOf(header)) != sum) {
+      if (!isSound(header)) {
         return LogEnd.NONE;
       }
       LogEnd end = earlier.salt() == salt ? earlier : LogEnd.NONE;
       sum = end.bytes() > 0 ? end.sum() : sum;
       int size = FRAME_BYTES + header.getInt(HEADER_PAGE_BYTES);
       long length = log.length();
+      long fileName = end.fileName();
       for (long at = Math.max(HEADER_BYTES, end.bytes()); at + size <= length; at += size) {
         ByteBuffer frame = read(log, at, size);
         sum = sumWith(sum, frame, orderOf(header));
         if (frame.getLong(FRAME_SALT) != salt || frame.getLong(FRAME_SUM) != sum) {
           break;
-        } else if (frame.getInt(FRAME_COMMIT) != 0) {
-          end = new LogEnd(salt, at + size, sum);
+        }
+        if (fileName == LogEnd.NO_NAME && frame.getInt(0) == 1) {
+          fileName = LogStamps.earlierName(frame.getInt(FRAME_BYTES + LogStamps.OFFSET));
+        }
+        if (frame.getInt(FRAME_COMMIT) != 0) {
+          end = new LogEnd(salt, at + size, sum, fileName);
         }
       }
       return end;
     }
   }
 
+  /** Zeros would pass the checksum. */
+  private static boolean isSound(ByteBuffer header) {
+    return (header.getInt(0) | 1) == BIG_ENDIAN_MAGIC
+        && sum(0, header, 0, HEADER_SUM, orderOf(header)) == header.getLong(HEADER_SUM);
+  }
+
   private static ByteOrder orderOf(ByteBuffer header) {
-    return (header.getInt(0) & 1) == 1 ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN;
+    return header.getInt(0) == BIG_ENDIAN_MAGIC ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN;
   }
 
   private static long sumWith(long sum, ByteBuffer frame, ByteOrder order) {

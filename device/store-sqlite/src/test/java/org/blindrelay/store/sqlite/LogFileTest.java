@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -213,6 +214,77 @@ class LogFileTest {
       assertThat(countIn(sound)).isEqualTo(3);
     }
     assertThat(LogEnd.of(store)).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, SqliteSchema.LOG_BYTES})
+  void soIsALogWhoseStartOrWholeIsGone(int firstBytes) throws IOException {
+    Path store = dir.resolve("store");
+    try (Engine engine = SqliteEngine.open(store, true)) {
+      count(engine, firstBytes);
+      byte[] earlier = Files.readAllBytes(LogFile.of(store).toPath());
+      if (firstBytes < SqliteSchema.LOG_BYTES) {
+        engine.shrink();
+      }
+      count(engine, 10);
+      byte[] log = Files.readAllBytes(LogFile.of(store).toPath());
+      List<byte[]> damaged = withoutItsStart(log);
+      damaged.addAll(List.of(new byte[0], Arrays.copyOf(log, 40), new byte[log.length], earlier));
+      List<Path> stores = new ArrayList<>(List.of(withLog(log, LogEnd.read(store))));
+      Files.delete(LogFile.of(stores.get(0)).toPath());
+      for (byte[] bytes : damaged) {
+        stores.add(withLog(bytes, LogEnd.read(store)));
+      }
+      for (Path rotten : stores) {
+        assertThatThrownBy(() -> countIn(rotten)).hasMessageContaining("device salvage");
+        assertThat(LogFile.giveUpDamagedEnd(rotten)).isTrue();
+        assertThat(countIn(rotten)).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void laterCommitsShowALostStartEvenWithNoNote() throws IOException {
+    try (Engine engine = open()) {
+      for (int i = 0; i < 4; i++) {
+        count(engine, 10);
+      }
+      for (byte[] log : withoutItsStart(Files.readAllBytes(dir.resolve("store-wal")))) {
+        assertRefused(withLog(log, LogEnd.NONE), "device salvage");
+      }
+    }
+  }
+
+  @Test
+  void theNoteOfALogThatWasEmptiedDemandsNothingOfTheNext() throws IOException {
+    Path store = dir.resolve("store");
+    try (Engine engine = SqliteEngine.open(store, true)) {
+      count(engine, 10);
+      engine.shrink();
+      LogEnd noted = LogEnd.read(store);
+      assertThat(countIn(withLog(new byte[0], noted))).isEqualTo(1);
+      assertThat(countIn(withLog(new byte[3 * FRAME_BYTES], noted))).isEqualTo(1);
+      count(engine, 10);
+      assertThat(countIn(withLog(Files.readAllBytes(dir.resolve("store-wal")), noted)))
+          .isEqualTo(2);
+    }
+  }
+
+  private static List<byte[]> withoutItsStart(byte[] log) {
+    List<byte[]> damaged = new ArrayList<>();
+    for (int fill : new int[] {0, 0x5a}) {
+      byte[] copy = log.clone();
+      Arrays.fill(copy, 0, 512, (byte) fill);
+      damaged.add(copy);
+    }
+    return damaged;
+  }
+
+  private Path withLog(byte[] log, LogEnd noted) throws IOException {
+    Path copy = copy();
+    Files.write(LogFile.of(copy).toPath(), log);
+    noted.write(copy);
+    return copy;
   }
 
   private Path flipped(long spot, LogEnd noted) throws IOException {
