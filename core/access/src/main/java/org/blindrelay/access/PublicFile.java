@@ -12,8 +12,10 @@ import org.blindrelay.format.PublicKey;
  * An organization's public file, with what those who verify its reports need. It is their root of
  * trust, so nothing in it is signed.
  *
- * @param upheld the access records, certificates and seals of revoked devices that still count, and
- *     the spaces that count though a revoked device certified their founder
+ * @param revoked with those that were reinstated, which a thief may have had meanwhile
+ * @param upheld the access records, certificates and seals of revoked devices that still count, the
+ *     spaces that count though a revoked device certified their founder, and the present
+ *     {@linkplain #rightOf rights} of reinstated devices
  */
 public record PublicFile(Organization organization, Set<PublicKey> revoked, Set<Hash> upheld) {
   public static PublicFile fromJson(String json) {
@@ -46,6 +48,11 @@ public record PublicFile(Organization organization, Set<PublicKey> revoked, Set<
         .with("revoked", devices.toBytes())
         .with("upheld", work.toBytes())
         .print();
+  }
+
+  /** Stands for all that a device signs by right of one grant or appointment. */
+  public static Hash rightOf(PublicKey device, Hash authority) {
+    return Credential.issueId(device, authority);
   }
 
   /** Whether a record, a certificate or a seal by that device may be a thief's. */

@@ -303,6 +303,13 @@ public final class RevocationList {
     return found;
   }
 
+  /** In order of id, the devices that are revoked, or were until a reinstatement. */
+  public Set<PublicKey> everRevoked() {
+    Set<PublicKey> devices = revoked();
+    devices.addAll(reinstatements.keySet());
+    return devices;
+  }
+
   public boolean wasReinstated(PublicKey device) {
     return reinstatements.containsKey(device);
   }

@@ -3,6 +3,7 @@ package org.blindrelay.client;
 import com.google.gson.JsonObject;
 import java.io.InputStream;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +23,8 @@ import org.blindrelay.format.PublicKey;
  *
  * @param organization the root of trust that the file names; compare it with your own
  * @param seal names the sign-off, as the file prints it
- * @param grantors the records on which the signer's right rests, each with its author
+ * @param grantors the records on which the signer's right rests, in order from the founding, each
+ *     with its author
  * @param certifiers the certificates that made the space's founder an administrator, each with its
  *     issuer
  */
@@ -50,21 +52,23 @@ public record IssuedReport(
    */
   public List<PublicKey> disownedBy(PublicFile file) {
     Set<PublicKey> disowned = new TreeSet<>();
-    grantors.forEach(
-        (grant, author) -> {
-          if (file.disowns(author, grant)) {
-            disowned.add(author);
-          }
-        });
+    Map<Hash, PublicKey> chain = new LinkedHashMap<>(grantors);
+    chain.put(seal, device);
+    Hash authority = Hash.ZERO;
+    for (Map.Entry<Hash, PublicKey> signed : chain.entrySet()) {
+      PublicKey author = signed.getValue();
+      if (file.disowns(author, signed.getKey())
+          && file.disowns(author, PublicFile.rightOf(author, authority))) {
+        disowned.add(author);
+      }
+      authority = signed.getKey();
+    }
     certifiers.forEach(
         (certificate, issuer) -> {
           if (file.disowns(issuer, certificate) && file.disowns(issuer, space)) {
             disowned.add(issuer);
           }
         });
-    if (file.disowns(device, seal)) {
-      disowned.add(device);
-    }
     return List.copyOf(disowned);
   }
 }

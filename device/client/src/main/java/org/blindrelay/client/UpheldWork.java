@@ -31,7 +31,7 @@ final class UpheldWork {
   UpheldWork(Core core, Consumer<String> gaps) {
     this.core = core;
     this.gaps = gaps;
-    this.revoked = core.with(parts -> parts.revocations.list().revoked());
+    this.revoked = core.with(parts -> parts.revocations.list().everRevoked());
   }
 
   PublicFile in(List<Space> spaces) {
@@ -57,11 +57,11 @@ final class UpheldWork {
   /** An administrator whom a revocation keeps may found spaces after this file was made. */
   private void addPromotions(List<EnrolledDevice> enrolled) {
     RevocationList list = core.with(parts -> parts.revocations.list());
-    Set<PublicKey> issuers = list.revoked();
+    Set<PublicKey> issuers = list.everRevoked();
     for (EnrolledDevice device : enrolled) {
       Hash promotion = Credential.certificateId(root(), device.id(), true);
       for (PublicKey issuer : issuers) {
-        if (list.keeps(issuer, promotion)) {
+        if (list.isRevoked(issuer) ? list.keeps(issuer, promotion) : device.administrator()) {
           upheld.add(Credential.issueId(issuer, promotion));
         }
       }
@@ -76,14 +76,19 @@ final class UpheldWork {
   private void addStrangers(List<Space> spaces, List<EnrolledDevice> enrolled) {
     Set<PublicKey> strangers = new TreeSet<>();
     for (Space space : spaces) {
-      strangers.addAll(
-          core.with(
-              parts ->
-                  Strangers.ever(
-                      parts.verifiedStore.access(space.id()), parts.revocations.list())));
+      strangers.addAll(core.with(parts -> strangersIn(parts, space.id())));
     }
     enrolled.stream().filter(each -> !each.revoked()).forEach(each -> strangers.remove(each.id()));
     revoked.addAll(strangers);
+  }
+
+  /** A reinstatement annuls the list of what was kept, so only the directory can then tell. */
+  private Set<PublicKey> strangersIn(AuthContext auth, Hash space) {
+    SpaceAccess access = auth.verifiedStore.access(space);
+    RevocationList list = auth.revocations.list();
+    Set<PublicKey> all = new TreeSet<>(access.rights().everGranted());
+    all.remove(root());
+    return all.stream().anyMatch(list::wasReinstated) ? all : Strangers.ever(access, list);
   }
 
   /**
@@ -105,6 +110,14 @@ final class UpheldWork {
           && !Collections.disjoint(
               revoked, Credential.decode(found.credential()).issuers(root()).values())) {
         upheld.add(space);
+      }
+    }
+    for (PublicKey device : revoked) {
+      if (auth.trust.list().wasReinstated(device) && !auth.trust.distrusts(access, device)) {
+        auth.keyring
+            .approvals()
+            .authorities(access, device)
+            .forEach(authority -> upheld.add(PublicFile.rightOf(device, authority)));
       }
     }
     return !Collections.disjoint(revoked, access.rights().everGranted());

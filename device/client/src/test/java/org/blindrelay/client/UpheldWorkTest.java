@@ -14,6 +14,7 @@ import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
+import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
 
 class UpheldWorkTest {
@@ -65,6 +66,8 @@ class UpheldWorkTest {
     admin.remove(office.space, "own");
 
     assertThat(issue(own, "forged").disownedBy(publicFile())).contains(own.identity().id());
+    reinstate("chief");
+    assertThat(issue(own, "again").disownedBy(publicFile())).contains(own.identity().id());
   }
 
   @Test
@@ -82,6 +85,54 @@ class UpheldWorkTest {
   }
 
   @Test
+  void aReinstatedApproverIssuesOnlyUnderItsNewAppointment() {
+    appoint(rita);
+    IssuedReport earlier = issue(rita, "earlier");
+    office.carry(rita, admin);
+    Office.revoke(admin, "rita");
+    admin.remove(office.space, "rita");
+    IssuedReport forged = issue(rita, "forged");
+    reinstate("rita");
+    admin.grant(office.space, Map.of("rita", Role.WRITER));
+    office.carry(admin, chief);
+    appoint(rita);
+    office.carry(rita, admin);
+
+    PublicFile file = publicFile();
+
+    assertThat(forged.disownedBy(file)).containsExactly(rita.identity().id());
+    assertThat(earlier.disownedBy(file)).isEmpty();
+    assertThat(issue(rita, "later").disownedBy(file)).isEmpty();
+    office.carry(rita, admin);
+    Office.revoke(admin, "rita");
+    assertThat(issue(rita, "stolen again").disownedBy(publicFile())).isNotEmpty();
+  }
+
+  @Test
+  void aReinstatementUpholdsNothingThatAThiefSetUp() {
+    Office.revoke(admin, "chief");
+    Office.finishSync(admin);
+    appoint(ben);
+    Core own = promotedByChief("own");
+    List<IssuedReport> forged =
+        List.of(
+            issue(chief, "signed"),
+            issue(ben, "appointed"),
+            issue(chief, chief.createSpace("borealis"), "founded"),
+            issue(own, own.createSpace("cygnus"), "promoted"));
+    reinstate("chief");
+    admin.grant(office.space, Map.of("chief", Role.ADMIN));
+
+    PublicFile file = publicFile();
+
+    assertThat(forged).allMatch(each -> each.disownedBy(file).contains(chief.identity().id()));
+    office.carry(admin, chief);
+    appoint(rita);
+    assertThat(issue(chief, "true").disownedBy(file)).isEmpty();
+    assertThat(issue(rita, "true too").disownedBy(file)).isEmpty();
+  }
+
+  @Test
   void aSpaceThatIsNotFollowedIsNamed() {
     Office.revoke(admin, "rita");
     admin.run(() -> admin.keyring().setFollowed(office.space, false));
@@ -94,6 +145,15 @@ class UpheldWorkTest {
     chief.run(
         () -> Approvals.set(chief.workspace(), office.space, approver.identity().name(), true));
     office.carry(chief, approver);
+  }
+
+  private void reinstate(String name) {
+    String kit = admin.with(parts -> parts.administration.exportRecoveryKey());
+    Core root = Core.recover(new MemoryEngine(), office.fork(), 1000, kit);
+    office.carryDirectory(admin, root);
+    Office.inform(admin, root);
+    root.run(() -> root.workspace().revoker().reinstate(name));
+    Office.inform(root, admin);
   }
 
   private Core promotedByChief(String name) {

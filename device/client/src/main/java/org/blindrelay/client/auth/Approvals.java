@@ -181,6 +181,20 @@ public final class Approvals {
         .orElse(null);
   }
 
+  /** Every grant and appointment by right of which a device may sign now. */
+  public List<Hash> authorities(SpaceAccess access, PublicKey device) {
+    List<Hash> records = new ArrayList<>();
+    usable(access, device).forEach(note -> records.add(note.id));
+    for (AccessRecord grant : access.rights().allGrants(device)) {
+      if (grant.gives(device, Role.ADMIN)
+          && access.rights().stands(grant.id())
+          && access.rights().endings(device, grant.id()).isEmpty()) {
+        records.add(grant.id());
+      }
+    }
+    return records;
+  }
+
   /**
    * How a seal in a change stands, for each record that it could cite. With any other it is
    * withdrawn.
