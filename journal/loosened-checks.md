@@ -37,6 +37,5 @@ The tester of the project's record listed ten. This is where each stands in 0.5.
 
 ## Changed since
 
-- `SimulationTest` expects seed 500000003 to fail by the open bug drydock-3, and in no other way.
 - The simulation no longer waits for a node that has left the map to hear from the administrator. All others refuse it, so it never could (seed 300000001).
 - `DamageTest` looked at a node once to end its wait, and again to judge. It failed once, probably because the node noticed its rot in between. It now waits for two clean looks in a row.

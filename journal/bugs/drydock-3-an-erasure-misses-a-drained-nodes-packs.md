@@ -1,18 +1,20 @@
-# drydock-3: an erasure misses the packs of a drained node
+# drydock-3: an erasure missed the packs of a drained node
 
-Status: open. No fix was built.
+**Found** by the tester of the operator's tools. The only node with buckets moved a photo out, and was drained. After the erasure both buckets still had the pack. Seed 500000003 later showed the same.
 
-**Found** by the tester of the operator's tools. The only node with buckets moved a photo out, and was drained. After the erasure both buckets still had the pack.
+**Cause.** Only a partition's replicas hear of its erasures, and none of them had buckets. They queued the deletion, and nobody carried it out.
 
-**Cause.** Only a partition's replicas hear of its erasures, and none of them has buckets. They queue the deletion, and carry it out once they are given buckets.
+**Fix.** A node with buckets offers them to each other node in turn (`BucketOffers`). A replica without any then runs the same `PackDeletion` as all others, and has that node list, read and delete for it (`Borrower`).
+The replica decides, since only it knows which parts other items need. It keeps a pack whose parts it still holds, because a peer or a backup may name that pack.
+It has no rows that say under which header a shared part lies, so an erasure now also queues every erased header that lost the same top part.
 
 | Option | Verdict, by reading |
 | --- | --- |
 | Have the leaver delete its packs | Backups name them. |
-| Have replicas pass the deletion to any node with buckets | It needs a new request between nodes, and that node cannot tell which parts other items still need. |
 | Move nothing out until every node has the buckets | It prevents most cases, but ends trials on one node. |
+| Have replicas ask who has buckets | Every cluster without a cold tier would ask for ever. |
 
-A run on real processes confirmed that the packs go once one replica is given the buckets.
-The simulation can show the bug too. In seeds from 500,000,000 that erase, new nodes have no buckets. Since the fixes of keel-5 and keel-6 shifted their timing, 500000003 erases a photo after its last replica with buckets has left. `SimulationTest` expects that failure of that seed.
+**Cost.** A node with buckets sends one small frame a second, and so has a link to every node. It deletes a pack on another node's word. Nodes of 0.4.0 refuse the offer.
+Buckets that no node has any more are out of reach. Their deletions stay queued.
 
-Passing the deletion on is what is left to try. A replica without buckets queues every erased header, so it must first learn which nodes have any, or every cluster without a cold tier would ask for ever.
+**Tests.** `MoveStoriesTest.replicasWithoutBucketsHaveADrainedNodeDeleteErasedPacks` and `ColdStoriesTest.replicasWithoutBucketsKeepASharedPackUntilItsLastDocumentIsErased`. `SimulationTest` excuses seed 500000003 no more.

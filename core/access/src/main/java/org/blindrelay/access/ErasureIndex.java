@@ -33,7 +33,9 @@ public final class ErasureIndex {
   private final List<Hash> records = new ArrayList<>();
   private final Set<Topic> erased = new HashSet<>();
   private final Listings listings = new Listings();
-  private final Set<Hash> lostParts = new HashSet<>();
+
+  /** By top part, the items that have lost it. */
+  private final Map<Hash, List<Hash>> losers = new HashMap<>();
 
   /** Withdrawals too. */
   private final Map<Hash, Action.RequestErasure> requests = new HashMap<>();
@@ -49,7 +51,11 @@ public final class ErasureIndex {
       erased.addAll(erase.documents());
       answer(answered, erase.requests(), erase.documents());
       listings.add(record.id(), erase);
-      erase.items().forEach(each -> lostParts.addAll(each.parts()));
+      for (Action.Erased each : erase.items()) {
+        for (Hash part : each.parts()) {
+          losers.computeIfAbsent(part, unused -> new ArrayList<>(1)).add(each.item());
+        }
+      }
     } else if (record.action() instanceof Action.RequestErasure request) {
       requests.put(record.id(), request);
     }
@@ -117,7 +123,14 @@ public final class ErasureIndex {
 
   /** Whether some item has lost this top part. Another item may still need it. */
   public boolean isLost(Hash part) {
-    return lostParts.contains(part);
+    return losers.containsKey(part);
+  }
+
+  /** This item, and all others that have lost one of the same top parts. */
+  public SortedSet<Hash> withSharers(Hash item) {
+    SortedSet<Hash> items = new TreeSet<>(List.of(item));
+    lostParts(item).forEach(part -> items.addAll(losers.getOrDefault(part, List.of())));
+    return items;
   }
 
   /** The top parts that an item has lost. */

@@ -188,7 +188,7 @@ final class Peers {
         return false;
       }
       link.send(frame);
-      if (!frame.hasRelease()) { // Nothing answers that.
+      if (!frame.hasRelease() && !frame.hasBucketOffer()) { // Nothing answers those.
         watch();
       }
       return !suspect;

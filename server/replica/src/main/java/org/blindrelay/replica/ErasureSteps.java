@@ -3,7 +3,6 @@ package org.blindrelay.replica;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Hash;
@@ -78,12 +77,12 @@ final class ErasureSteps implements Eraser.Owner {
   /** A shared part lies under the header that named it first, which may have been erased before. */
   private void condemnPacks(Hash space, Hash item, List<Hash> parts) {
     ColdParts cold = new ColdParts(verifiedStore.store(), space);
-    Set<Hash> headers = new TreeSet<>(List.of(item));
+    ErasureIndex erasures = verifiedStore.access(space).erasures();
+    Set<Hash> headers = erasures.withSharers(item);
     parts.stream()
         .map(cold::packOf)
         .filter(Objects::nonNull)
         .forEach(pack -> headers.add(pack.header()));
-    ErasureIndex erasures = verifiedStore.access(space).erasures();
     headers.stream()
         .filter(header -> erasures.tombstone(space, header) != null)
         .forEach(cold::condemn);

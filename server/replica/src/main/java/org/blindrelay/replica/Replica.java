@@ -19,6 +19,7 @@ import org.blindrelay.reconcile.Refused;
 import org.blindrelay.reconcile.Responder;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.replica.PartitionReport.Phase;
+import org.blindrelay.replica.cold.Borrower;
 import org.blindrelay.replica.cold.ColdKeeper;
 import org.blindrelay.replica.scrub.Scrub;
 import org.blindrelay.store.Batch;
@@ -61,6 +62,7 @@ final class Replica implements ColdKeeper.Owner {
   final Fencing fencing;
   final AbsentPeer absentPeer;
   final HandoffReceiver handoffReceiver = new HandoffReceiver(this);
+  final Borrower borrower;
   final int partition;
   private final long process;
   private final @Nullable ColdKeeper coldKeeper;
@@ -99,6 +101,14 @@ final class Replica implements ColdKeeper.Owner {
     this.scrub = new Scrub(verifiedStore, shard.host.events());
     this.coldKeeper =
         shard.cold == null ? null : new ColdKeeper(shard.cold, verifiedStore, shard.loop, this);
+    this.borrower =
+        new Borrower(
+            verifiedStore,
+            shard.loop,
+            () -> 1000 * shard.unixSeconds.getAsLong(),
+            this,
+            shard.calls,
+            this::sendToPeer);
     this.cutoffs = new Cutoffs(this);
     this.sheets = new Sheets(verifiedStore);
     this.fencing = new Fencing(this);

@@ -201,6 +201,8 @@ final class Shard {
     Replica replica = frame.hasReplica() ? seats.replica(frame.getReplica().getPartition()) : null;
     if (frame.hasNotices()) {
       calls.deliver(frame);
+    } else if (frame.hasBucketReply()) {
+      refusing(() -> calls.deliver(frame), refusal -> {});
     } else if (replica != null) {
       replica.fromPeer(frame, reply);
     } else if (frame.getReplica().hasOutsider()) {

@@ -37,6 +37,9 @@ import org.blindrelay.replica.cold.ColdPolicy;
 import org.blindrelay.replica.cold.ColdTier;
 import org.blindrelay.replica.scrub.ScrubPolicy;
 import org.blindrelay.wire.Ask;
+import org.blindrelay.wire.BucketOffer;
+import org.blindrelay.wire.BucketReply;
+import org.blindrelay.wire.BucketRequest;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.NodeStatus;
 import org.blindrelay.wire.Pulse;
@@ -190,6 +193,7 @@ public final class Shards {
             environment.random(),
             environment.events());
     shards.forEach(shard -> shard.cold = tier);
+    shards.get(0).loop.execute(new BucketOffers(shards.get(0), tier)::offerLater);
   }
 
   /** Whether it has a cold tier that it cannot use. */
@@ -270,6 +274,11 @@ public final class Shards {
             frame.getReplica().getPartition(),
             frame.getAskNotices(),
             page -> reply.accept(page.setReplica(frame.getReplica())));
+      } else if (frame.hasBucketOffer()) {
+        borrow(frame.getBucketOffer());
+      } else if (frame.hasBucketRequest()) {
+        Frame.Builder answer = Frame.newBuilder().setReplica(frame.getReplica());
+        lend(frame.getBucketRequest(), done -> reply.accept(answer.setBucketReply(done)));
       } else if (frame.hasReplica()) {
         owner(frame.getReplica().getPartition()).offer(frame, reply);
       } else if (frame.hasNews()) {
@@ -290,6 +299,24 @@ public final class Shards {
       }
     } catch (FormatException e) {
       reply.accept(malformed(e));
+    }
+  }
+
+  private void borrow(BucketOffer offer) {
+    boolean isKnown = Integer.toUnsignedLong(offer.getNode()) < maps.current().nodes().size();
+    for (Shard shard : shards) {
+      if (isKnown && shard.cold == null) {
+        shard.loop.execute(() -> shard.seats.replicas().forEach(one -> one.borrower.take(offer)));
+      }
+    }
+  }
+
+  private void lend(BucketRequest request, Consumer<BucketReply> reply) {
+    ColdTier tier = shards.get(0).cold;
+    if (tier != null && tier.isUsable()) {
+      tier.lend(request, reply);
+    } else {
+      reply.accept(BucketReply.getDefaultInstance());
     }
   }
 

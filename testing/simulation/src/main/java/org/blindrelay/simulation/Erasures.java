@@ -20,8 +20,6 @@ import org.blindrelay.simulation.machine.Violation;
  * their bundles with the documents for which the promises are checked.
  */
 final class Erasures {
-  static final String NO_BUCKETS = ", and no replica has buckets";
-
   private static final String SECRET = "secret of ";
   private static final int LARGE_BYTES = 1_100_000;
   private static final int MAX_FOLLOW_UPS = 4;
@@ -167,15 +165,7 @@ final class Erasures {
     Buckets cold = world.buckets;
     for (ObjectStore bucket :
         cold == null ? List.<ObjectStore>of() : List.of(cold.first, cold.second)) {
-      calm.await(
-          () -> sought.in(bucket).isEmpty(),
-          () ->
-              bucket
-                  + " keeps "
-                  + sought.in(bucket)
-                  + (world.replicasOf(space).stream().anyMatch(Server::hasBuckets)
-                      ? ""
-                      : NO_BUCKETS));
+      calm.await(() -> sought.in(bucket).isEmpty(), () -> bucket + " keeps " + sought.in(bucket));
     }
     if (!erased.isEmpty()) {
       world.note("disks searched for erased bytes", space.brief());

@@ -125,6 +125,11 @@ class ColdStoriesTest {
     assertThat(millisOf(() -> assertReads(quay.ben))).isLessThan(2500);
     photograph(PHOTO_BYTES);
     quay.scheduler.sleep(end - quay.scheduler.now() - 10 * SECOND);
+    // Delays are drawn by chance, and only one of over five seconds is a fault.
+    while (fault == Fault.SLOW && buckets.first.longestDelay() <= 5 * SECOND) {
+      buckets.first.fail(fault, quay.scheduler.now() + 20 * SECOND);
+      quay.scheduler.sleep(10 * SECOND);
+    }
 
     assertThat(world.counts.keySet()).containsAnyOf(alert("FAULTS"), alert("BAD_COPIES"));
     if (fault != Fault.SLOW) {
@@ -475,8 +480,7 @@ class ColdStoriesTest {
     await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
   }
 
-  @Test
-  void aPackThatAnotherDocumentNeedsStaysUntilThatIsErasedToo() {
+  private void shareAColdPhotoWithACopy() {
     photograph(PHOTO_BYTES);
     Core core = Quay.core(quay.anna);
     Reader.open(quay.anna.run(), new Edits.Place(space, "copy")).edit(edit -> edit.set("/a", 1));
@@ -496,6 +500,32 @@ class ColdStoriesTest {
     quay.upToDate(quay.anna);
     awaitCold();
     quay.upToDate(quay.admin);
+  }
+
+  @Test
+  void replicasWithoutBucketsKeepASharedPackUntilItsLastDocumentIsErased() {
+    shareAColdPhotoWithACopy();
+    List<Server> borrowers = world.servers.subList(0, 2);
+    borrowers.forEach(server -> server.usesBuckets = false);
+    borrowers.forEach(this::rebuild);
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+    quay.upToDate(quay.admin);
+    rebuild(borrowers.get(0)); // It then looks under every erased header.
+    quay.scheduler.sleep(30 * SECOND);
+    assertThat(chunks()).allMatch(buckets::hasTwoCopies);
+
+    // The lender never learns that the erasure is saved, and so deletes nothing unasked.
+    Program lender = world.servers.get(2).program();
+    quay.loses =
+        (from, frame) -> from.program().equals(lender) && frame.hasReplica() && frame.hasGet();
+    Erasures.erase(quay.admin.run(), space, List.of("copy"));
+    quay.upToDate(quay.admin);
+    await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
+  }
+
+  @Test
+  void aPackThatAnotherDocumentNeedsStaysUntilThatIsErasedToo() {
+    shareAColdPhotoWithACopy();
 
     Erasures.erase(quay.admin.run(), space, List.of("hull"));
     quay.upToDate(quay.admin);

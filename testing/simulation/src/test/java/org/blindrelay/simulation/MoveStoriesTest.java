@@ -896,13 +896,37 @@ class MoveStoriesTest {
   private long leaveInAnOutageOf(Buckets buckets) {
     long end = quay.scheduler.now() + 200 * SECOND;
     List.of(buckets.first, buckets.second).forEach(one -> one.fail(ObjectStore.Fault.DOWN, end));
+    moveToNodesWithoutBuckets();
+    return end;
+  }
+
+  private void moveToNodesWithoutBuckets() {
     for (Server leaver : List.copyOf(world.servers)) {
       Server successor = world.servers.get(addNode());
       successor.usesBuckets = false;
       successor.restartNow();
       move(leaver.node(), successor.node());
     }
-    return end;
+  }
+
+  @Test
+  void replicasWithoutBucketsHaveADrainedNodeDeleteErasedPacks() {
+    Buckets buckets = withAColdPhoto();
+    List<Server> drained = List.copyOf(world.servers);
+    moveToNodesWithoutBuckets();
+    await(() -> drained.stream().allMatch(one -> one.disk().bodies().isEmpty()));
+    quay.upToDate(quay.admin);
+    buckets.second.refuses = request -> request.startsWith("DELETE");
+
+    Erasures.erase(quay.admin.run(), space, List.of(quay.anna.name));
+    quay.upToDate(quay.admin);
+    await(() -> buckets.first.packs().isEmpty());
+
+    assertThat(buckets.second.packs()).isNotEmpty();
+    world.servers.forEach(Server::restartNow);
+    drained.subList(0, 2).forEach(Server::die);
+    buckets.second.refuses = request -> false;
+    await(() -> buckets.second.packs().isEmpty());
   }
 
   private void eraseTheReportFrom(List<Server> leavers) {

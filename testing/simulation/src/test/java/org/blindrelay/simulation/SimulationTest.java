@@ -171,14 +171,7 @@ class SimulationTest {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     sweep.run(Scenario.FIRST_SEED_WITH_RARE_SCRUBS, SEEDS_WITH_RARE_SCRUBS, threads);
 
-    // One seed is expected to fail, by the open bug drydock-3 and in no other way.
-    assertThat(sweep.failures())
-        .filteredOn(
-            failed ->
-                failed.seed() != 500_000_003
-                    || !String.valueOf(failed.violation()).endsWith(Erasures.NO_BUCKETS))
-        .map(failed -> failed.seed() + ": " + failed.violation())
-        .isEmpty();
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
     assertThat(sweep.counts()).containsKeys("bucket emptied", "partition dropped");
   }
 

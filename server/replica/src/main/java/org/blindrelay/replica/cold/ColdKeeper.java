@@ -1,9 +1,7 @@
 package org.blindrelay.replica.cold;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
@@ -32,13 +30,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColdKeeper {
   private static final int REST_MILLIS = 1000;
-  private static final int DELETE_AGAIN_MILLIS = 10_000;
+  private static final String LAST_ROUND = "cold erasure round";
   private static final int PARTS_PER_TASK = 4;
 
   /** The replica that it works for. */
   public interface Owner {
     /** Once it is not, its store must not be touched. */
     boolean isRunning();
+
+    default void ifRunning(Runnable task) {
+      if (isRunning()) {
+        task.run();
+      }
+    }
 
     boolean isVoting();
 
@@ -57,9 +61,7 @@ public final class ColdKeeper {
   private final ErasureRounds rounds;
   private final Mover mover;
   private final ColdScrub scrub;
-  private final Map<Prefix, PackDeletion> deletions = new HashMap<>();
-  private @Nullable Prefix lastCondemned;
-  private long deletesFrom = Long.MIN_VALUE;
+  private final Deletions deletions;
   private boolean scrubbing;
 
   /** A deletion is under way, or waits for the scrub's step. */
@@ -68,7 +70,8 @@ public final class ColdKeeper {
   public ColdKeeper(ColdTier tier, VerifiedStore verifiedStore, Loop loop, Owner owner) {
     this.tier = tier;
     this.store = verifiedStore.store();
-    this.rounds = new ErasureRounds(verifiedStore, tier.policy);
+    this.rounds = new ErasureRounds(verifiedStore, LAST_ROUND, tier.policy.clock());
+    this.deletions = new Deletions(new OwnPacks(tier), store, loop, owner, this::triedDeletion);
     this.loop = loop;
     this.owner = owner;
     this.mover = new Mover(verifiedStore, tier.policy, owner::slot);
@@ -85,18 +88,12 @@ public final class ColdKeeper {
   }
 
   private void stepAfter(long millis) {
-    loop.after(millis, () -> ifRunning(this::step));
-  }
-
-  private void ifRunning(Runnable task) {
-    if (owner.isRunning()) {
-      task.run();
-    }
+    loop.after(millis, () -> owner.ifRunning(this::step));
   }
 
   /** Call it from the tier's loop. */
   private void backHere(Runnable task) {
-    loop.execute(() -> ifRunning(task));
+    loop.execute(() -> owner.ifRunning(task));
   }
 
   private boolean works() {
@@ -117,7 +114,7 @@ public final class ColdKeeper {
   }
 
   private void scrubLater() {
-    loop.after(REST_MILLIS, () -> ifRunning(this::scrubNext));
+    loop.after(REST_MILLIS, () -> owner.ifRunning(this::scrubNext));
   }
 
   private void scrubNext() {
@@ -134,7 +131,7 @@ public final class ColdKeeper {
     boolean failed = outcomes.contains(Outcome.FAILED);
     if (failed || outcomes.size() == step.groups().size()) {
       step.done().accept(outcomes);
-      loop.after(failed ? REST_MILLIS : 1, () -> ifRunning(then));
+      loop.after(failed ? REST_MILLIS : 1, () -> owner.ifRunning(then));
       return;
     }
     Group group = step.groups().get(outcomes.size());
@@ -205,37 +202,19 @@ public final class ColdKeeper {
     }
   }
 
-  /** Goes round the erased headers, so that one whose packs cannot be deleted holds up nothing. */
   private boolean deleteNext() {
-    if (loop.nowMillis() < deletesFrom) {
-      return false;
-    }
-    rounds.step();
-    Prefix prefix = ColdParts.condemnedAfter(store, lastCondemned);
+    rounds.step(tier.policy.scrubPeriodMillis());
+    Prefix prefix = deletions.next();
     deleting = prefix != null;
-    if (deleting && scrubbing) {
+    if (prefix == null || scrubbing) {
       return false;
     }
-    lastCondemned = prefix;
-    if (prefix != null) {
-      deletions.computeIfAbsent(prefix, this::newDeletion).tryOnce();
-    }
-    return prefix != null;
+    deletions.tryOnce(prefix);
+    return true;
   }
 
-  private PackDeletion newDeletion(Prefix prefix) {
-    return new PackDeletion(
-        tier, store, owner, this::backHere, prefix, all -> deleted(prefix, all));
-  }
-
-  private void deleted(Prefix prefix, boolean fromBoth) {
+  private void triedDeletion() {
     deleting = false;
-    if (fromBoth) {
-      deletions.remove(prefix);
-      ColdParts.deleted(store, prefix);
-    } else {
-      deletesFrom = loop.nowMillis() + DELETE_AGAIN_MILLIS;
-    }
     stepAfter(1);
   }
 }

@@ -3,6 +3,7 @@ package org.blindrelay.replica.cold;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
@@ -10,6 +11,9 @@ import org.blindrelay.host.Bucket;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.wire.BucketOffer;
+import org.blindrelay.wire.BucketReply;
+import org.blindrelay.wire.BucketRequest;
 
 /**
  * A node's two buckets, and what its replicas share of them. All of that belongs to one loop, which
@@ -55,6 +59,18 @@ public final class ColdTier {
   /** Whether two different buckets answer. Any thread may call. */
   public boolean isUsable() {
     return probe.pair() != null;
+  }
+
+  public BucketOffer offer(int self) {
+    return BucketOffer.newBuilder()
+        .setNode(self)
+        .setScrubPeriodMs(policy.scrubPeriodMillis())
+        .build();
+  }
+
+  /** Does what a {@link Borrower} asks. Any thread may call. */
+  public void lend(BucketRequest request, Consumer<BucketReply> reply) {
+    BorrowedPacks.serve(new OwnPacks(this), request, reply);
   }
 
   /** The same on two nodes only if they have the same buckets. */

@@ -1,5 +1,6 @@
 package org.blindrelay.replica.cold;
 
+import java.util.function.LongSupplier;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -14,27 +15,27 @@ import org.jspecify.annotations.Nullable;
  * land after all replicas have looked for it.
  */
 final class ErasureRounds {
-  private static final String LAST_END = "cold erasure round";
-
   private final VerifiedStore verifiedStore;
   private final Store store;
-  private final ColdPolicy policy;
+  private final String note;
+  private final LongSupplier clock;
   private long lastEnd;
   private @Nullable Hash space;
 
-  ErasureRounds(VerifiedStore verifiedStore, ColdPolicy policy) {
+  /** {@code note} names the row that says when the last round ended. */
+  ErasureRounds(VerifiedStore verifiedStore, String note, LongSupplier clock) {
     this.verifiedStore = verifiedStore;
     this.store = verifiedStore.store();
-    this.policy = policy;
-    byte[] saved = store.meta(LAST_END);
+    this.note = note;
+    this.clock = clock;
+    byte[] saved = store.meta(note);
     lastEnd = saved == null ? 0 : new Decoder(saved).varint();
   }
 
   /** Takes the next space, if a round is due and earlier deletions are done. */
-  void step() {
-    long now = policy.clock().getAsLong();
-    if (Math.abs(now - lastEnd) < policy.scrubPeriodMillis()
-        || ColdParts.condemnedAfter(store, null) != null) {
+  void step(long periodMillis) {
+    long now = clock.getAsLong();
+    if (Math.abs(now - lastEnd) < periodMillis || ColdParts.condemnedAfter(store, null) != null) {
       return;
     }
     Hash next = store.spaceAfter(space);
@@ -44,7 +45,7 @@ final class ErasureRounds {
     } else {
       lastEnd = now;
       byte[] row = new Encoder().varint(now).toBytes();
-      store.engine().write(store.putMeta(Batch.recomputable(), LAST_END, row));
+      store.engine().write(store.putMeta(Batch.recomputable(), note, row));
     }
   }
 }

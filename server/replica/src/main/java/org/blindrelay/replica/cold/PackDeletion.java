@@ -8,13 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
 import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.ColdParts.PackKey;
 import org.blindrelay.store.ColdParts.Prefix;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes an erased header's packs. Each try asks the buckets which there are, since the replica
@@ -22,7 +23,7 @@ import org.blindrelay.store.Store;
  * must come back to the disk.
  */
 final class PackDeletion {
-  private final ColdTier tier;
+  private final Packs packs;
   private final Store store;
   private final ColdParts cold;
   private final ColdKeeper.Owner owner;
@@ -39,13 +40,13 @@ final class PackDeletion {
    * @param done is told there whether nothing is left to try again
    */
   PackDeletion(
-      ColdTier tier,
+      Packs packs,
       Store store,
       ColdKeeper.Owner owner,
       Executor shard,
       Prefix prefix,
       Consumer<Boolean> done) {
-    this.tier = tier;
+    this.packs = packs;
     this.store = store;
     this.cold = new ColdParts(store, prefix.space());
     this.owner = owner;
@@ -61,22 +62,14 @@ final class PackDeletion {
         prefix.space(), saved -> shard.execute(saved ? this::list : () -> done.accept(false)));
   }
 
-  private void paced(Consumer<IntConsumer> job) {
-    tier.loop.execute(() -> tier.moves.add(job));
-  }
-
   private void list() {
-    paced(
-        ended ->
-            tier.buckets.list(
-                prefix,
-                (packs, byBoth) -> {
-                  ended.accept(0);
-                  shard.execute(
-                      () -> {
-                        left.addAll(packs);
-                        goOn(byBoth);
-                      });
+    packs.list(
+        prefix,
+        (found, byBoth) ->
+            shard.execute(
+                () -> {
+                  left.addAll(found);
+                  goOn(byBoth);
                 }));
   }
 
@@ -85,7 +78,7 @@ final class PackDeletion {
     PackKey key = left.poll();
     if (key == null) {
       // What was kept for another item may have been erased meanwhile.
-      done.accept(!hasFailed && keptParts.stream().allMatch(part -> cold.packOf(part) != null));
+      done.accept(!hasFailed && keptParts.stream().allMatch(this::mayBeCold));
       return;
     }
     List<Hash> parts = contents.get(key);
@@ -97,37 +90,49 @@ final class PackDeletion {
   }
 
   private void read(PackKey key) {
-    paced(
-        ended ->
-            tier.buckets.readIfThere(
-                key,
-                copy -> {
-                  ended.accept(copy.pack() == null ? 0 : copy.pack().bytes());
-                  shard.execute(() -> spareAndDelete(key, copy));
-                }));
+    packs.read(
+        key,
+        read ->
+            shard.execute(
+                () -> read.ifPresentOrElse(pack -> spareAndDelete(key, pack), () -> goOn(false))));
   }
 
-  /** A pack stays if other items need all of it. If they need some, that comes back to the disk. */
-  private void spareAndDelete(PackKey key, Copy copy) {
-    Pack pack = copy.pack();
-    if (pack != null) {
-      List<Hash> parts = pack.parts().stream().map(Part::id).toList();
-      contents.put(key, parts);
-      if (keepIfAllNeeded(key, parts)) {
+  /** A pack stays if other items need all of it. If they need some, that must be on the disk. */
+  private void spareAndDelete(PackKey key, Packs.Contents pack) {
+    if (!pack.parts().isEmpty()) {
+      contents.put(key, pack.parts());
+      if (keepIfAllNeeded(key, pack.parts())) {
         return;
       }
-      pack.parts().stream()
-          .filter(part -> isNeeded(key, part.id()))
-          .forEach(store.space(key.space())::addPart);
-    } else if (!copy.isBad()) {
-      goOn(false);
-      return;
     }
-    delete(key);
+    if (pack.parts().stream().allMatch(part -> !isNeeded(key, part) || spare(part, pack.bytes()))) {
+      delete(key);
+    } else {
+      goOn(false);
+    }
+  }
+
+  private boolean spare(Hash id, @Nullable Pack pack) {
+    SpaceStore space = store.space(prefix.space());
+    Part part = pack == null ? null : pack.part(id);
+    if (part != null) {
+      space.addPart(part);
+      return true;
+    }
+    byte[] body = space.part(id);
+    return body != null && Part.isEncodingOf(id, body);
   }
 
   private boolean isNeeded(PackKey key, Hash part) {
-    return key.equals(cold.packOf(part));
+    return packs.areOwn() ? key.equals(cold.packOf(part)) : mayBeCold(part);
+  }
+
+  /** What a replica without buckets holds, a peer or a backup may have only in a pack. */
+  private boolean mayBeCold(Hash part) {
+    SpaceStore space = store.space(prefix.space());
+    return packs.areOwn()
+        ? cold.packOf(part) != null
+        : space.holdsPart(part) || space.isDamaged(part);
   }
 
   private boolean keepIfAllNeeded(PackKey key, List<Hash> parts) {
@@ -140,9 +145,6 @@ final class PackDeletion {
   }
 
   private void delete(PackKey key) {
-    owner.whenDurable(
-        () ->
-            tier.loop.execute(
-                () -> tier.buckets.delete(key, both -> shard.execute(() -> goOn(both)))));
+    owner.whenDurable(() -> packs.delete(key, both -> shard.execute(() -> goOn(both))));
   }
 }

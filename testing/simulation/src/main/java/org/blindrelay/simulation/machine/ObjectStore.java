@@ -47,6 +47,7 @@ public final class ObjectStore implements Bucket {
   private final Map<Fault, Long> faultyUntil = new EnumMap<>(Fault.class);
   private long bytesRead;
   private long bytesWritten;
+  private long longestDelay;
 
   public ObjectStore(Scheduler scheduler, String name, long latency) {
     this.scheduler = scheduler;
@@ -96,6 +97,11 @@ public final class ObjectStore implements Bucket {
 
   public long bytesWritten() {
     return bytesWritten;
+  }
+
+  /** Among the requests that it has carried out. */
+  public long longestDelay() {
+    return longestDelay;
   }
 
   public long bytesRead() {
@@ -158,6 +164,7 @@ public final class ObjectStore implements Bucket {
       scheduler.after(
           delay,
           () -> {
+            longestDelay = Math.max(longestDelay, delay);
             T result = effect.get();
             scheduler.after(latency / 2, () -> reply.complete(result));
           });
