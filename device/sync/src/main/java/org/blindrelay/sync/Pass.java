@@ -67,6 +67,7 @@ final class Pass implements Download.Events {
   private final boolean onlyReads;
   private final int leaseMillis;
   private final long generation;
+  private final long mapVersion;
   private LongSupplier sinceSent = () -> Long.MAX_VALUE;
   private long fetchedBytes;
 
@@ -85,6 +86,7 @@ final class Pass implements Download.Events {
     this.acks = findings.acks;
     this.events = events;
     this.generation = host.map().generation();
+    this.mapVersion = host.map().version();
     host.verifiedStore().mendFromOwnCopies();
     this.spaces = followed();
     this.damage = findings.damageIn(spaces);
@@ -310,7 +312,7 @@ final class Pass implements Download.Events {
       return;
     }
     if (problems.isEmpty() && topic == null) {
-      new Restores(host.verifiedStore().store().engine()).synced(generation);
+      new Restores(host.verifiedStore().store().engine()).synced(generation, mapVersion);
     }
     round.tally.makeDurable();
     boolean inTime = leaseMillis == 0 || Pacing.stands(leaseMillis, sinceSent.getAsLong());

@@ -111,7 +111,9 @@ public enum PrivateRow {
   GENERATION_SYNCED(tag("Vg"), DEVICE, NEVER, DELETE),
   /** The newest generation of a gateway that turned this device away, unless it was 0. */
   GENERATION_HEARD(tag("Vh"), DEVICE, NEVER, DELETE),
-  /** 1 if the last such gateway was being restored. */
+  /** The map's version at the last complete sync, unless it was 1. */
+  MAP_SYNCED(tag("Vm"), DEVICE, NEVER, DELETE),
+  /** 1 if the gateway that last turned this device away could not rule out a loss since then. */
   RESTORE_HEARD(tag("Vr"), DEVICE, NEVER, DELETE),
   /** The list and the rules under which the spaces were last examined. */
   REVOCATIONS_SEEN(config("revocations"), DEVICE, NEVER, DELETE),

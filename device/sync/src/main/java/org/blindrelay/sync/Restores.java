@@ -7,11 +7,12 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a revoked device whether the cluster was restored since its last complete sync. It can ask
- * no replica what is still there, so after a restore it may hold the last copy of saved work.
+ * Tells a revoked device whether the cluster may have lost anything since its last complete sync.
+ * It can ask no replica what is still there, so it then may hold the last copy of saved work.
  */
 public final class Restores {
   private final Engine engine;
@@ -26,14 +27,18 @@ public final class Restores {
     return newest > get(PrivateRow.GENERATION_SYNCED) || get(PrivateRow.RESTORE_HEARD) != 0;
   }
 
-  void synced(long generation) {
+  void synced(long generation, long mapVersion) {
+    put(PrivateRow.MAP_SYNCED, mapVersion > 1 ? mapVersion : 0);
     put(PrivateRow.GENERATION_SYNCED, generation);
     put(PrivateRow.GENERATION_HEARD, 0);
     put(PrivateRow.RESTORE_HEARD, 0);
   }
 
   /** A gateway with an older map takes back nothing that another has said. */
-  void turnedAway(long generation, boolean restoring) {
+  void turnedAway(Refusal refusal) {
+    long generation = Math.max(0, refusal.getGeneration());
+    boolean restoring =
+        refusal.getRestoring() || refusal.getLossVersion() > get(PrivateRow.MAP_SYNCED);
     if (restoring) {
       put(PrivateRow.RESTORE_HEARD, 1);
     }

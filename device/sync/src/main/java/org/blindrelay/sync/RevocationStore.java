@@ -176,8 +176,7 @@ public final class RevocationStore implements RevocationSync.Holder {
     try {
       List<RevocationEntry> proof = RevocationWire.entries(proofIn(refusal), list());
       if (!proof.isEmpty()) {
-        new Restores(engine)
-            .turnedAway(Math.max(0, refusal.getGeneration()), refusal.getRestoring());
+        new Restores(engine).turnedAway(refusal);
       }
       take(proof);
       acked(proof);

@@ -170,7 +170,7 @@ public final class Administration {
       reseat(nodes, status);
     }
     requireVouchedVoters();
-    operator.order(Order.newBuilder().addAllLose(nodes));
+    operator.order(Order.newBuilder().addAllLose(nodes).setLosesSafely(risks.isEmpty()));
   }
 
   /** No voter is left to decide. The generation that names others waits for every node. */

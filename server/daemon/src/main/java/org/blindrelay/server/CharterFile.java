@@ -41,6 +41,7 @@ final class CharterFile {
       long replaceAfterSeconds,
       @Nullable List<Integer> absent,
       @Nullable List<ClusterConfig.Departure> departures,
+      @Nullable List<Integer> lostSafely,
       long confirmedAt,
       @Nullable Map<Integer, String> confirmedStores,
       @Nullable String administrator,
@@ -98,6 +99,7 @@ final class CharterFile {
           text.replaceAfterSeconds,
           numbers(text.absent),
           text.departures == null ? List.of() : numbers(text.departures),
+          text.lostSafely == null ? List.of() : numbers(text.lostSafely),
           new Confirmed(
               Instant.ofEpochMilli(text.confirmedAt),
               text.administrator == null ? null : PublicKey.fromHex(text.administrator),
@@ -132,6 +134,7 @@ final class CharterFile {
             clusterConfig.replaceAfterSeconds(),
             clusterConfig.absent(),
             clusterConfig.departures(),
+            clusterConfig.lostSafely(),
             clusterConfig.confirmed().at().toEpochMilli(),
             stores,
             Objects.toString(clusterConfig.confirmed().administrator(), null),

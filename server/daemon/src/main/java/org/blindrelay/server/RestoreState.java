@@ -128,6 +128,10 @@ final class RestoreState {
     return confirms(known) ? known.map().generation() : Long.MAX_VALUE;
   }
 
+  boolean wasLostSafely(int number) {
+    return clusterConfig.lostSafely().contains(number);
+  }
+
   boolean isNamedAdministrator(PublicKey device) {
     ClusterConfig known = clusterConfig;
     return confirms(known) && device.equals(known.confirmed().administrator());

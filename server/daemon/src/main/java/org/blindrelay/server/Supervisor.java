@@ -178,6 +178,11 @@ final class Supervisor implements Runnable, NodeEvents {
   }
 
   @Override
+  public boolean wasLostSafely(int number) {
+    return restore.wasLostSafely(number);
+  }
+
+  @Override
   public long confirmedGeneration() {
     return restore.confirmedGeneration();
   }

@@ -98,6 +98,7 @@ class AdminCommandsTest {
     cluster.kill(1);
     cluster.kill(2);
     admin.lose(List.of(1, 2), true);
+    assertThat(CharterFile.read(dir).lostSafely()).isEmpty();
 
     assertThat(Polling.until(PATIENCE, () -> operator.status().canChangeMap())).isTrue();
     Administration brief = new Administration(operator, line -> {}, Duration.ofSeconds(1));

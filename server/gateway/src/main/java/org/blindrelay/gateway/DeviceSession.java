@@ -121,6 +121,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private long syncingSince;
   private int awaitedAcks;
   private boolean throttled;
+  private boolean refused;
   private boolean idle = true;
 
   DeviceSession(Gateway gateway, PublicKey device, PublicKey account, Frame hello, Link link) {
@@ -176,15 +177,30 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     if (by != null && stage != Stage.SHUT_OUT && revocations.hindrance() == null) {
       stage = Stage.SHUT_OUT;
       serveNoMore();
-      Refusal.Builder refusal =
-          RevocationWire.refusal(credential, by, revocations.list()).getRefusal().toBuilder();
-      long generation = gateway.maps.current().generation();
-      refusal.setGeneration(generation).setRestoring(gateway.events.isRestoringIn(generation));
-      link.send(Frame.newBuilder().setRefusal(refusal).build());
-      link.finish();
+      pulseUntilRefused();
+      revocations.census.complete(
+          RevocationWire.refusal(credential, by, revocations.list()).getRefusal(), this::refuse);
     } else {
       leaveUnlessCurrent();
     }
+  }
+
+  /** A device leaves a silent gateway, and would then never hear of its revocation. */
+  private void pulseUntilRefused() {
+    loop.after(
+        Heartbeats.SYNCING_MILLIS,
+        () -> {
+          if (!refused) {
+            link.send(Frame.newBuilder().setPulse(Pulse.newBuilder().setHolding(true)).build());
+            pulseUntilRefused();
+          }
+        });
+  }
+
+  private void refuse(Refusal.Builder refusal) {
+    refused = true;
+    link.send(Frame.newBuilder().setRefusal(refusal).build());
+    link.finish();
   }
 
   private boolean mayEndRestore() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * cut-off gateway from a busy one. Any other frame does as well as a pulse.
  */
 final class Heartbeats {
-  private static final int SYNCING_MILLIS = 100;
+  static final int SYNCING_MILLIS = 100;
   private static final int SLOWEST_MILLIS = 1000;
 
   /**

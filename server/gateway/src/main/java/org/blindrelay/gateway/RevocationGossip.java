@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -76,6 +77,11 @@ final class RevocationGossip {
     visit(others(), entries, replies -> awaitTheRest(replies, done));
   }
 
+  /** Passes on the last reply of each node that is in reach, as it comes. */
+  void askAll(BiConsumer<Integer, Frame> each, Runnable done) {
+    visit(others(), List.of(), each, replies -> done.run());
+  }
+
   private void awaitTheRest(Replies replies, Consumer<Boolean> done) {
     ClusterMap map = maps.current();
     Set<Integer> informed = new HashSet<>(replies.last.keySet());
@@ -124,7 +130,15 @@ final class RevocationGossip {
 
   private void visit(
       Collection<Integer> nodes, List<RevocationEntry> news, Consumer<Replies> done) {
-    Tour tour = new Tour(new ArrayDeque<>(nodes), news, done);
+    visit(nodes, news, (node, last) -> {}, done);
+  }
+
+  private void visit(
+      Collection<Integer> nodes,
+      List<RevocationEntry> news,
+      BiConsumer<Integer, Frame> each,
+      Consumer<Replies> done) {
+    Tour tour = new Tour(new ArrayDeque<>(nodes), news, each, done);
     tours.add(tour);
     tour.advance();
   }
@@ -133,15 +147,21 @@ final class RevocationGossip {
   private final class Tour {
     private final Deque<Integer> waiting;
     private final List<RevocationEntry> news;
+    private final BiConsumer<Integer, Frame> each;
     private final Consumer<Replies> done;
     private final Map<Integer, Calls.Group> running = new LinkedHashMap<>();
     private Loop.@Nullable Timer silence;
     private final Map<Integer, Frame> replied = new LinkedHashMap<>();
     private long repliedAt = loop.nowMillis();
 
-    Tour(Deque<Integer> waiting, List<RevocationEntry> news, Consumer<Replies> done) {
+    Tour(
+        Deque<Integer> waiting,
+        List<RevocationEntry> news,
+        BiConsumer<Integer, Frame> each,
+        Consumer<Replies> done) {
       this.waiting = waiting;
       this.news = news;
+      this.each = each;
       this.done = done;
     }
 
@@ -197,6 +217,7 @@ final class RevocationGossip {
         if (last != null) {
           replied.put(node, last);
           repliedAt = loop.nowMillis();
+          each.accept(node, last);
         }
         advance();
       }

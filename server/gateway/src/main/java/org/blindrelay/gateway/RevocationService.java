@@ -34,6 +34,7 @@ public final class RevocationService implements RevocationSync.Holder {
 
   final RevocationGossip gossip;
   final RevocationLease lease;
+  final StoreCensus census;
   private final Loop loop;
   private final KnownRevocations known;
   private final Verifier verifier;
@@ -59,6 +60,7 @@ public final class RevocationService implements RevocationSync.Holder {
     this.changed = changed;
     this.gossip = new RevocationGossip(self, loop, maps, this, send);
     this.lease = new RevocationLease(self, loop, maps, known, gossip, this::leaseJudged);
+    this.census = new StoreCensus(self, loop, maps, events, gossip);
   }
 
   private void leaseJudged() {
@@ -195,7 +197,8 @@ public final class RevocationService implements RevocationSync.Holder {
   }
 
   private Frame.Builder withDoubt(Frame.Builder reply) {
-    return reply.setRevocations(reply.getRevocations().toBuilder().mergeFrom(known.word()));
+    Revocations.Builder word = reply.getRevocations().toBuilder().mergeFrom(known.word());
+    return reply.setRevocations(word.setStoreWhole(census.isOwnStoreWhole()));
   }
 
   /** Whether a device's request needs no reply. */

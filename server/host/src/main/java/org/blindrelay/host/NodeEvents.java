@@ -45,6 +45,11 @@ public interface NodeEvents {
         && generation < confirmedGeneration();
   }
 
+  /** Whether others were seen to have all of a node's acked items when it was declared lost. */
+  default boolean wasLostSafely(int node) {
+    return false;
+  }
+
   /** Whether no node had run from this store for a day, and it has not voted everywhere since. */
   default boolean wasIdle() {
     return false;

@@ -52,11 +52,15 @@ public final class AdminCommands {
     for (Order.Entry entry : order.getPutList()) {
       put(map, edit, entry);
     }
+    List<Integer> lostSafely = new ArrayList<>(clusterConfig.lostSafely());
     for (int node : order.getLoseList()) {
       check(
           !failureDetector.answers(node) || map.isGone(node),
           "node " + node + " still answers; drain it, or stop it for good first");
       setState(map, edit, node, State.LOST);
+      if (order.getLosesSafely() && !map.isGone(node)) {
+        lostSafely.add(node);
+      }
     }
     for (int node : order.getRetireList()) {
       setState(map, edit, node, State.RETIRED, retirable(clusterConfig, node));
@@ -112,6 +116,7 @@ public final class AdminCommands {
             after,
             absent,
             departures,
+            lostSafely,
             clusterConfig.confirmed(),
             clusterConfig.weights(),
             clusterConfig.electors());

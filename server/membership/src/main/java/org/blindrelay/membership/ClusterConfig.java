@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaceAfterSeconds how long a node may be silent and keep its partitions; zero for ever
  * @param absent the nodes that are draining because of their silence, and not by order
  * @param departures the draining nodes that are to be retired
+ * @param lostSafely the lost nodes that are known to have had no only copy
  * @param confirmed changes only with the map's generation
  * @param electors the members of the sitting that proposed the voters
  */
@@ -38,6 +39,7 @@ public record ClusterConfig(
     long replaceAfterSeconds,
     List<Integer> absent,
     List<Departure> departures,
+    List<Integer> lostSafely,
     Confirmed confirmed,
     Weights weights,
     Map<Integer, Turn> electors) {
@@ -83,6 +85,7 @@ public record ClusterConfig(
         "the time after which a node is replaced must be 0 or more, and a year at most");
     voters = List.copyOf(voters);
     absent = List.copyOf(absent);
+    lostSafely = List.copyOf(lostSafely);
     electors = Collections.unmodifiableMap(new TreeMap<>(electors));
     departures = departures.stream().filter(each -> !map.isGone(each.node)).toList();
   }
@@ -100,6 +103,7 @@ public record ClusterConfig(
         votersSince,
         replaceAfterSeconds,
         absent,
+        List.of(),
         List.of(),
         Confirmed.NEVER,
         Weights.NONE,
@@ -123,6 +127,7 @@ public record ClusterConfig(
         update.getReplaceAfterSeconds(),
         update.getAbsentList(),
         update.getDeparturesList().stream().map(Departure::of).toList(),
+        update.getLostSafelyList(),
         new Confirmed(
             Instant.ofEpochMilli(update.getConfirmedAt()),
             update.getAdministrator().isEmpty()
@@ -151,6 +156,7 @@ public record ClusterConfig(
         .setReplaceAfterSeconds(replaceAfterSeconds)
         .putAllElectors(electors)
         .addAllAbsent(absent)
+        .addAllLostSafely(lostSafely)
         .addAllDepartures(departures.stream().map(Departure::toWire).toList())
         .addAllCapacities(weights.capacities())
         .addAllSizes(weights.sizes())
@@ -169,6 +175,7 @@ public record ClusterConfig(
         replaceAfterSeconds,
         absent,
         departures,
+        lostSafely,
         confirmed,
         measured,
         electors);
@@ -184,6 +191,7 @@ public record ClusterConfig(
         replaceAfterSeconds,
         absent,
         departures,
+        lostSafely,
         confirmed,
         weights,
         Map.of());
@@ -200,6 +208,7 @@ public record ClusterConfig(
             replaceAfterSeconds,
             absent,
             departures,
+            lostSafely,
             confirmed,
             weights,
             members);

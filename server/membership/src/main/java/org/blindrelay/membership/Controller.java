@@ -338,6 +338,7 @@ public final class Controller {
         clusterConfig.replaceAfterSeconds(),
         absent,
         clusterConfig.departures(),
+        clusterConfig.lostSafely(),
         clusterConfig.confirmed(),
         clusterConfig.weights(),
         clusterConfig.electors());

@@ -152,6 +152,7 @@ public final class Generation {
         base.replaceAfterSeconds(),
         base.absent(),
         departures,
+        base.lostSafely(),
         confirmed,
         base.weights(),
         Map.of());

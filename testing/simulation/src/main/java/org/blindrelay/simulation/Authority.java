@@ -103,6 +103,7 @@ final class Authority {
                   clusterConfig.replaceAfterSeconds(),
                   clusterConfig.absent(),
                   List.of(),
+                  clusterConfig.lostSafely(),
                   clusterConfig.confirmed(),
                   clusterConfig.weights(),
                   clusterConfig.electors()));

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import java.util.List;
+import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.MapEdit;
 import org.blindrelay.replica.PartitionReport.Phase;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Program;
@@ -95,6 +98,58 @@ class DoubleLossStoriesTest {
     quay.awaitVoting();
     List.of(quay.admin, quay.anna).forEach(quay::upToDate);
     assertThat(quay.upToDate(quay.ben).changesReceived()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,restored", "12,restored", "12,down", "3,lost", "12,lost"})
+  void aRevokedTabletKeepsWhatOnlyTheTwoHadAcked(int nodes, String fate) {
+    sail(nodes);
+    revokeAnna();
+    switch (fate) {
+      case "restored" -> List.of(0, 1).forEach(slot -> lose(slot, true));
+      default -> replicas.subList(0, 2).forEach(one -> one.kill(Long.MAX_VALUE / 2));
+    }
+    replicas.get(2).restartNow();
+    if (fate.equals("lost")) {
+      declareLost(0, 1);
+    }
+    quay.scheduler.sleep(20 * SECOND);
+    quay.sync(quay.admin);
+
+    for (int sync = 0; sync < 2 * nodes; sync++) {
+      assertThat(annaObeys()).noneMatch(one -> one.contains("erased it"));
+    }
+    assertThat(annaObeys()).anyMatch(one -> one.contains("may exist only here"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3", "12"})
+  void aRevokedTabletErasesWhileOnlyTheThirdIsDown(int nodes) {
+    sail(nodes);
+    revokeAnna();
+
+    assertThat(annaObeys()).anyMatch(one -> one.contains("erased it"));
+  }
+
+  private void revokeAnna() {
+    Quay.core(quay.admin)
+        .with(parts -> parts.revoker().revoke(quay.anna.name, Erase.UNLESS_UNSENT));
+    assertThat(quay.syncPatiently(quay.admin).upToDate()).isTrue();
+  }
+
+  private List<String> annaObeys() {
+    quay.sync(quay.anna);
+    return Quay.core(quay.anna).with(parts -> parts.erasure().obeyRevocation());
+  }
+
+  private void declareLost(Integer... slots) {
+    MapEdit edit = quay.world.map.edit();
+    for (int slot : slots) {
+      replicas.get(slot).kill(Long.MAX_VALUE / 2);
+      edit.setState(replicas.get(slot).node(), ClusterMap.State.LOST);
+    }
+    quay.world.decided(edit.build());
+    quay.world.servers.forEach(one -> one.adopt(quay.world.map));
   }
 
   @Test
