@@ -66,6 +66,7 @@ public final class Device implements AutoCloseable {
     core.setPlatform(options.platform);
     core.setDefaultAttachmentBudget(home.diskBytes() / DISK_FRACTION_FOR_ATTACHMENTS);
     core.setClock(Instant::now);
+    core.setFolder(home.name(), home.mayBeNew());
     this.snapshotWorker = new SnapshotWorker(core, this::syncer);
     this.queries = new Queries(core);
     this.presence = new Presence(core, snapshotWorker, this::syncer);

@@ -118,6 +118,7 @@ public interface Document {
   /**
    * The same for a write that may have to be sent again, as after a crash. Of all calls with this
    * id and version, one makes the change, and each returns it. Another edit under them is refused.
+   * So is one that a restored device may have made before, until that has synced.
    *
    * @param id any text that no other write of this version has, such as a random UUID
    */

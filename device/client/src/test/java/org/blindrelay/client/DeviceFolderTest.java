@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -228,6 +229,27 @@ class DeviceFolderTest {
     Files.setPosixFilePermissions(home, PosixFilePermissions.fromString("rwxr-xr-x"));
     Device.open(home, OLD, OPTIONS).close();
     assertThat(mode(home)).isEqualTo("rwx------");
+  }
+
+  // signal-10
+  @Test
+  void aCopyKnowsThatItIsOne() throws IOException {
+    Path home = dir.resolve("home");
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    List<Hash> seen;
+    try (Device device = Device.createOrganization(home, OLD, "o", OPTIONS)) {
+      seen = List.of(device.createSpace("aurora").document("survey").put("{}"));
+    }
+    for (String file : List.of("key", "store.db")) {
+      Files.copy(home.resolve(file), copy.resolve(file), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    try (Device first = Device.open(home, OLD, OPTIONS);
+        Device second = Device.open(copy, OLD, OPTIONS)) {
+      first.space("aurora").document("survey").editAt(seen, "id", edit -> edit.set("/n", 1));
+      Document restored = second.space("aurora").document("survey");
+      assertThatThrownBy(() -> restored.editAt(seen, "id", edit -> edit.set("/n", 1)))
+          .hasMessageContaining("restored");
+    }
   }
 
   @Test

@@ -71,6 +71,10 @@ public enum PrivateRow {
   RECOVERY_FILE(config("recovery file"), DEVICE, NEVER, DELETE),
   /** The public keys that it has last validated. */
   VALID_KEYS(config("valid keys"), DEVICE, NEVER, DELETE),
+  /** The name of the folder in which the store began. */
+  FIRST_FOLDER(config("folder"), DEVICE, NEVER, DELETE),
+  /** That of the last copy of it which has read the space from the cluster. */
+  CAUGHT_UP_COPY(config("copy"), SPACE, SPACE_ERASED, DELETE),
 
   // The organization's directory.
 

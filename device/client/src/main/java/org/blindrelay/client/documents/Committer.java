@@ -55,6 +55,7 @@ public final class Committer {
   private final PublicKey self;
   private final AuthorClock clock;
   private boolean roomChecked;
+  private boolean mayBeResent;
   private long written;
 
   Committer(DocumentSource.Shared shared, DocumentCache cache, PublicKey self, AuthorClock clock) {
@@ -81,6 +82,19 @@ public final class Committer {
       commits.run();
     } finally {
       roomChecked = false;
+    }
+  }
+
+  /**
+   * Runs a write with an id. If a restore may have lost its first try, it is refused, unless that
+   * try is found or the merge would count the two once.
+   */
+  Hash withId(boolean mayPrecedeRestore, Supplier<Hash> write) {
+    mayBeResent = mayPrecedeRestore;
+    try {
+      return write.get();
+    } finally {
+      mayBeResent = false;
     }
   }
 
@@ -212,6 +226,12 @@ public final class Committer {
 
   private Edit encrypt(Draft draft, ChangeContext context, LoadedDocument document) {
     document.source.requireNotErased();
+    if (mayBeResent && !draft.onlyIncrements()) {
+      throw new BlindrelayException(
+          "this device's folder was restored or copied, and it cannot tell whether this write was"
+              + " made before that; sync, and send it again. If it is a new one, read the document"
+              + " again and make it there, or send it with no id");
+    }
     DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
     Address address = document.source.address;
     return clock.stamp(
@@ -224,7 +244,7 @@ public final class Committer {
       Set<Hash> held,
       LoadedDocument document,
       @Nullable SeenVersion seen) {
-    new VersionNames(document.source).noteEdit(edit.id(), held, document);
+    new VersionNames(document.source).noteEdit(edit.id(), held, document, mayBeResent);
     LoadedDocument current = document;
     for (int i = 0; i < edit.changes().size(); i++) {
       Change change = edit.changes().get(i);

@@ -28,6 +28,7 @@ import org.blindrelay.client.documents.snapshots.Preview;
 import org.blindrelay.client.documents.snapshots.PreviewFork;
 import org.blindrelay.client.documents.snapshots.Previews;
 import org.blindrelay.client.documents.snapshots.Upkeep;
+import org.blindrelay.client.storage.FolderCopy;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
@@ -80,13 +81,20 @@ public final class Documents {
       Random random,
       Supplier<@Nullable Instant> time,
       int bundleLimit,
-      Supplier<ReadObserver> reads) {
+      Supplier<ReadObserver> reads,
+      FolderCopy folder) {
     this.reads = reads;
     Engine engine = verifiedStore.store().engine();
     UnsignedChanges backlog = new UnsignedChanges(verifiedStore, outbox, signer, bundleLimit);
     shared =
         new DocumentSource.Shared(
-            verifiedStore, outbox, keyring, new ChangeCipher(random), new BundleReader(), backlog);
+            verifiedStore,
+            outbox,
+            keyring,
+            new ChangeCipher(random),
+            new BundleReader(),
+            backlog,
+            folder);
     cache = new DocumentCache(shared);
     clock = new AuthorClock(time);
     committer = new Committer(shared, cache, signer.publicKey(), clock);

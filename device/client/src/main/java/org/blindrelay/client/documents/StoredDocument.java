@@ -232,7 +232,16 @@ final class StoredDocument implements Document {
             throw deleted();
           }
         };
-    return locked(() -> commit(request(unlessItStaysDeleted, List.of(), true, base(seen, tag))));
+    boolean hasId = tag != null && !tag.equals(WriteMark.REPEAT);
+    return locked(
+        () ->
+            withId(
+                names -> hasId && names.mayPrecedeRestore(seen),
+                () -> commit(request(unlessItStaysDeleted, List.of(), true, base(seen, tag)))));
+  }
+
+  private Hash withId(Predicate<VersionNames> mayPrecedeRestore, Supplier<Hash> write) {
+    return documents.committer.withId(mayPrecedeRestore.test(new VersionNames(source())), write);
   }
 
   private SeenVersion.Base base(List<Hash> seen, @Nullable String tag) {
@@ -331,7 +340,8 @@ final class StoredDocument implements Document {
   @Override
   public Hash undo(Collection<Hash> changes, String id) {
     Encoder request = new Encoder().string(id).string("undo").ids(changes);
-    return reverse(log -> log.named(changes), request, NONE_NAMED);
+    Predicate<VersionNames> areOld = names -> names.mayPrecedeRestore(List.copyOf(changes));
+    return reverse(log -> log.named(changes), new Once(request, areOld), NONE_NAMED);
   }
 
   @Override
@@ -342,7 +352,7 @@ final class StoredDocument implements Document {
 
   /** A refusal is thrown outside the transaction, which must commit the dropping of its step. */
   private Hash reverse(
-      Function<UndoLog, List<Hash>> choice, @Nullable Encoder request, String ifNone) {
+      Function<UndoLog, List<Hash>> choice, @Nullable Once request, String ifNone) {
     Function<Consumer<Transaction>, Hash> write =
         mark -> {
           requireHistory();
@@ -380,7 +390,8 @@ final class StoredDocument implements Document {
               values.add(new Conflict.Value(v.value(), v.removed(), author, v.change()));
             }
             Conflict.Kind kind = Conflict.Kind.valueOf(found.kind().name());
-            conflicts.add(new Conflict(found.id(), kind, found.pointer(), found.index(), values));
+            String id = new VersionNames(source()).markedConflict(found.id());
+            conflicts.add(new Conflict(id, kind, found.pointer(), found.index(), values));
           }
           PreviewFork fork = documents.fork(address());
           if (fork != null) {
@@ -392,18 +403,27 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash resolve(String conflict, int choice) {
-    return locked(() -> choose(new Resolution(conflict, choice, past()), unmarked -> {}));
+    return locked(() -> choose(resolution(conflict, choice), unmarked -> {}));
   }
 
   @Override
   public Hash resolve(String conflict, int choice, String id) {
     Encoder request = new Encoder().string(id).string(conflict).fixed(choice, Integer.BYTES);
-    return locked(
-        () -> once(request, mark -> choose(new Resolution(conflict, choice, past()), mark)));
+    Once once = new Once(request, names -> !conflict.startsWith(names.markedConflict(conflict)));
+    return locked(() -> once(once, mark -> choose(resolution(conflict, choice), mark)));
   }
 
-  private Hash once(Encoder request, Function<Consumer<Transaction>, Hash> write) {
-    return Tries.once(withHistory(), host.signer().publicKey(), request, write);
+  private Resolution resolution(String conflict, int choice) {
+    return new Resolution(VersionNames.unmarkedConflict(conflict), choice, past());
+  }
+
+  /** A write with an id that names no version. */
+  private record Once(Encoder request, Predicate<VersionNames> mayPrecedeRestore) {}
+
+  private Hash once(Once once, Function<Consumer<Transaction>, Hash> write) {
+    return withId(
+        once.mayPrecedeRestore,
+        () -> Tries.once(withHistory(), host.signer().publicKey(), once.request, write));
   }
 
   /** In pieces, if the chosen value is too large for one change. */
@@ -430,7 +450,7 @@ final class StoredDocument implements Document {
           if (view(merged -> merged.hasHeld())) {
             name.add(VersionNames.UNKNOWN);
           }
-          return name;
+          return new VersionNames(source()).marked(name);
         });
   }
 

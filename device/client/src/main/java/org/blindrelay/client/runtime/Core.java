@@ -33,6 +33,7 @@ import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.documents.ReadObserver;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.storage.DeviceLock;
+import org.blindrelay.client.storage.FolderCopy;
 import org.blindrelay.client.storage.LazySyncEngine;
 import org.blindrelay.client.storage.Transactions;
 import org.blindrelay.client.sync.LoopHost;
@@ -69,6 +70,7 @@ public final class Core implements LoopHost, DocumentHost {
   private final SyncActivity syncActivity = new SyncActivity();
   private final Identity identity;
   private final ClusterPin cluster;
+  private final FolderCopy folder;
   private final Random random;
   private final int bundleLimit;
   private @Nullable Workspace workspace;
@@ -81,6 +83,7 @@ public final class Core implements LoopHost, DocumentHost {
     this.engine = engine;
     this.identity = identity;
     this.cluster = new ClusterPin(engine, identity);
+    this.folder = new FolderCopy(engine);
     this.random = random;
     this.bundleLimit = bundleLimit;
     this.transactions = new Transactions(engine, new Caches());
@@ -354,6 +357,17 @@ public final class Core implements LoopHost, DocumentHost {
     defaultAttachmentBudget = bytes > 0 ? bytes : Long.MAX_VALUE;
   }
 
+  /** See {@link FolderCopy}. An earlier release's store is not written to before its next sync. */
+  public void setFolder(Hash name, boolean isNew) {
+    run(
+        () -> {
+          folder.runsIn(name);
+          if (isNew) {
+            folder.noteFirstFolder();
+          }
+        });
+  }
+
   /** Gives changes their time from now on. Nothing else reads it. */
   public void setClock(Supplier<Instant> source) {
     clock = source;
@@ -413,6 +427,7 @@ public final class Core implements LoopHost, DocumentHost {
   public boolean caughtUp(Hash space) {
     return with(
         parts -> {
+          folder.caughtUp(space);
           boolean upgraded = Upgrades.publishIfDue(parts, space);
           boolean mended = LostWork.mend(parts, space);
           return parts.membership(space).closeDemotions() || upgraded || mended;
@@ -520,7 +535,8 @@ public final class Core implements LoopHost, DocumentHost {
             this::now,
             bundleLimit,
             cluster::forDates,
-            () -> reads);
+            () -> reads,
+            folder);
     made.outbox.cache().setDefaultBudget(() -> defaultAttachmentBudget);
 
     return made;

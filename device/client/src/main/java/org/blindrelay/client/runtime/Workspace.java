@@ -22,6 +22,7 @@ import org.blindrelay.client.maintenance.Erasure;
 import org.blindrelay.client.maintenance.ErasureOrders;
 import org.blindrelay.client.maintenance.LogMending;
 import org.blindrelay.client.maintenance.SpaceEviction;
+import org.blindrelay.client.storage.FolderCopy;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ClusterMap;
@@ -44,11 +45,20 @@ public final class Workspace extends AuthContext {
       Supplier<@Nullable Instant> clock,
       int bundleLimit,
       Supplier<@Nullable ClusterMap> cluster,
-      Supplier<ReadObserver> reads) {
+      Supplier<ReadObserver> reads,
+      FolderCopy folder) {
     super(engine, identity, organization, random, cluster);
     documents =
         new Documents(
-            verifiedStore, outbox, keyring, identity.signer(), random, clock, bundleLimit, reads);
+            verifiedStore,
+            outbox,
+            keyring,
+            identity.signer(),
+            random,
+            clock,
+            bundleLimit,
+            reads,
+            folder);
     erasing = new Erasing(this, documents);
   }
 

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import org.blindrelay.client.Platform;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.store.BufferedEngine;
@@ -226,6 +228,19 @@ public final class DeviceHome implements AutoCloseable {
 
   public Engine engine() {
     return engine;
+  }
+
+  /** Differs in each copy of the folder: no program can set a file's time of last change. */
+  public Hash name() {
+    try {
+      return new Encoder().string(keyFile.changed().toString()).hash();
+    } catch (IOException e) {
+      throw unusable(directory, e);
+    }
+  }
+
+  public boolean mayBeNew() {
+    return mode.create;
   }
 
   /** The size of the disk that it is on, or zero if the system does not say. */

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -40,6 +42,15 @@ final class KeyFile {
 
   boolean exists() {
     return Files.exists(file);
+  }
+
+  /** When the system last changed anything about it, or on Windows made it. */
+  FileTime changed() throws IOException {
+    try {
+      return (FileTime) Files.getAttribute(file, "unix:ctime");
+    } catch (UnsupportedOperationException | IllegalArgumentException noSuchTime) {
+      return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+    }
   }
 
   /** The keys, newest first. The lock is opened again only if the file has changed. */

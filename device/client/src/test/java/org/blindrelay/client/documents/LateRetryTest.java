@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ class LateRetryTest {
 
   @BeforeEach
   void start() {
+    ada.core.setFolder(folder("first"), true);
     ada.count(0);
     bo.pullFrom(ada);
   }
@@ -44,6 +46,72 @@ class LateRetryTest {
     ada.count(2);
     List<Hash> last = ada.report().heads();
     assertThat(sentAgainBeforeASync(doc -> doc.undo(last, "id"))).isEqualTo(1);
+  }
+
+  private static Hash folder(String name) {
+    return new Encoder().string(name).hash();
+  }
+
+  private Tablet restoredTo(Tablet tablet, String folder) {
+    Tablet restored = tablet.backup();
+    restored.core.setFolder(folder(folder), false);
+    return restored;
+  }
+
+  private void assertWaitsForASync(Function<Document, Hash> request) {
+    Tablet restored = restoredTo(ada, "second");
+    Hash made = request.apply(ada.report());
+    restored.report().heads();
+    assertThatThrownBy(() -> request.apply(restored.report())).hasMessageContaining("restored");
+    restored.pullFrom(ada);
+    assertThat(request.apply(restored.report())).isEqualTo(made);
+    assertThat(restored.report().read()).isEqualTo(ada.report().read());
+  }
+
+  // signal-10
+  @Test
+  void aRestoredFolderMakesNoOtherWriteAgain() {
+    List<Hash> seen = List.of(ada.report().put("{\"n\":0,\"t\":\"crack\"}"));
+    assertWaitsForASync(doc -> doc.editAt(seen, "a", edit -> edit.splice("/t", 0, 0, "long ")));
+    List<Hash> removal = List.of(ada.report().edit(edit -> edit.splice("/t", 0, 5, "")));
+    assertWaitsForASync(doc -> doc.undo(removal, "b"));
+    ada.report().edit(edit -> edit.set("/n", 4));
+    bo.report().edit(edit -> edit.set("/n", 5));
+    ada.pullFrom(bo);
+    String conflict = ada.report().conflicts().get(0).id();
+    assertWaitsForASync(doc -> doc.resolve(conflict, 1, "c"));
+  }
+
+  // pennant-2
+  @Test
+  void norOneThatFollowsAnIncrementWhichItMadeAgain() {
+    List<Hash> seen = ada.report().heads();
+    Document report = restoredTo(ada, "second").report();
+    List<Hash> next = List.of(report.editAt(seen, "a", edit -> edit.increment("/n", 1)));
+    assertThatThrownBy(() -> report.editAt(next, "b", edit -> edit.set("/grade", "B")))
+        .hasMessageContaining("restored");
+  }
+
+  @Test
+  void itTakesNewWorkAtOnceAndOldWorkOnceItHasCaughtUp() {
+    List<Hash> old = List.of(ada.report().edit(edit -> edit.set("/n", 4)));
+    bo.report().edit(edit -> edit.set("/n", 5));
+    ada.pullFrom(bo);
+    Tablet restored = restoredTo(ada, "second");
+    Document report = restored.report();
+    List<Hash> seen = report.heads();
+    assertThat(report.readAt(seen)).isEqualTo(ada.report().readAt(seen));
+    Hash first = report.editAt(seen, "a", edit -> edit.set("/a", 1));
+    report.undo(List.of(report.editAt(List.of(first), "b", edit -> edit.set("/b", 1))), "c");
+    report.resolve(report.conflicts().get(0).id(), 0, "d");
+    assertThat(report.conflicts()).isEmpty();
+
+    Document again = restoredTo(restored, "third").report();
+    assertThatThrownBy(() -> again.editAt(seen, "e", edit -> edit.set("/e", 1)))
+        .hasMessageContaining("restored");
+    restored.core.caughtUp(office.space);
+    report.editAt(old, "f", edit -> edit.set("/f", 1));
+    assertThat(report.read().keySet()).containsExactlyInAnyOrder("n", "a", "f");
   }
 
   private Hash buildOnBosEdit() {

@@ -44,8 +44,12 @@ public final class Draft {
   private final byte[] plaintext;
   private final boolean empty;
   private final boolean editsValue;
+  private final boolean onlyIncrements;
 
   public Draft(List<Operation> operations, History history) {
+    onlyIncrements =
+        operations.stream()
+            .allMatch(each -> each.kind() == Operation.Kind.INCREMENT || each.isMark());
     List<Map.Entry<Hash, History.Head>> entries = new ArrayList<>(history.heads().entrySet());
     entries.sort(Comparator.comparingInt(entry -> -entry.getValue().depth()));
     entries.forEach(entry -> heads.add(entry.getKey()));
@@ -61,6 +65,7 @@ public final class Draft {
     heads.addAll(other.heads);
     empty = other.empty;
     editsValue = other.editsValue;
+    onlyIncrements = other.onlyIncrements;
     this.plaintext = plaintext;
     Editor.checkSize(plaintext.length);
   }
@@ -78,6 +83,11 @@ public final class Draft {
   /** Whether the transaction wrote nothing. */
   public boolean isEmpty() {
     return empty;
+  }
+
+  /** Whether it does nothing that its {@link Twins} would do a second time. */
+  public boolean onlyIncrements() {
+    return onlyIncrements;
   }
 
   public boolean editsValue() {

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.Keyring;
+import org.blindrelay.client.storage.FolderCopy;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
@@ -44,7 +45,8 @@ public final class DocumentSource {
       Keyring keyring,
       ChangeCipher cipher,
       BundleReader bundles,
-      UnsignedChanges backlog) {}
+      UnsignedChanges backlog,
+      FolderCopy folder) {}
 
   public final Shared shared;
   public final Address address;

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * changes. Without one, none was held, unless a head is an edit that this device made while some
  * were. A name keeps its meaning, whatever is held or admitted later. Once a document has such
  * edits, no name is given out bare, so that a bare one can be checked against the history.
+ *
+ * <p>A restored device that has not synced also puts a <em>mark</em> of its folder into each name.
+ * A write of such a version cannot have been sent before the restore.
  */
 public final class VersionNames {
   /** A version's heads, the token of its held changes, and whether its name gave none. */
@@ -42,10 +45,50 @@ public final class VersionNames {
 
   private final Engine engine;
   private final Address document;
+  private final @Nullable Hash mark;
 
   public VersionNames(DocumentSource source) {
     engine = source.shared.verifiedStore().store().engine();
     document = source.address;
+    Hash copy = source.shared.folder().ifBehindIn(document.space());
+    mark = copy == null ? null : markOf(copy);
+  }
+
+  private static Hash markOf(Hash folder) {
+    byte[] bytes = folder.toBytes();
+    Arrays.fill(bytes, 0, TOKEN_ZEROS, (byte) -1);
+    return Hash.fromBytes(bytes);
+  }
+
+  /** The same version's name, as every device gives it. */
+  public static List<Hash> withoutMarks(List<Hash> name) {
+    List<Hash> rest = new ArrayList<>(name);
+    rest.removeIf(id -> markOf(id).equals(id));
+    return rest;
+  }
+
+  /** Whether a write of this version may have been made, and lost here in a restore. */
+  public boolean mayPrecedeRestore(List<Hash> name) {
+    return mark != null
+        && !name.contains(mark)
+        && name.stream().map(this::stored).noneMatch(ids -> ids != null && ids.contains(mark));
+  }
+
+  /** A name as it is given out now. A document that has no version has no name. */
+  public List<Hash> marked(List<Hash> name) {
+    if (mark != null && !name.isEmpty() && mayPrecedeRestore(name)) {
+      name.add(mark);
+    }
+    return name;
+  }
+
+  /** The same for a conflict's id, whatever mark that had. */
+  public String markedConflict(String id) {
+    return unmarkedConflict(id) + (mark == null ? "" : "+" + new Encoder().id(mark).hash().brief());
+  }
+
+  public static String unmarkedConflict(String id) {
+    return id.split("\\+", -1)[0];
   }
 
   static Hash tokenOf(Set<Hash> held) {
@@ -67,7 +110,7 @@ public final class VersionNames {
     if (!implied.held.equals(token) || (implied.isBare && loaded.merged().hasBlindEdits())) {
       name.add(token);
     }
-    return name;
+    return marked(name);
   }
 
   /** The same as one id, which is that of a change only if that alone names the version. */
@@ -86,9 +129,16 @@ public final class VersionNames {
   }
 
   /** Lets a new change's id name the version that its author saw, with that change. */
-  public void noteEdit(Hash change, Set<Hash> held, LoadedDocument document) {
+  public void noteEdit(Hash change, Set<Hash> held, LoadedDocument document, boolean mayBeResent) {
+    List<Hash> meaning = new ArrayList<>(List.of(change));
     if (!held.isEmpty() || document.replay().merged().hasBlindEdits()) {
-      engine.write(put(new Batch(), change, List.of(change, keep(held))));
+      meaning.add(keep(held));
+    }
+    if (mark != null && !mayBeResent) {
+      meaning.add(mark);
+    }
+    if (meaning.size() > 1) {
+      engine.write(put(new Batch(), change, meaning));
     }
   }
 
@@ -96,13 +146,13 @@ public final class VersionNames {
     Set<Hash> heads = new TreeSet<>();
     Set<Hash> given = new TreeSet<>();
     Set<Hash> implied = new TreeSet<>();
-    for (Hash id : name) {
+    for (Hash id : withoutMarks(name)) {
       if (isToken(id)) {
         given.add(id);
       } else {
         byte[] row = engine.get(PRIVATE, key(id));
         List<Hash> meaning = row == null ? List.of(id) : new Decoder(row).hashes();
-        meaning.forEach(part -> (isToken(part) ? implied : heads).add(part));
+        withoutMarks(meaning).forEach(part -> (isToken(part) ? implied : heads).add(part));
       }
     }
     List<Hash> tokens = new ArrayList<>(given.isEmpty() ? implied : given);

@@ -1,0 +1,57 @@
+package org.blindrelay.client.storage;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.util.Arrays;
+import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.sync.PrivateRow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a device runs from a copy of its folder, as after a restore. It may then have made
+ * changes that it no longer holds, until it has read their space from the cluster. The store names
+ * the folder in which it began, so a copy shows with no write. Needs the lock.
+ */
+public final class FolderCopy {
+  private final Engine engine;
+  private @Nullable Hash folder;
+  private boolean isCopy;
+
+  public FolderCopy(Engine engine) {
+    this.engine = engine;
+  }
+
+  /** Takes a name that no copy of the folder has. */
+  public void runsIn(Hash present) {
+    byte[] first = engine.getUnlessDamaged(PRIVATE, PrivateRow.FIRST_FOLDER.key());
+    folder = present;
+    isCopy = first != null && !Arrays.equals(first, present.toBytes());
+  }
+
+  /** Lets later copies show. */
+  public void noteFirstFolder() {
+    byte[] key = PrivateRow.FIRST_FOLDER.key();
+    if (folder != null && engine.getUnlessDamaged(PRIVATE, key) == null) {
+      engine.write(new Batch().put(PRIVATE, key, folder.toBytes()));
+    }
+  }
+
+  /** This folder's name, if it is a copy that has not caught up in the space. */
+  public @Nullable Hash ifBehindIn(Hash space) {
+    if (!isCopy || folder == null) {
+      return null;
+    }
+    byte[] last = engine.getUnlessDamaged(PRIVATE, PrivateRow.CAUGHT_UP_COPY.key(space));
+    return Arrays.equals(last, folder.toBytes()) ? null : folder;
+  }
+
+  public void caughtUp(Hash space) {
+    noteFirstFolder();
+    Hash copy = ifBehindIn(space);
+    if (copy != null) {
+      engine.write(new Batch().put(PRIVATE, PrivateRow.CAUGHT_UP_COPY.key(space), copy.toBytes()));
+    }
+  }
+}
