@@ -47,6 +47,16 @@ class TwinsTest extends TwoDevices {
     assertThat(merged()).isEqualTo("{'n':8}");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void undoingEitherTwinRestoresTheSpelling(int which) {
+    start("{'n':12.50}");
+    a.undo(twice(TAG, ADD).get(which));
+    a.takeSnapshot();
+    a.undo(a.patch(ADD));
+    assertThat(merged()).isEqualTo("{'n':12.50}");
+  }
+
   // pennant-1, pennant-2
   @Test
   void aQueueOfIncrementsAndUndosCountsOnceWhateverTheOrder() {

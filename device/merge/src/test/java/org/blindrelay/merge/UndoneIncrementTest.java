@@ -118,6 +118,46 @@ class UndoneIncrementTest extends TwoDevices {
     }
   }
 
+  // fid-2, fid-3
+  @ParameterizedTest
+  @CsvSource({"0", "2"})
+  void inARestoredRowTheOfferIncludesTheFigureThatItCameBackWith(int kept) {
+    start("{'rows':[{'n':500}]}");
+    b.undo(b.commit(null, edit -> edit.remove("/rows/0")));
+    if (kept > 0) {
+      b.commit(null, edit -> edit.increment("/rows/0/n", kept));
+    }
+    Hash increment = b.commit(null, edit -> edit.increment("/rows/0/n", 5));
+    merged();
+    b.undo(increment);
+    a.undo(a.commit(null, edit -> edit.set("/rows/0/n", 99)));
+    merged();
+    assertThat(Device.offers(a.conflicts()))
+        .containsOnly("/rows/0/n " + (505 + kept), "/rows/0/n " + (500 + kept));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4", "7"})
+  void twoUndoneSlipsLoseNeitherIncrement(int shipmates) {
+    start("{'n':500}");
+    add(a, 4);
+    add(b, shipmates);
+    a.undo(a.patch(SLIP));
+    b.undo(b.patch(SLIP));
+    merged();
+    assertThat(Device.offers(a.conflicts())).contains("/n " + (504 + shipmates));
+  }
+
+  @Test
+  void incrementsWithoutTheirFigureAreNotOffered() {
+    start("{'n':500}");
+    b.patch("{'op':'remove','path':'/n'}");
+    a.undo(a.patch(SLIP));
+    add(a, 2);
+    a.undo(add(a, 5));
+    assertCounts(502);
+  }
+
   // stamp-8
   @ParameterizedTest
   @CsvSource({"true", "false"})
@@ -137,6 +177,27 @@ class UndoneIncrementTest extends TwoDevices {
     add(a, 1);
     add(a, -1);
     assertThat(merged()).isEqualTo("{'n':12.5}");
+  }
+
+  // fid-1
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anUndoLeavesTheSpellingThatItsIncrementsFound(int seed) {
+    Random random = new Random(seed);
+    start("{'n':12.50}");
+    for (int step = 0; step < 6; step++) {
+      String before = a.json();
+      List<Hash> edit = new ArrayList<>();
+      for (int left = 1 + random.nextInt(3) / 2; left > 0; left--) {
+        int[] amounts = random.ints(1 + random.nextInt(2), -1, 2).toArray();
+        edit.add(
+            a.commit(null, each -> IntStream.of(amounts).forEach(by -> each.increment("/n", by))));
+      }
+      if (random.nextBoolean() && a.undo(edit) != null) {
+        assertThat(merged()).isEqualTo(before);
+        a.takeSnapshot();
+      }
+    }
   }
 
   static IntStream seeds() {

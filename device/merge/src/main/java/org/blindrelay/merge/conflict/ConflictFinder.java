@@ -47,6 +47,7 @@ import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
+import org.blindrelay.merge.snapshot.Lazy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +177,7 @@ public final class ConflictFinder {
         places.add(site);
       }
     }
-    List<Site> counts = correctedCounts(state);
+    List<Site> counts = doubtfulCounts(state, suspects);
     counts.forEach(count -> places.add(count.path()));
     PathHistory recall = past == null ? null : state.recall(places, past);
     KeptFindings known = kept;
@@ -198,8 +199,9 @@ public final class ConflictFinder {
     }
     found = known == null ? found : known.with(found, suspects);
     if (past != null && recall != null) {
+      Lazy<TakenBack> undos = Lazy.from(() -> new TakenBack(history, past), 0);
       for (Site count : counts) {
-        CrossedCount.at(count.path(), recall.at(count.path()), history, past)
+        CrossedCount.at(count.path(), recall.at(count.path()), history, undos::get)
             .ifPresent(crossed -> examine(crossed, count));
       }
     }
@@ -219,10 +221,16 @@ public final class ConflictFinder {
     }
   }
 
-  /** The numbers that show, and in which an increment was undone. */
-  private List<Site> correctedCounts(State state) {
+  /** The numbers that show, and that an undo may have spoiled. */
+  private List<Site> doubtfulCounts(State state, List<Suspect> suspects) {
+    Set<Path> places = state.corrected.places();
+    for (Suspect suspect : suspects) {
+      if (state.hasUndos && suspect instanceof AtSlot at && Suspects.hasCrossedNumbers(at.slot())) {
+        places.add(at.path());
+      }
+    }
     List<Site> counts = new ArrayList<>();
-    for (Path place : Path.inOrder(state.corrected.places(), history)) {
+    for (Path place : Path.inOrder(places, history)) {
       Site site = Site.of(place, state.value);
       if (!history.isLinear()
           && site.slot() != null

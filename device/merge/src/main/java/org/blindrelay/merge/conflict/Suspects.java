@@ -74,9 +74,11 @@ final class Suspects {
   private record Known(List<Suspect> suspects) implements Memo {}
 
   private final History history;
+  private final boolean hasUndos;
   private final List<Suspect> found = new ArrayList<>();
 
-  private Suspects(History history) {
+  private Suspects(History history, boolean hasUndos) {
+    this.hasUndos = hasUndos;
     this.history = history;
   }
 
@@ -92,7 +94,7 @@ final class Suspects {
     if (kept != null && kept.get() instanceof Known known) {
       return known.suspects;
     }
-    Suspects walk = new Suspects(history);
+    Suspects walk = new Suspects(history, state.hasUndos);
     walk.visit(slot, Pointer.child("", key), () -> Path.ROOT.key(key), false, false);
     if (slot.type() == ValueType.LIST || slot.type() == ValueType.MAP) {
       state.suspectsByKey.put(key, new SoftReference<>(new Known(walk.found)));
@@ -122,8 +124,13 @@ final class Suspects {
     if (ofText != null) {
       editors.addAll(ofText.origins.stranded);
     }
-    if (isGuessed || isDoubled || hasRivals(slot) || !editors.isEmpty() || review != null) {
-      Suspects hidden = new Suspects(history);
+    if (isGuessed
+        || isDoubled
+        || (hasUndos && hasCrossedNumbers(slot))
+        || hasRivals(slot)
+        || !editors.isEmpty()
+        || review != null) {
+      Suspects hidden = new Suspects(history, false);
       slot.writes().stream()
           .map(write -> write.value().type())
           .filter(rival -> rival != type)
@@ -150,6 +157,12 @@ final class Suspects {
     } else if (type == ValueType.LIST) {
       visit(slot.list(), pointer, path);
     }
+  }
+
+  /** Even equal ones may be a {@link CrossedCount}. */
+  static boolean hasCrossedNumbers(Slot slot) {
+    return slot.writes().size() > 1
+        && slot.writes().stream().anyMatch(write -> write.value().type() == ValueType.NUMBER);
   }
 
   private static boolean hasRivals(Slot slot) {

@@ -4,8 +4,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Steps;
 import org.blindrelay.merge.crdt.TakeBackMark;
@@ -49,8 +53,21 @@ final class TakenBack {
     return undoneBy.get(UndoMark.tag(history.ids.id(node)));
   }
 
+  boolean isUndo(int node) {
+    return undos.containsKey(node);
+  }
+
+  /** The undos that have taken back any of these changes. */
+  Set<Integer> undosOf(IntPredicate changes) {
+    return IntStream.range(0, history.size())
+        .filter(changes)
+        .mapToObj(this::undoOf)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
+  }
+
   /** Whether a change is an ordinary edit that has not been undone. */
   boolean stands(int node) {
-    return !undos.containsKey(node) && undoOf(node) == null;
+    return !isUndo(node) && undoOf(node) == null;
   }
 }

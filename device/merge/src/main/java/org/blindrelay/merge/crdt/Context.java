@@ -41,7 +41,7 @@ public final class Context {
   /** What the change shares with its twins, if it may have any. */
   @Nullable Hash write;
 
-  private @Nullable Twins twins;
+  @Nullable Twins twins;
 
   private Context(History history, int node, boolean held, @Nullable List<Runnable> undo) {
     this.history = history;

@@ -7,6 +7,7 @@ import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,19 +55,22 @@ final class Counter implements Container {
   /** What its snapshot says, which holds while the increments are unread. */
   private boolean wasUndone;
 
+  private @Nullable Twins twins;
+
   static Counter read(StateReader in) {
     Counter counter = new Counter();
     String text = in.root.string();
     counter.wasUndone = text.equals(UNDO);
     BigDecimal sum = counter.wasUndone ? BigDecimal.ZERO : ExactNumber.parseSum(text);
     counter.sum = sum;
+    counter.twins = in.twins;
     counter.increments =
-        in.detail(detail -> readIncrements(detail, in.nodes, sum, counter.wasUndone));
+        in.detail(detail -> readIncrements(detail, in.nodes, sum, counter.wasUndone, in.twins));
     return counter;
   }
 
   private static List<Increment> readIncrements(
-      Decoder in, int nodes, BigDecimal expected, boolean undone) {
+      Decoder in, int nodes, BigDecimal expected, boolean undone, @Nullable Twins twins) {
     List<Increment> increments = new ArrayList<>();
     BigDecimal sum = BigDecimal.ZERO;
     for (int node = 0; in.remaining() > 0; ) {
@@ -78,7 +82,7 @@ final class Counter implements Container {
       sum = sum.add(amount);
     }
     check(!increments.isEmpty() && sum.compareTo(expected) == 0, "a counter does not add up");
-    check(areUndone(increments) == undone, "a counter contradicts its corrections");
+    check(areUndone(increments, twins) == undone, "a counter contradicts its corrections");
     return increments;
   }
 
@@ -106,6 +110,7 @@ final class Counter implements Container {
   }
 
   void apply(Operation increment, Context context) {
+    twins = context.twins == null ? twins : context.twins;
     int node = increment.correctsIncrement() ? Ids.node(increment.subject()) : context.node;
     BigDecimal amount = new BigDecimal(increment.value().text());
     int twin = context.write == null ? context.node : firstTwin(context);
@@ -200,16 +205,16 @@ final class Counter implements Container {
       List<Increment> cancelled, Chains<Increment> others, Context context) {
     List<Increment> left = new ArrayList<>();
     others.forEach(left::add);
-    Set<Integer> twins = new HashSet<>();
+    Set<Integer> seenTwins = new HashSet<>();
     int own = firstTwin(context);
     for (Increment seen : cancelled) {
       if (seen.node() != context.node) {
-        twins.addAll(context.twinsOf(seen.node()));
+        seenTwins.addAll(context.twinsOf(seen.node()));
       } else if (!context.isAfter(own)) {
         left.remove(new Increment(own, seen.amount().negate(), false));
       }
     }
-    left.removeIf(increment -> twins.contains(increment.node()));
+    left.removeIf(increment -> seenTwins.contains(increment.node()));
     sum = left.stream().map(Increment::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
     changes = null;
     return new Chains<>(
@@ -226,13 +231,23 @@ final class Counter implements Container {
   }
 
   private boolean isUndone() {
-    return increments.isRead() ? sum.signum() == 0 && areUndone(all()) : wasUndone;
+    return increments.isRead() ? sum.signum() == 0 && areUndone(all(), twins) : wasUndone;
   }
 
-  private static boolean areUndone(List<Increment> all) {
-    return all.stream().anyMatch(Increment::isCorrection)
-        && all.stream().map(Increment::amount).reduce(BigDecimal.ZERO, BigDecimal::add).signum()
-            == 0;
+  /** Whether every write's increments were taken back. Some that merely cancel out still stand. */
+  private static boolean areUndone(List<Increment> all, @Nullable Twins twins) {
+    Map<Integer, BigDecimal> sums = new HashMap<>();
+    Set<Integer> corrected = new HashSet<>();
+    for (Increment each : all) {
+      int write = twins == null ? each.node() : twins.representative(each.node());
+      sums.merge(write, each.amount(), BigDecimal::add);
+      if (each.isCorrection()) {
+        corrected.add(write);
+      }
+    }
+    return !corrected.isEmpty()
+        && corrected.size() == sums.size()
+        && sums.values().stream().allMatch(sum -> sum.signum() == 0);
   }
 
   /** A number that an undo has brought back reads as it was written, such as 12.50. */

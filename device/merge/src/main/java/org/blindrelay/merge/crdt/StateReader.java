@@ -12,6 +12,7 @@ import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.graph.Ids;
 import org.blindrelay.merge.snapshot.Lazy;
 import org.blindrelay.merge.snapshot.Sections;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link StateWriter} wrote: the root now, and each container's metadata on demand. */
 public final class StateReader {
@@ -20,6 +21,9 @@ public final class StateReader {
   private final Lazy<byte[]> details;
   private int detailsEnd;
   private long taken;
+
+  /** The state's, once they are read. */
+  @Nullable Twins twins;
 
   public StateReader(Decoder root, int nodes, Sections sections, Hash detailsDigest) {
     this.root = root;

@@ -127,6 +127,11 @@ public final class Twins {
     return groups.getOrDefault(node, List.of());
   }
 
+  /** The same change for all the twins of a write. */
+  int representative(int node) {
+    return of(node).isEmpty() ? node : of(node).get(0);
+  }
+
   boolean hasPairs() {
     return !groups.isEmpty();
   }
@@ -151,6 +156,7 @@ public final class Twins {
   }
 
   void readFrom(StateReader in) {
+    in.twins = this;
     for (int left = in.root.count(); left > 0; left--) {
       List<Integer> group = new ArrayList<>();
       in.nodes(node -> join(group, node));

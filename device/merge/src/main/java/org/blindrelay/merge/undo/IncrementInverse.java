@@ -32,7 +32,12 @@ record IncrementInverse(
     after
         .increments()
         .forEach((node, amount) -> corrections.merge(node, amount.negate(), BigDecimal::add));
-    corrections.values().removeIf(amount -> amount.signum() == 0);
+    // Increments that add up to nothing still alter the number's spelling.
+    before
+        .increments()
+        .keySet()
+        .forEach(
+            node -> corrections.computeIfPresent(node, (same, by) -> by.signum() == 0 ? null : by));
     return new IncrementInverse(
         after.writes().id(), before.value(), corrections, after.increments());
   }
