@@ -17,12 +17,14 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Courier;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.FileResult;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Space;
@@ -30,10 +32,15 @@ import org.blindrelay.client.Subscription;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.files.Delivery;
 import org.blindrelay.client.files.FrameReader;
 import org.blindrelay.client.files.FrameWriter;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
 import org.blindrelay.store.MemoryEngine;
+import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -177,10 +184,62 @@ class RevocationTest {
     Path asIfOld =
         copy(noPages, "as-if-old", frame -> frame.toBuilder().clearKnownRevocations().build());
     assertThatThrownBy(() -> mate.files().read(asIfOld)).hasMessageContaining("altered");
+    assertThatThrownBy(
+            () -> Courier.deliver(noPages, port.cluster.clusterJson(), dir.resolve("none"), null))
+        .hasMessageContaining("altered");
     mate.files().read(file);
     assertThat(members(mate, "large")).doesNotContain(lost.name());
     Courier.deliver(file, port.cluster.clusterJson(), dir.resolve("large-signed"), null);
     assertShutOut(lost);
+  }
+
+  @Test
+  void aCourierShowsItsRevocationsAgainIfTheClusterHasOthersInBetween() {
+    Device deputy = deputy("between");
+    List<Device> lost =
+        List.of(port.writer("between"), port.writer("between"), port.writer("between"));
+    sync(deputy);
+    revoke(lost.get(0));
+    lost.subList(1, 3).forEach(each -> deputy.organization().revoke(each.name(), false));
+    put(deputy, "between", "report");
+    Path file = dir.resolve("between");
+    deputy.files().write(file);
+    AtomicBoolean dropped = new AtomicBoolean();
+    Dialer dropsAfterTheList =
+        (address, pin, line) ->
+            new TlsDialer(null)
+                .dial(
+                    address,
+                    pin,
+                    new Link.Listener() {
+                      private boolean isDown;
+
+                      @Override
+                      public void opened(Link link, Hash tlsPin) {}
+
+                      @Override
+                      public void received(Link link, Frame frame) {
+                        if (frame.hasRevocations() && !dropped.getAndSet(true)) {
+                          isDown = true;
+                          line.received(link, frame);
+                          line.closed(link, "the link dropped");
+                        } else if (!isDown) {
+                          line.received(link, frame);
+                        }
+                      }
+
+                      @Override
+                      public void closed(Link link, String reason) {
+                        line.closed(link, reason);
+                      }
+                    });
+
+    try (FrameWriter out = new FrameWriter(dir.resolve("between-signed"))) {
+      FileResult result = new Delivery(dropsAfterTheList, port.cluster.map(), out, null).run(file);
+      assertThat(result.problems()).isEmpty();
+      assertThat(result.changes()).isEqualTo(1);
+    }
+    lost.forEach(each -> assertShutOut(each));
   }
 
   /** With a new checksum, and without the frames that the change makes null. */

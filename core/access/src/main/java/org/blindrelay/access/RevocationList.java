@@ -60,14 +60,7 @@ public final class RevocationList {
     runningHashes.add(Hash.ZERO);
     Set<Hash> annulled = new HashSet<>();
     for (RevocationEntry entry : ordered) {
-      Hash before = runningHashes.get(runningHashes.size() - 1);
-      runningHashes.add(
-          Domain.REVOCATION_LIST
-              .begin()
-              .id(before)
-              .id(entry.id())
-              .u8(entry.isLate() ? 1 : 0)
-              .hash());
+      runningHashes.add(extend(runningHashes.get(runningHashes.size() - 1), entry));
       if (entry.content() instanceof Reinstate reinstate && !entry.isLate()) {
         annulled.addAll(reinstate.revocations());
         reinstatements.merge(reinstate.device(), 1, Integer::sum);
@@ -338,6 +331,26 @@ public final class RevocationList {
   /** A hash of the first so many entries. */
   public Hash hashOfFirst(int count) {
     return runningHashes.get(count);
+  }
+
+  /** The hash of a list that has one more entry at its end. */
+  public static Hash extend(Hash before, RevocationEntry entry) {
+    return Domain.REVOCATION_LIST
+        .begin()
+        .id(before)
+        .id(entry.id())
+        .u8(entry.isLate() ? 1 : 0)
+        .hash();
+  }
+
+  /** Whether it starts with the list that has this hash. */
+  public boolean startsWith(Hash list) {
+    return runningHashes.contains(list);
+  }
+
+  /** Whether it has the entry, late or not. */
+  public boolean has(RevocationEntry entry) {
+    return byId.containsKey(entry.id());
   }
 
   /** A hash of the whole list, which is zero if it is empty. */

@@ -148,7 +148,7 @@ public final class Gateway {
         new NoticeGate(
             maps::current, link, back -> new DeviceSession(this, device, account, first, back));
     Link.Listener onLoop = new LoopListener(loop, gate);
-    Link.Listener session = new CourierSession(sender, onLoop, verifier);
+    Link.Listener session = new CourierSession(sender, onLoop, verifier, revocations::list);
     session.opened(link, tlsPin);
     if (first.getKnownRevocations().getEntriesCount() > 0) {
       onLoop.received(link, Frame.newBuilder().setRevocations(first.getKnownRevocations()).build());

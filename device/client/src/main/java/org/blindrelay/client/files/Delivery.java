@@ -57,6 +57,10 @@ public final class Delivery {
   private ClusterMap map;
 
   private ClusterMap receiptDigests;
+
+  /** A gateway whose list has other entries in between must be shown the file's on each trip. */
+  boolean repeatsRevocations;
+
   private long countedFrom = System.nanoTime();
   private long writtenVersion;
   private long changes;

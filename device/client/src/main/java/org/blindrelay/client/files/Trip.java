@@ -47,6 +47,9 @@ final class Trip {
   /** When a wait began, or last showed that it is getting somewhere. */
   private long sinceNanos;
 
+  /** It has left out revocations that an earlier trip delivered. */
+  private boolean skippedRevocations;
+
   private long bytesDelivered;
   private boolean failed;
   private boolean revocationsFailed;
@@ -76,7 +79,9 @@ final class Trip {
         }
         continue;
       } else if (frame.hasRevocations()) {
-        if (!delivered.get(number)) {
+        if (delivered.get(number) && !delivery.repeatsRevocations) {
+          skippedRevocations = true;
+        } else {
           line.send(frame.toBuilder().setRequest(number));
           delivered.set(number, awaitRevocationsAck(number));
         }
@@ -145,6 +150,8 @@ final class Trip {
       delivery.learn(frame);
       throw new FormatException("the cluster's map has changed");
     } else if (frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+      delivery.repeatsRevocations = true;
+      check(!skippedRevocations, Wire.detail(frame.getRefusal()));
       throw new BlindrelayException(
           ("the cluster does not accept that file (" + Wire.detail(frame.getRefusal()) + ").")
               + " Its writer is revoked or of another organization, or it was altered.");
