@@ -9,6 +9,11 @@ public final class Build {
 
   private Build() {}
 
+  /** Whether another side says that it is 0.1.0 or 0.2.0. */
+  public static boolean isBeforeThird(String version) {
+    return claimed(version).matches("0\\.[12]\\..*");
+  }
+
   /** The version that another side says it has, fit to be shown. */
   public static String claimed(String version) {
     if (version.isEmpty()) {

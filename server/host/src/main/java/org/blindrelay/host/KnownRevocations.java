@@ -103,6 +103,12 @@ public final class KnownRevocations {
     return doubt;
   }
 
+  /** Whether the node started without its own copy, and has yet to make up for that. */
+  public boolean isLost() {
+    Doubt now = doubt;
+    return now == Doubt.RESTORED || now == Doubt.UNKEPT;
+  }
+
   /** The list has again whatever was acked before this node started. */
   public void beSure() {
     if (doubt != Doubt.SURE) {

@@ -121,7 +121,7 @@ public final class Maps {
   /** The same for a device of this release. Those before 0.3.0 cannot read a generation. */
   public Frame.Builder update(long since, String release) {
     ClusterMap map = current;
-    if (map.generation() == 0 || !Build.claimed(release).matches("0\\.[12]\\..*")) {
+    if (map.generation() == 0 || !Build.isBeforeThird(release)) {
       return cachedUpdate(since, false);
     }
     return whole(map.withoutGeneration());
