@@ -16,3 +16,8 @@ What holds: her device names each such decision and says to have it repeated, a 
 admin who is merely leaving should be removed, not revoked, which lets her work arrive.
 
 Her device's notice reached nobody who could act on it. So `org revoke` now tells the revoker, whenever its target ever administered anything, that such decisions are lost and whom to ask. It cannot say whether there are any.
+
+## Withholding keys only
+
+A review proposed that such removals only withhold new keys and ask the admins, as late revocations do. That too was argued, and not built. A member with no new key reads nothing new and is never up to date, so it is the same lock-out.
+A late revocation needs a shipmate to carry it, while this would be open to every thief with a link. It would also undo the promise that a revoked device can do nothing at a server.

@@ -1,6 +1,6 @@
 # A revoked admin's backdated removal put the real admin out
 
-Status: fixed, but for a stolen organization administrator with a modified client, which has no fix. Other admins are [suspended](k6-revoked-edits-through-a-shipmate.md) like any member.
+Status: fixed, but for a stolen organization administrator who cites a revocation of its own, which has no fix. Other admins are [suspended](k6-revoked-edits-through-a-shipmate.md) like any member.
 
 The threat model had listed this, and the tester of access showed it: the thief removes its revoker, a shipmate who has not heard carries that in, and both are out.
 
@@ -36,3 +36,11 @@ still cite a revocation of its own. The records cannot say which of two revocati
 **Two thieves.** The tester of the new rules for thieves had two revoked admins each remove the revoker. It overrules neither, since the other's removal keeps it out. Recording both removals would not do: each is opposed by the *other* thief, and the four
 form a cycle. So all of one revoker's citing removals now count together, and it discounts the late records of every device that it has revoked.
 Those are dated one by one, so it goes back to the first once the last is known. I saw `LateWorkStoriesTest.aRevokerThatTwoRevokedAdmins…` fail without that.
+
+## What is left needs no modified client
+
+A later fixer showed it with the ordinary commands: the thief starts a cluster of its own, revokes its revoker there, and its sync makes the citing removal (`known-bugs/run K3`).
+Each side then holds a revocation, a removal that cites it, and receipts of a cluster. Swap the names, and the records are those of the opposite theft, so no rule over them can choose.
+
+Only the real cluster's list can, and two ways to use it were argued, not built. Replicas could refuse a removal that cites a late entry, but the shipmate's own later records follow it, and would never be saved.
+Or the removal could carry the real replicas' signatures. But no record names the real cluster, so roles would depend on each device's map, and a host could choose between two admins.

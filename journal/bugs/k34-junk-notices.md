@@ -25,3 +25,5 @@ Replicas could record the uploader, but a revoked device may have carried the on
 
 What is left is a new protocol, in which a space's replicas wake the grantee's inbox before they ack a grant. A device could then set notices aside, once no node of an earlier release is left.
 Or, past a limit, a notice could come with its space's founding record, which only an administrator can sign. That would bound the spaces asked about, but not the inbox, and would stop carriers of earlier releases. Neither is built.
+
+A third fixer looked at waking the inbox, and built nothing. Every grant's ack would wait for a second partition for each grantee, and the script would still fail, as in the first attempt, since the notices must be read once.

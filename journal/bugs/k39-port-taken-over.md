@@ -26,3 +26,13 @@ another process's file. I built neither.
 Tests: `AppCommandTest.afterAKillThatExampleSendsNothingToThePortsNextOwner` and
 `EveryCallTest.theSocketLeadsToTheApiAndTakesThePlaceOfADeadOne`. I saw both fail without the fix.
 `known-bugs/shown/k39-reloaded-page-is-another-programs.py` shows the rest.
+
+## Holding the port
+
+Three more ways were argued, and none was built.
+
+| Way | Why not |
+| --- | --- |
+| A socket unit holds the port | It works only where someone installs it, and from boot on only as root. The plain `blindrelay app` would be as it is. |
+| A second process holds it | It outlives a kill, but not a reboot, after which browsers reload their tabs. |
+| A service worker answers the reload | The browser asks the port for a newer worker, so the other program would replace it. |

@@ -1,6 +1,6 @@
 # Restoring a whole cluster undid later revocations
 
-Status: fixed.
+Status: fixed, but for a named administrator who has not heard, which has no fix.
 
 The manual had admitted this, and the tester of access showed it: back up, revoke, restore, and the revoked tablet reads again.
 
@@ -21,7 +21,8 @@ Only someone outside can. 0.3.0 did not ask, since that would stop every restore
 Now only the device that `backup confirm --administrator` names is heard, and with no name nobody is. The name travels in the charter. It counts only on a node whose restore that confirmation covers, so a name in an old backup is void.
 `backup confirm` cannot refuse to run without it: before the nodes have met, nobody knows whether enough lists are left. It warns, and `cluster status` names the command.
 
-**What remains.** A named administrator who has not heard of a revocation also opens the cluster, until an informed device syncs.
+**What remains.** A named administrator who has not heard of a revocation also opens the cluster, until an informed device syncs. The backups and that device then hold the same bytes as if nobody had been revoked.
+A rule that kept the thief out would thus keep an honest tablet out, until every administrator had synced, and one of those may be lost for good. `known-bugs/run K8` shows it.
 
 **Cost.** The whole list is written again at each change. After the loss of all folders, nobody syncs before an administrator.
 

@@ -21,3 +21,8 @@ design keeps a host from refusing service.
 **Cost.** One small row for each entry until the next sync. Devices can differ on such an entry until the recovery key annuls it.
 
 **Test.** `LateWorkStoriesTest.aThiefsRevocationThatTheHostPassesOffAsTimely…`. I saw it fail without the fix.
+
+## Why the rest has no fix
+
+A device that has not heard of the theft gets all its news from the host. If the host shows it only the thief's entry, it sees just what it would if a standing administrator had revoked that member, and must obey.
+So a rule for two entries that come together takes nothing from the host. It would only cost the honest case, in which an administrator's saved revocation crosses her own. `known-bugs/run K9` shows it.

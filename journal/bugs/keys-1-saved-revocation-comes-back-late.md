@@ -24,3 +24,11 @@ The cure would be a receipt for each entry, signed by the nodes and kept with it
 **Cost.** One small row for each such entry. A shipmate that first gets it from such a device gets it as late, as it would from the cluster. A revocation that the recovery key had annulled, unknown to everyone who is left, is signed again too.
 
 **Test.** `RestoredRevocationsTest.aSavedRevocationIsInForceAgain…`. I saw it fail without the fix.
+
+## Why receipts were not built
+
+A later fixer worked out a small form of that cure. The revoker's removal would name the entry, members already prove such a removal by its receipts, and an administrator would sign the entry again on that proof.
+
+But receipts are the host's word. In this bug's script, the recovery key has seen a whole list that shuts the issuer out, and then gets an entry of that issuer. That is the very case of [K9](k9-host-puts-a-thiefs-revocation-in-force.md), where the entry must stay late.
+A host, or [whoever has two old backups](ledger-22-old-records-forge-dates.md), could sign the same receipts for a thief, and have an honest administrator revoke the fleet unasked.
+So one of the two must stay, and this one withholds keys and asks a person.
