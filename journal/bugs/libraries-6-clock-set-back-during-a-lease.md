@@ -17,3 +17,8 @@ and a setting back between two readings cancel out.
 It costs two reads of that file for each round. Two tests in `LeaseClockTest` show it.
 
 A later check took the fix out of a scratch copy: with a lease timer that ignores jumps and the uptime, both tests failed.
+
+If only one of a lease's two reads of that file fails, as when no file can be opened, the lease now ends. It used to pass for no sleep.
+
+The open case is macOS, and `LeaseClockTest` has it as expected to fail. Its kernel has a clock that counts sleep, but Java 17 reaches that only by native code or another process, and we had no Mac to try either on.
+Never saying "up to date" there was weighed, and costs far more than a setting back that matches a sleep to 20 ms.

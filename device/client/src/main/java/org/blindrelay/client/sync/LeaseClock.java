@@ -77,8 +77,9 @@ final class LeaseClock {
     long jumpsAtStart = doubtedJumps;
     return () -> {
       long elapsed = nowMillis() - start;
-      long up = upAtStart == 0 ? 0 : uptimeMillis.getAsLong() - upAtStart;
-      return doubtedJumps == jumpsAtStart ? Math.max(elapsed, up) : Long.MAX_VALUE;
+      long up = platform == null ? uptimeMillis.getAsLong() : 0;
+      boolean isSure = doubtedJumps == jumpsAtStart && (up == 0) == (upAtStart == 0);
+      return isSure ? Math.max(elapsed, up - upAtStart) : Long.MAX_VALUE;
     };
   }
 

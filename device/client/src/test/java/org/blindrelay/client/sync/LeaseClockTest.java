@@ -1,6 +1,7 @@
 package org.blindrelay.client.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.util.Random;
@@ -72,6 +73,26 @@ class LeaseClockTest {
     uptimeMillis += 10_000;
 
     assertThat(lease.getAsLong()).isEqualTo(10_000);
+  }
+
+  @Test
+  void noLeaseStandsIfThatCanBeReadAtOnlyOneOfItsEnds() {
+    LongSupplier first = clock.leaseTimer();
+    uptimeMillis = 500;
+    assertThat(first.getAsLong()).isEqualTo(Long.MAX_VALUE);
+    LongSupplier second = clock.leaseTimer();
+    uptimeMillis = 0;
+    assertThat(second.getAsLong()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  /** Expected to fail, by the open bug libraries-6. */
+  @Test
+  void withNoUptimeASleepThatBothClocksHideEndsALease() {
+    LongSupplier lease = clock.leaseTimer();
+    moveWall(10_000 * MILLI);
+    moveWall(-10_000 * MILLI);
+    assertThatThrownBy(() -> assertThat(lease.getAsLong()).isGreaterThanOrEqualTo(10_000))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
