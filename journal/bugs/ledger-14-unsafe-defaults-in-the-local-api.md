@@ -15,3 +15,5 @@ Cost: programs must send those fields.
 
 `Space.remove` and `People.apply` still do not sync, like every call of the library that does not say so. What they hold is kept, and can be admitted.
 Refusing them without a sync was argued, and not built: removals are promised to work offline. Left to try: date a removal at the replicas, as a demotion is, and admit what was saved before it.
+That was worked through on paper, and not built. Admitting later changes what a shipmate may have signed meanwhile, and takes in whatever the removed device saved between the decision and the admin's next sync.
+Syncing inside `Space.remove` would make a local call wait for the network. `known-bugs/run ledger-14` shows what is left.
