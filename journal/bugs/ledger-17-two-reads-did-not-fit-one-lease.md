@@ -4,7 +4,9 @@
 
 **Cause.** Such a device first asks which spaces have changed, and then reads those. Both reads had to fit in one lease of 4 s.
 
-**Fix.** If one read would have fitted, the next round asks about every space in full. If that is late too, the sync goes on as before.
+**Fix.** If one read would have fitted, the next round asks in full about the spaces that had news, beside the brief ask. If others have news then, it asks about all, or from 1,000 spaces on adds those, up to eight times.
+The first fix always asked about all. That would hardly fit a lease with thousands, so it left those devices out.
 `ManySpacesStoriesTest.aLinkWithTimeForOneReadInALeaseIsUpToDateThoughASpaceKeepsChanging` failed before.
 
-**Cost.** One more round on such a link, of about 160 bytes a space. From 1,000 spaces on it is not tried, since it would hardly fit a lease. Those devices still end "current as of", and the guide now says so.
+**Cost.** One or more rounds on such a link. The test has 70 spaces, and demands that the quiet ones are never asked about in full; none has run with thousands.
+A device in 1,000 spaces or more still ends "current as of" there if each of nine rounds finds news in yet another space.

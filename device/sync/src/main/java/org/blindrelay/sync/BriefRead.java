@@ -48,12 +48,12 @@ final class BriefRead {
       Function<Hash, @Nullable Topic> topicOf,
       boolean quorumOnly) {
     this.quorumOnly = quorumOnly;
-    boolean areMany = !round.asksInFull && round.host.following().areMany(spaces.size());
+    boolean areMany = round.host.following().areMany(spaces.size());
     Hash inbox = Notice.inboxOf(round.host.signer().publicKey());
     Map<Quorums, List<LevelSpace>> byPartition = new LinkedHashMap<>();
     for (Hash space : spaces) {
       LevelSpace level =
-          areMany && !space.equals(inbox)
+          areMany && !space.equals(inbox) && !round.asksInFull.test(space)
               ? LevelSpace.of(round, space, topicOf.apply(space))
               : null;
       if (level == null) {

@@ -115,6 +115,7 @@ final class Download {
   private void readChanged(List<Hash> changed) {
     if (!changed.isEmpty()) {
       round.briefReadMillis = round.nowMillis() - round.startedAt;
+      round.readSecond = changed;
       read.ask(add(changed));
     } else if (unfinished == 0) {
       events.done();

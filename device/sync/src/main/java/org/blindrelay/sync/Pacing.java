@@ -1,5 +1,8 @@
 package org.blindrelay.sync;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.ReceiptDigests;
 
 /** How long one sync waits for each thing. Each wait doubles whenever it has proved too short. */
@@ -38,8 +41,9 @@ final class Pacing {
   private int spacesRead;
   private int lateRounds;
   private boolean lastRoundWasPastCap;
-  private boolean asksInFull;
-  private boolean hasAskedInFull;
+  private final Set<Hash> busySpaces = new HashSet<>();
+  private boolean asksAllInFull;
+  private int triesOfOneRead;
   private int stalls;
   private boolean atQuota;
 
@@ -72,25 +76,28 @@ final class Pacing {
 
   /**
    * Whether a late round's link has time for one read in a lease, but not for the two that it made.
-   * Rounds then ask about every space at once, until one of those is late too.
+   * Rounds then ask at once about the spaces that have had news. If others have some next, a device
+   * that has few enough asks about all.
    */
   boolean triesOneRead(Round late) {
-    asksInFull =
-        !hasAskedInFull
-            && spacesRead < MANY_SPACES
+    boolean fitsAll = spacesRead < MANY_SPACES;
+    boolean tries =
+        triesOfOneRead < (fitsAll ? 2 : MAX_LATE_ROUNDS_AT_CAP)
             && late.roundTripMillis > QUICK_HANDSHAKE_MILLIS
             && stands(ReceiptDigests.LEASE_CAP_MILLIS, late.briefReadMillis)
             && !stands(ReceiptDigests.LEASE_CAP_MILLIS, late.nowMillis() - late.startedAt);
-    if (asksInFull) {
-      hasAskedInFull = true;
+    asksAllInFull = tries && fitsAll && triesOfOneRead > 0;
+    if (tries) {
+      triesOfOneRead++;
+      busySpaces.addAll(late.readSecond);
       lastRoundWasPastCap = false;
       lateRounds++;
     }
-    return asksInFull;
+    return tries;
   }
 
-  boolean asksInFull() {
-    return asksInFull;
+  boolean asksInFull(Hash space) {
+    return asksAllInFull || busySpaces.contains(space);
   }
 
   /**

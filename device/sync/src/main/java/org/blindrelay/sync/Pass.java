@@ -97,7 +97,7 @@ final class Pass implements Download.Events {
     onlyReads = pending.isEmpty() && damage.isEmpty();
     leaseMillis =
         onlyReads && request.leases() ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
-    round.asksInFull = leaseMillis > 0 && rounds.pacing.asksInFull();
+    round.asksInFull = space -> leaseMillis > 0 && rounds.pacing.asksInFull(space);
     Read.Builder options = Read.newBuilder().setLeaseMs(leaseMillis).setWatch(watch);
     download =
         new Download(round, intake, spaces, topic, options.setQuorumOnly(!findings.asksAll), this);

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Calls;
@@ -63,8 +64,11 @@ final class Round {
   /** Whether it is to start again without its download if the disk fills, rather than fail. */
   boolean yieldsWhenFull;
 
-  /** Whether it makes no {@link BriefRead}, however many spaces there are. */
-  boolean asksInFull;
+  /** The spaces that it leaves out of any {@link BriefRead}. */
+  Predicate<Hash> asksInFull = space -> false;
+
+  /** The spaces that a brief read left to be read after it. */
+  List<Hash> readSecond = List.of();
 
   /** How long its brief read took, if a second read had to follow. */
   long briefReadMillis = Long.MAX_VALUE;

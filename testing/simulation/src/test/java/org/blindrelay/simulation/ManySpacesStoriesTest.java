@@ -81,6 +81,9 @@ class ManySpacesStoriesTest {
 
       assertThat(results.get(0).problems()).isEmpty();
       assertThat(results.get(0).upToDate()).isTrue();
+      assertThat(askedInFull())
+          .as("thousands of quiet spaces would not fit in the lease")
+          .doesNotContain(quay.world.spaces.get(1));
     }
   }
 
