@@ -1,5 +1,7 @@
 package org.blindrelay.access;
 
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.RevocationEntry.Reinstate;
 import org.blindrelay.access.RevocationEntry.Revoke;
@@ -319,7 +322,17 @@ public final class RevocationList {
 
   /** Names the device's present time out, which is another after each reinstatement. */
   public Hash term(PublicKey device) {
-    int earlier = reinstatements.getOrDefault(device, 0);
+    return term(device, reinstatements.getOrDefault(device, 0));
+  }
+
+  /** Those that its reinstatements have ended. */
+  public List<Hash> pastTerms(PublicKey device) {
+    return IntStream.range(0, reinstatements.getOrDefault(device, 0))
+        .mapToObj(earlier -> term(device, earlier))
+        .collect(toList());
+  }
+
+  private static Hash term(PublicKey device, int earlier) {
     return Domain.REVOCATION_TERM.begin().id(device).varint(earlier).hash();
   }
 

@@ -203,6 +203,23 @@ final class Quay {
     return Core.recover(new MemoryEngine(), new Random(1), 1, kit);
   }
 
+  /** The administrator's next sync brings it to the cluster. */
+  void reinstate(Tablet tablet) {
+    Core key = recoveryDevice();
+    List<Hash> annulled =
+        core(admin).revocations().list().revocationsOf(tablet.id).stream()
+            .map(RevocationEntry::id)
+            .toList();
+    RevocationEntry entry =
+        RevocationEntry.sign(
+            key.organization(),
+            key.signer(),
+            Credential.decode(key.credential()),
+            9,
+            new RevocationEntry.Reinstate(tablet.id, annulled));
+    core(admin).run(() -> core(admin).revocations().queue(List.of(entry)));
+  }
+
   /** Has a tablet hear a revocation that asks it to erase even unsent work. */
   void forceToErase(Tablet tablet, Core by) {
     Revoke order = new Revoke(tablet.id, RevocationEntry.Erase.ALWAYS, 0, 1, List.of());

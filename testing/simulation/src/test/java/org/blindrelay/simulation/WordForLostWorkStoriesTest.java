@@ -183,6 +183,25 @@ class WordForLostWorkStoriesTest {
     assertThat(List.of(held(admin), held(carrier))).containsOnly(List.of(late));
   }
 
+  // bollard-2
+  @Test
+  void aReinstatedTabletsReceiptsKeepWhatWasSavedBeforeItsRemovalAndNothingElse() {
+    Hash late = editUnsaved();
+    restore();
+    core(admin).with(parts -> parts.revoker().revoke(author.name, Erase.NO));
+    List.of(admin, admin).forEach(quay::upToDate);
+    quay.reinstate(author);
+    quay.upToDate(admin);
+    quay.grant(space, author);
+    List.of(admin, author, author, admin, mate).forEach(quay::upToDate);
+    assertThat(List.of(held(admin), held(mate))).containsOnly(List.of(late));
+
+    backup = quay.backUp();
+    restore();
+    List.of(admin, author, author, admin, mate).forEach(quay::upToDate);
+    assertThat(List.of(held(admin), held(mate))).containsOnly(List.of(late));
+  }
+
   private Item wordOfMateFor(Hash bundle) {
     Hash term = core(admin).revocations().list().term(author.id);
     Hash grant = core(mate).verifiedStore().access(space).rights().allGrants(mate.id).get(0).id();

@@ -61,7 +61,17 @@ public final class LostWork {
   }
 
   private Hash mark(OpenCase open) {
-    return Domain.RESTORED.begin().id(open.decision(auth.trust.list())).hash();
+    return mark(open.decision(auth.trust.list()));
+  }
+
+  private static Hash mark(Hash decision) {
+    return Domain.RESTORED.begin().id(decision).hash();
+  }
+
+  /** Whether it has the mark of a revocation that has been annulled since. */
+  private boolean marksPastTerm(Action.Remove remove) {
+    return auth.trust.list().pastTerms(remove.device()).stream()
+        .anyMatch(term -> remove.overruled().contains(mark(term)));
   }
 
   /** The cases that a removal has settled by the word of restored replicas, its own first. */
@@ -73,13 +83,17 @@ public final class LostWork {
         closes == null
             ? OpenCase.revoked(device)
             : new OpenCase(OpenCase.Kind.DEMOTED, device, closes.grant());
-    if (remove.overruled().isEmpty() || !remove.overruled().contains(mark(own))) {
+    Predicate<OpenCase> isMarked =
+        open ->
+            remove.overruled().contains(mark(open))
+                || (open.kind() == OpenCase.Kind.REVOKED && marksPastTerm(remove));
+    if (remove.overruled().isEmpty() || !isMarked.test(own)) {
       return List.of();
     }
     Set<OpenCase> cases = new LinkedHashSet<>(List.of(own, OpenCase.revoked(device)));
     access.rights().allGrants(device).forEach(each -> cases.add(OpenCase.demoted(device, each)));
     access.rights().removals().forEach(each -> cases.add(OpenCase.suspended(device, each)));
-    return cases.stream().filter(open -> remove.overruled().contains(mark(open))).collect(toList());
+    return cases.stream().filter(isMarked).collect(toList());
   }
 
   /** Proves what it can, and as an admin admits it. Returns whether it recorded anything. */
@@ -180,9 +194,14 @@ public final class LostWork {
   /** Its own case, and those of the others that matter. */
   private List<OpenCase> settledBy(AccessRecord removal, Predicate<OpenCase> matters) {
     List<OpenCase> cases = settledBy(removal);
-    return cases.stream()
-        .filter(open -> open.equals(cases.get(0)) || matters.test(open))
-        .collect(toList());
+    List<OpenCase> mattering = new ArrayList<>(cases);
+    mattering.removeIf(open -> !open.equals(cases.get(0)) && !matters.test(open));
+    Action.Remove remove = (Action.Remove) removal.action();
+    if (!cases.isEmpty() && marksPastTerm(remove)) {
+      // Receipts from after the reinstatement show no revocation either. They know of the removal.
+      mattering.add(OpenCase.suspended(remove.device(), removal));
+    }
+    return mattering;
   }
 
   /** What a decision's author had seen is traced only while its case is open. */
