@@ -5,6 +5,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
@@ -32,7 +33,13 @@ public final class Coverage {
   private static final byte UNREAD = 3;
 
   /** A stored bundle whose attachments may not all be here. */
-  public record Bare(Hash space, Hash bundle) {}
+  public record Bare(Hash space, Hash bundle) {
+    /** Empty while the bundle is damaged. */
+    public Optional<List<Hash>> roots(Store store) {
+      return Optional.ofNullable(store.space(space).body(bundle))
+          .map(body -> Item.parseStored(space, body).parts());
+    }
+  }
 
   /** Each is run when the {@link #version} changes. The list is thread-safe. */
   public final List<Runnable> versionListeners = new CopyOnWriteArrayList<>();
@@ -193,6 +200,18 @@ public final class Coverage {
 
   public void dropBare(Bare bare) {
     engine.write(new Batch().delete(PRIVATE, key(bare)));
+  }
+
+  /** Call it when parts have come. A bundle that has them all is bare no more. */
+  public void settle(VerifiedStore verifiedStore, Bare bare) {
+    bare.roots(verifiedStore.store())
+        .filter(roots -> verifiedStore.missingParts(bare.space, roots).isEmpty())
+        .ifPresent(roots -> dropBare(bare));
+  }
+
+  void settle(VerifiedStore verifiedStore, Hash space) {
+    bareIn(engine, space, Integer.MAX_VALUE)
+        .forEach(bundle -> settle(verifiedStore, new Bare(space, bundle)));
   }
 
   /** The bare bundles that change a document. */

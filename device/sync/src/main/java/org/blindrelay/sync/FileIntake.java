@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
@@ -47,6 +49,11 @@ public final class FileIntake {
   private final String name;
   private final Supplier<Frames> file;
   private final Set<Hash> granted = new HashSet<>();
+  private final Set<Hash> withParts = new HashSet<>();
+  private final Set<Hash> senderRemovedFrom = new HashSet<>();
+
+  /** The spaces whose work waits for a second reading. */
+  private final Set<Hash> recordsFirst = new HashSet<>();
 
   /** For each space, the number of the last frame that has an access record. */
   private final Map<Hash, Integer> recordsEnd = new HashMap<>();
@@ -74,6 +81,36 @@ public final class FileIntake {
   /** Throws {@link FormatException}, having taken nothing, unless one enrolled device signed it. */
   public FileOutcome read() {
     survey();
+    host.transact(() -> recordsFirst.addAll(whereSenderMayBeOut()));
+    takeAll();
+    if (!recordsFirst.isEmpty()) {
+      recordsFirst.clear();
+      takeAll();
+    }
+    host.transact(
+        () -> {
+          withParts.forEach(
+              space -> host.following().coverage().settle(host.verifiedStore(), space));
+          whole.removeIf(space -> !host.following().wantsDocuments(space));
+          whole.forEach(host.following().coverage()::readFromShipmate);
+          return true;
+        });
+    return new FileOutcome(changes, attachments, List.copyOf(problems));
+  }
+
+  /** The file's records may show that it is suspended there, though they follow its work. */
+  private Set<Hash> whereSenderMayBeOut() {
+    Set<Hash> spaces = new HashSet<>(senderRemovedFrom);
+    for (Hash space : recordsEnd.keySet()) {
+      if (host.following().isMember(space)
+          && !host.verifiedStore().access(space).isMember(requireNonNull(sender).device())) {
+        spaces.add(space);
+      }
+    }
+    return spaces;
+  }
+
+  private void takeAll() {
     number = 0;
     try (Frames reader = file.get()) {
       List<Put> some = new ArrayList<>();
@@ -86,13 +123,6 @@ public final class FileIntake {
       }
       take(some);
     }
-    host.transact(
-        () -> {
-          whole.removeIf(space -> !host.following().wantsDocuments(space));
-          whole.forEach(host.following().coverage()::readFromShipmate);
-          return true;
-        });
-    return new FileOutcome(changes, attachments, List.copyOf(problems));
   }
 
   private void takePass(Frame pass) {
@@ -148,6 +178,10 @@ public final class FileIntake {
         if (SpaceAccess.grantees(record).contains(host.signer().publicKey())) {
           granted.add(space);
         }
+        if (new AccessRecord(record).action() instanceof Action.Remove remove
+            && remove.device().equals(requireNonNull(sender).device())) {
+          senderRemovedFrom.add(space);
+        }
       }
     }
   }
@@ -177,17 +211,24 @@ public final class FileIntake {
     SpaceStore stored = host.verifiedStore().store().space(space);
     for (ByteString encoded : put.getPartsList()) {
       Part part = Part.decode(encoded.toByteArray());
+      withParts.add(space);
       if (!stored.holdsPart(part.id())) {
         stored.addPart(part);
       }
     }
     for (ByteString encoded : put.getItemsList()) {
       try {
-        take(Item.parseStored(space, encoded.toByteArray()), put.getFromCluster());
+        Item item = Item.parseStored(space, encoded.toByteArray());
+        if (item instanceof Statement || !recordsFirst.contains(space)) {
+          take(item, put.getFromCluster());
+        }
       } catch (FormatException e) {
         whole.remove(space);
         problems.add("some work in " + host.describe(space) + " was left out: " + e.getMessage());
       }
+    }
+    if (recordsFirst.contains(space)) {
+      return;
     }
     ReceiptExchange.take(host, space, put.getReceiptsList());
     List<Hash> heads =

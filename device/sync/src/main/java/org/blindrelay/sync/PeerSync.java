@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -90,7 +91,7 @@ public final class PeerSync implements Link.Listener {
   private final Set<Hash> retried = new HashSet<>();
   private final Deque<Deque<Hash>> offered = new ArrayDeque<>();
   private final List<Hash> turn = new ArrayList<>();
-  private final List<String> problems = new ArrayList<>();
+  private final Set<String> problems = new LinkedHashSet<>();
   private final List<String> problemsThere = new ArrayList<>();
   private @Nullable Link link;
   private Hash tlsPin = Hash.ZERO;
@@ -244,7 +245,7 @@ public final class PeerSync implements Link.Listener {
     }
     Share.Builder share = Share.newBuilder().setChangesReceived(tally.changesReceived);
     if (turnsSent == TURNS) {
-      share.addAllProblems(problems.subList(0, Math.min(problems.size(), MAX_TOLD_PROBLEMS)));
+      problems.stream().limit(MAX_TOLD_PROBLEMS).forEach(share::addProblems);
     }
     pages(share, spaces, this::isPartial).forEach(page -> send(Frame.newBuilder().setShare(page)));
   }
@@ -304,7 +305,7 @@ public final class PeerSync implements Link.Listener {
       if (space != null) {
         pulling = true;
         // Only access records are taken until they show that both devices belong in the space.
-        pull(from, space, wantsDocuments(from, space) ? null : Topic.ACCESS);
+        pull(from, space, Topic.ACCESS);
         return;
       }
       if (turnsSent == TURNS - 1 && !pulled.isEmpty()) {
@@ -482,7 +483,7 @@ public final class PeerSync implements Link.Listener {
     problems.addAll(problemsThere);
     if (!problems.isEmpty()) {
       String more = problems.size() > 1 ? " (and " + (problems.size() - 1) + " more)" : "";
-      fail("everything else was copied, but " + problems.get(0) + more);
+      fail("everything else was copied, but " + problems.iterator().next() + more);
       return;
     }
     end();

@@ -28,6 +28,8 @@ import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
+import org.blindrelay.sync.FileIntake;
+import org.blindrelay.sync.FileOutput;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 
@@ -231,6 +233,21 @@ class DamageStoriesTest {
     quay.upToDate(quay.ben);
     assertThat(Quay.isMember(quay.ben, space)).isFalse();
     assertThat(quay.ben.image().disk().bodies()).doesNotContainAnyElementsOf(later);
+  }
+
+  // bollard-4
+  @Test
+  void aFileThatBringsAnOldPhotoEndsTheWaitForIt() {
+    saved(this::photographInBundle);
+    core(quay.ben).following().coverage().setMetered(true);
+    quay.upToDate(quay.ben);
+    assertThat(core(quay.ben).following().coverage().bareAfter(null, 2)).hasSize(1);
+    List<Frame> file = new ArrayList<>();
+    new FileOutput(core(quay.anna), file::add).write(List.of(space));
+
+    new FileIntake(core(quay.ben), "stick", () -> Quay.file(file)).read();
+
+    assertThat(core(quay.ben).following().coverage().bareAfter(null, 2)).isEmpty();
   }
 
   @Test

@@ -7,12 +7,9 @@ import static org.blindrelay.simulation.Quay.core;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.blindrelay.access.Credential;
-import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.SyncOptions;
-import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.sync.FileIntake;
 import org.blindrelay.sync.FileOutput;
@@ -103,24 +100,30 @@ class ShipmateStoriesTest {
     assertThat(hasWorkOf(anna, ben)).isTrue();
   }
 
+  // bollard-5
+  @ParameterizedTest
+  @EnumSource
+  void norIsItTakenAlongWithTheNewsOfItsSuspension(Way way) {
+    core(admin).grant(space, Map.of(cara.name, Role.ADMIN));
+    sync(admin, cara);
+    core(cara).remove(space, ben.name);
+    core(admin).remove(space, cara.name);
+    sync(admin, cara, admin);
+    quay.edit(ben, space, 1);
+    quay.sync(ben);
+
+    handOver(way, ben, anna);
+
+    assertThat(core(anna).verifiedStore().access(space).rights().suspension(ben.id)).isNotNull();
+    assertThat(hasWorkOf(anna, ben)).isFalse();
+  }
+
   @ParameterizedTest
   @EnumSource
   void aReinstatedTabletShowsItsReinstatement(Way way) {
-    Core key = quay.recoveryDevice();
     core(admin).with(parts -> parts.revoker().revoke(ben.name, Erase.NO));
     sync(admin, anna);
-    List<Hash> annulled =
-        core(admin).revocations().list().revocationsOf(ben.id).stream()
-            .map(RevocationEntry::id)
-            .toList();
-    RevocationEntry entry =
-        RevocationEntry.sign(
-            key.organization(),
-            key.signer(),
-            Credential.decode(key.credential()),
-            9,
-            new RevocationEntry.Reinstate(ben.id, annulled));
-    core(admin).run(() -> core(admin).revocations().queue(List.of(entry)));
+    quay.reinstate(ben);
     sync(admin);
     quay.grant(space, ben);
     sync(admin, ben);

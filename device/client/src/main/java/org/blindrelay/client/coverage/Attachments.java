@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.blindrelay.client.sync.Syncer;
@@ -12,7 +11,6 @@ import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
 import org.blindrelay.sync.Coverage;
 import org.blindrelay.sync.Coverage.Bare;
@@ -84,7 +82,9 @@ public final class Attachments {
   private void fetch(List<Bare> bundles, BooleanSupplier wanted, List<String> failures) {
     Hash space = bundles.get(0).space();
     List<Hash> roots = new ArrayList<>();
-    bundles.forEach(bare -> host.transact(() -> roots(bare)).ifPresent(roots::addAll));
+    bundles.forEach(
+        bare ->
+            host.transact(() -> bare.roots(host.verifiedStore().store())).ifPresent(roots::addAll));
     try (PartFetch fetch = new PartFetch(host, syncers.get(), space, limit, this::count)) {
       fetch.fetch(roots, wanted);
       host.transact(() -> settle(bundles));
@@ -98,19 +98,7 @@ public final class Attachments {
   }
 
   private boolean settle(List<Bare> bundles) {
-    for (Bare bare : bundles) {
-      Optional<List<Hash>> roots = roots(bare);
-      if (roots.isPresent()
-          && host.verifiedStore().missingParts(bare.space(), roots.get()).isEmpty()) {
-        coverage.dropBare(bare);
-      }
-    }
+    bundles.forEach(bare -> coverage.settle(host.verifiedStore(), bare));
     return true;
-  }
-
-  /** Empty while the bundle is damaged. */
-  private Optional<List<Hash>> roots(Bare bare) {
-    byte[] body = host.verifiedStore().store().space(bare.space()).body(bare.bundle());
-    return Optional.ofNullable(body).map(stored -> Item.parseStored(bare.space(), stored).parts());
   }
 }
