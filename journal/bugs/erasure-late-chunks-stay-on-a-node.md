@@ -14,6 +14,6 @@ The run's logs do not show the upload, but a story of that order of events leave
 | Refuse them, or sweep them at once | No. Another item may need the same chunks, and its upload would never end. |
 | **Queue them for the next sweep, and start none** | Built. The next erasure in the partition, or a restart, takes them. An upload that needs them is cut off only then. |
 
-Chunks under an index part are not listed by themselves, so those of a large file still wait for the scrub. Their key is gone in either case.
+Chunks under an index part are not listed by themselves, so those of a large file waited for the scrub until [ledger-8](ledger-8-late-chunks-outlive-an-erasure.md). Their key is gone in either case.
 
 **Test.** `ErasureStoriesTest.chunksThatComeAfterTheErasureWithoutTheirHeaderGoWithTheNextOne` found 14 chunks without the fix.

@@ -121,6 +121,10 @@ public final class ErasureIndex {
         .forEach(visitor);
   }
 
+  public void forEachLostPart(Consumer<Hash> visitor) {
+    listings.items().forEach(each -> each.parts().forEach(visitor));
+  }
+
   /** Whether some item has lost this top part. Another item may still need it. */
   public boolean isLost(Hash part) {
     return losers.containsKey(part);

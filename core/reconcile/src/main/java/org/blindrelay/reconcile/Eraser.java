@@ -132,19 +132,34 @@ public final class Eraser {
   }
 
   /**
-   * A part is about to be stored, and its item may never follow. If an erasure lists it or took it
-   * before, the next sweep takes it. That waits, so as not to cut off the upload of another item
+   * A part is about to be stored, and its item may never follow. If an erasure lists it or its
+   * index, the next sweep takes it. That waits, so as not to cut off the upload of another item
    * that needs it.
    */
   public void partArriving(Hash space, Hash part) {
     ErasureIndex erasures = verifiedStore.access(space).erasures();
-    if (erasures.isLost(part)
-        || (!erasures.isEmpty() && new PartUses(store, space).wasErased(part))) {
+    if (!erasures.isEmpty() && (erasures.isLost(part) || isErasedChunk(space, erasures, part))) {
       mayHaveWork = true;
       owner.dueLater();
       sweep = null; // It has not seen all that is here now.
       store.engine().write(queue.addRoots(new Batch(), space, part, List.of(part)));
     }
+  }
+
+  /** Release 0.4.0 kept the index parts but noted no chunks, so that is made up for once. */
+  private boolean isErasedChunk(Hash space, ErasureIndex erasures, Hash part) {
+    PartUses uses = new PartUses(store, space);
+    if (owner.keepsIndexes() && !uses.areEarlierErasuresNoted()) {
+      erasures.forEachLostPart(
+          root -> {
+            List<Hash> chunks = store.space(space).partChildren(root);
+            if (chunks != null) {
+              uses.noteErased(verifiedStore.reachableParts(space, chunks));
+            }
+          });
+      uses.markEarlierErasuresNoted();
+    }
+    return uses.wasErased(part);
   }
 
   /** Has the parts under these roots deleted, as far as no item needs them. */

@@ -61,6 +61,9 @@ final class PartSweep {
       Hash item = unread.remove();
       List<Hash> parts = verifiedStore.reachableParts(space, queue.roots(space, item));
       read += parts.size();
+      if (owner.keepsIndexes()) {
+        new PartUses(verifiedStore.store(), space).noteErased(parts); // Even those yet to come.
+      }
       parts.removeIf(
           part -> !hasTrace(stored, part) || (owner.keepsIndexes() && isIndex(stored, part)));
       losses.add(new Loss(item, parts));

@@ -96,6 +96,15 @@ public final class PartUses {
     engine.write(batch);
   }
 
+  /** The space's own id, which no part has, stands for this. */
+  public boolean areEarlierErasuresNoted() {
+    return wasErased(space.id());
+  }
+
+  public void markEarlierErasuresNoted() {
+    noteErased(List.of(space.id()));
+  }
+
   public boolean wasErased(Hash part) {
     return engine.get(INDEX, key(Row.GONE, part)) != null;
   }

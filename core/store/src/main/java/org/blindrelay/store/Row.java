@@ -38,7 +38,7 @@ enum Row {
    * A part's id, to when a server's scrub last saw that it was needed, or first that it was not.
    */
   USE('U'),
-  /** The id of a chunk that an erasure has taken from a server. */
+  /** On a server, the id of a part of an erased attachment. */
   GONE('G'),
   /** Another store's id, to how far its log has been read. */
   CURSOR('C'),

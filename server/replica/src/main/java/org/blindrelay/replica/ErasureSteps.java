@@ -65,7 +65,6 @@ final class ErasureSteps implements Eraser.Owner {
   public void destroying(Hash space, Hash item, List<Hash> parts) {
     condemnPacks(space, item, parts);
     PartUses uses = new PartUses(verifiedStore.store(), space);
-    uses.noteErased(parts);
     for (Hash part : parts) {
       PartUses.Charge charge = uses.chargeFor(part);
       if (charge != null) {

@@ -6,6 +6,8 @@ import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
+import org.blindrelay.store.Engine;
+import org.blindrelay.simulation.machine.Program;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -375,17 +377,7 @@ class ErasureStoriesTest {
     assertGoneFromServers();
     disk.forEachValue(erased::remove);
     List<ByteString> chunks = erased.stream().filter(one -> one.size() > 65_000).limit(3).toList();
-    // As from a courier who brings an old file, and dies part way.
-    quay.world.network.tap(
-        (from, frame) ->
-            List.of(
-                Quay.sends(ben, from) && frame.getPut().getItemsCount() > 0
-                    ? frame.toBuilder()
-                        .setPut(frame.getPut().toBuilder().addAllParts(chunks))
-                        .build()
-                    : frame));
-    quay.edit(ben, space, 1);
-    quay.upToDate(ben);
+    bringWithoutAHeader(chunks);
     Sought bySeeds = new Sought(quay.world.ledger, space, Set.of(topic(MEMO)), List.of());
     assertThat(quay.world.servers).anyMatch(server -> !bySeeds.onNode(server.disk()).isEmpty());
 
@@ -396,6 +388,74 @@ class ErasureStoriesTest {
     }
 
     assertGoneFromServers();
+  }
+
+  /** As from a courier who brings an old file, and dies part way. */
+  private void bringWithoutAHeader(List<ByteString> parts) {
+    quay.world.network.tap(
+        (from, frame) ->
+            List.of(
+                Quay.sends(ben, from) && frame.getPut().getItemsCount() > 0
+                    ? frame.toBuilder()
+                        .setPut(frame.getPut().toBuilder().addAllParts(parts))
+                        .build()
+                    : frame));
+    quay.edit(ben, space, 1);
+    quay.upToDate(ben);
+  }
+
+  /** In the order of an upload. */
+  private List<ByteString> partsOfTheScan() {
+    VerifiedStore store = core(anna).verifiedStore();
+    return Quay.inOrder(anna, space).stream()
+        .filter(item -> item instanceof AttachmentHeader one && one.document().equals(topic(MEMO)))
+        .flatMap(header -> store.reachableParts(header).stream())
+        .map(part -> ByteString.copyFrom(store.store().space(space).part(part)))
+        .toList();
+  }
+
+  private void assertGoneInTenMinutes(List<ByteString> chunks) {
+    assertThat(quay.world.servers).anyMatch(one -> one.disk().holdsIntact(chunks.get(0)));
+    quay.scheduler.sleep((long) (610 * SECOND / (1 - World.MAX_DRIFT)));
+    List<ByteString> kept = new ArrayList<>();
+    quay.world.servers.forEach(server -> server.disk().forEachValue(kept::add));
+    assertThat(kept.stream().filter(chunks::contains).count()).isZero();
+  }
+
+  @Test
+  void chunksThatNoReplicaEverHadGoThoughTheyComeLongAfterTheirIndex() {
+    quay.meet(anna, admin);
+    List<ByteString> parts = partsOfTheScan();
+    erase(MEMO);
+    quay.upToDate(admin);
+
+    bringWithoutAHeader(parts.subList(0, 3));
+    assertGoneInTenMinutes(parts.subList(1, 3));
+    bringWithoutAHeader(parts.subList(3, 6));
+    assertGoneInTenMinutes(parts.subList(3, 6));
+  }
+
+  @Test
+  void chunksThatAnEarlierReleaseErasedGoIfTheyComeAgain() {
+    quay.upToDate(anna);
+    List<ByteString> chunks = partsOfTheScan().subList(1, 4);
+    quay.scheduler.sleep(10 * SECOND);
+    saveAndErase();
+    assertGoneFromServers();
+    for (Server server : quay.world.servers) {
+      server.kill(quay.scheduler.now() + SECOND);
+      Engine engine = server.disk().open(new Program(quay.scheduler, "bench", 1));
+      byte[] rowsThatItLacked = {0, 0, 'G'};
+      Batch batch = new Batch();
+      batch.deleteAll(engine, Engine.Table.INDEX, rowsThatItLacked);
+      assertThat(batch.writes()).isNotEmpty();
+      engine.write(batch);
+      engine.sync();
+    }
+    quay.awaitVoting();
+
+    bringWithoutAHeader(chunks);
+    assertGoneInTenMinutes(chunks);
   }
 
   @Test
