@@ -72,6 +72,15 @@ public final class PartUses {
     engine.write(batch);
   }
 
+  public void recordSlowUpload(PublicKey payer, long time) {
+    record(List.of(Hash.fromBytes(payer.toBytes())), new Use(false, time));
+  }
+
+  public boolean hasSlowUploadAfter(PublicKey payer, long time) {
+    Use last = of(Hash.fromBytes(payer.toBytes()));
+    return last != null && last.time > time;
+  }
+
   /**
    * Deletes a part, sound or damaged, as if it had never been here. A bucket keeps its copy, which
    * other replicas may need.

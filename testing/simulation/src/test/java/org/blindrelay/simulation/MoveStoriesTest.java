@@ -187,6 +187,28 @@ class MoveStoriesTest {
   }
 
   @Test
+  void aRestoreBesideADeadOutsiderNamesItAndWaitsOnlyUntilItIsDeclaredLost() {
+    List<Server> replicas = List.copyOf(world.servers);
+    int outsider = addNode();
+    quay.scheduler.sleep(5 * SECOND);
+    quay.beginGeneration();
+    world.servers.forEach(Server::configure);
+    world.servers.get(outsider).die();
+    replicas.forEach(one -> one.replaceDisk(one.disk().backUp(), quay.scheduler.now()));
+    replicas.forEach(Server::confirm);
+    quay.scheduler.sleep(60 * SECOND);
+    assertThat(replicas)
+        .flatMap(Server::report)
+        .extracting(PartitionReport::waitsFor)
+        .containsOnly(List.of(outsider));
+
+    decide(edit -> edit.setState(outsider, ClusterMap.State.LOST));
+
+    await(() -> replicas.stream().allMatch(Server::isVoting));
+    assertThat(quay.upToDate(quay.admin).losses()).isEmpty();
+  }
+
+  @Test
   void aRebootBesideADeadNodeWaitsUntilItIsDeclaredLost() {
     world.servers.get(2).die();
     world.servers.get(0).kill(quay.scheduler.now());

@@ -130,7 +130,10 @@ final class SpaceScrub {
     }
   }
 
-  /** Deletes a part if it has been idle for long enough, and returns whether it did. */
+  /**
+   * Deletes a part if it has been idle for long enough, and returns whether it did. While an upload
+   * advances from pass to pass, all of its payer's parts stay: only its header can tell which it needs.
+   */
   private boolean reclaim(Hash part) {
     Use use = uses.of(part);
     if (needed.equals(use)) {
@@ -140,7 +143,11 @@ final class SpaceScrub {
       uses.record(List.of(part), new Use(false, times.now));
       return false;
     }
-    if (use.time() > times.idleBy) {
+    PartUses.Charge charge = uses.chargeFor(part);
+    if (charge != null && hasNewChunk(part)) {
+      uses.recordSlowUpload(charge.payer(), times.now);
+    }
+    if (use.time() > times.idleBy || (charge != null && uses.hasSlowUploadAfter(charge.payer(), times.idleBy))) {
       return false;
     }
     drop(part);
@@ -150,6 +157,16 @@ final class SpaceScrub {
       verifiedStore.store().engine().write(Purge.LATER.request(Batch.recomputable()));
     }
     return true;
+  }
+
+  private boolean hasNewChunk(Hash index) {
+    List<Hash> chunks = space.partChildren(index);
+    return chunks != null && chunks.stream().filter(space::holdsPart).anyMatch(this::isNewlyIdle);
+  }
+
+  private boolean isNewlyIdle(Hash part) {
+    Use use = uses.of(part);
+    return use == null || (!use.needed() && use.time() >= times.pass);
   }
 
   private void drop(Hash part) {
