@@ -4,8 +4,13 @@
 
 **Cause.** A space's access records stay in memory, and each erased item took several objects there.
 
-**Fix, in part.** `ErasedItems` keeps them encoded, and `Listings` finds them through a table of numbers. By their layout that is 85 to 93 bytes a bundle.
+**Fix.** `ErasedItems` keeps them encoded, and `Listings` finds them through a table of numbers. By their layout that is 85 to 93 bytes a bundle. That alone only put the crash off, and 20,000 erased photos of 1 MB still filled 40 MB.
+So once a space has 100,000 items in memory, a top part counting twice, each further erasure is stored with rows of the index (`ListingRows`) and looked up there.
+The rows go in the write that stores the erasure. Making them when a space is loaded was not chosen, since reading would then write, even on a full disk. An erasure without rows, as from 0.4.0, stays in memory.
 
-**Still open.** The heap still grows with what is erased, so about a million bundles in one space should fill 128 MB. That needs the listings in rows of the store, which the module of access records does not know.
+**Still open.** Each erased document's id and each erasure's record still take some heap, so a space with some hundred thousand erased documents should fill 128 MB. Freeing a space also holds all of its records at once.
 
-**Test.** `ListingsTest` loads 300,000 in a heap of 56 MB.
+**Cost.** Beyond that limit, about 130 bytes of disk for each item and 200 for each top part, by their layout, and a search of the index for each item or part that arrives. Time was not measured.
+
+**Tests.** `ListingsTest` loads 300,000 bundles in a heap of 56 MB, and expects a million documents not to fit. `ManyErasuresTest` ran out of memory without the rows.
+`ErasureStoriesTest.anErasureThatIsKeptInRowsDoesTheSameAndOutlastsFreeing`. All of that class also passed in one run with the limit at zero.

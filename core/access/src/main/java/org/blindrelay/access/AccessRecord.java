@@ -41,6 +41,20 @@ public final class AccessRecord {
     in.finish();
   }
 
+  private AccessRecord(AccessRecord whole, Action action) {
+    this.id = whole.id;
+    this.author = whole.author;
+    this.needs = whole.needs;
+    this.parts = whole.parts;
+    this.action = action;
+    this.authority = whole.authority;
+    this.wrapRoot = whole.wrapRoot;
+  }
+
+  AccessRecord with(Action abridged) {
+    return new AccessRecord(this, abridged);
+  }
+
   /** Signs the record that founds a space. */
   public static Statement found(Signer author, Action.Found action, Wraps wraps) {
     Encoder out = new Encoder();

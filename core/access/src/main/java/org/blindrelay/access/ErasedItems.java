@@ -32,7 +32,7 @@ final class ErasedItems extends AbstractList<Action.Erased> implements RandomAcc
     out.id(erased.item()).id(erased.changes()).ids(erased.parts());
   }
 
-  private static Action.Erased decode(Decoder in) {
+  static Action.Erased decode(Decoder in) {
     return new Action.Erased(in.hash(), in.hash(), in.sortedHashes());
   }
 

@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class ErasureIndex {
   private final List<Hash> records = new ArrayList<>();
   private final Set<Topic> erased = new HashSet<>();
-  private final Listings listings = new Listings();
+  private final Listings listings;
 
-  /** By top part, the items that have lost it. */
-  private final Map<Hash, List<Hash>> losers = new HashMap<>();
+  /** The many records of one erasure share one set. */
+  private final Map<SortedSet<Topic>, SortedSet<Topic>> documentSets = new HashMap<>();
 
   /** Withdrawals too. */
   private final Map<Hash, Action.RequestErasure> requests = new HashMap<>();
@@ -43,22 +43,36 @@ public final class ErasureIndex {
   /** By request, the documents that were erased. The request may not be here. */
   private final Map<Hash, Set<Topic>> answered = new HashMap<>();
 
-  ErasureIndex() {}
+  ErasureIndex(ListingRows rows) {
+    listings = new Listings(rows);
+  }
 
-  void add(AccessRecord record) {
+  /** Returns as much of the record as need stay in memory. */
+  AccessRecord add(AccessRecord record) {
     if (record.action() instanceof Action.Erase erase) {
+      SortedSet<Topic> documents = documentSets.computeIfAbsent(erase.documents(), same -> same);
       records.add(record.id());
-      erased.addAll(erase.documents());
-      answer(answered, erase.requests(), erase.documents());
-      listings.add(record.id(), erase);
-      for (Action.Erased each : erase.items()) {
-        for (Hash part : each.parts()) {
-          losers.computeIfAbsent(part, unused -> new ArrayList<>(1)).add(each.item());
-        }
+      erased.addAll(documents);
+      answer(answered, erase.requests(), documents);
+      if (listings.hasRows(record.id())) {
+        listings.addInRows(record.id(), documents);
+      } else {
+        listings.add(record.id(), new Action.Erase(documents, List.of(), erase.items()));
       }
+      return record.with(new Action.Erase(documents, erase.requests(), List.of()));
     } else if (record.action() instanceof Action.RequestErasure request) {
       requests.put(record.id(), request);
     }
+    return record;
+  }
+
+  /** Whether a store should give further erasures {@link ListingRows rows}. */
+  public boolean isFull() {
+    return listings.isFull();
+  }
+
+  public boolean hasRows(Hash erasure) {
+    return listings.hasRows(erasure);
   }
 
   private static void answer(Map<Hash, Set<Topic>> answers, List<Hash> ids, Set<Topic> documents) {
@@ -114,26 +128,22 @@ public final class ErasureIndex {
 
   /** Visits the erased headers that had parts. */
   public void forEachHeader(Consumer<Hash> visitor) {
-    listings
-        .items()
-        .filter(each -> each.isHeader() && !each.parts().isEmpty())
-        .map(Action.Erased::item)
-        .forEach(visitor);
+    listings.forEachWithParts(each -> { if (each.isHeader()) { visitor.accept(each.item()); } });
   }
 
   public void forEachLostPart(Consumer<Hash> visitor) {
-    listings.items().forEach(each -> each.parts().forEach(visitor));
+    listings.forEachWithParts(each -> each.parts().forEach(visitor));
   }
 
   /** Whether some item has lost this top part. Another item may still need it. */
   public boolean isLost(Hash part) {
-    return losers.containsKey(part);
+    return !listings.losersOf(part).isEmpty();
   }
 
   /** This item, and all others that have lost one of the same top parts. */
   public SortedSet<Hash> withSharers(Hash item) {
     SortedSet<Hash> items = new TreeSet<>(List.of(item));
-    lostParts(item).forEach(part -> items.addAll(losers.getOrDefault(part, List.of())));
+    lostParts(item).forEach(part -> items.addAll(listings.losersOf(part)));
     return items;
   }
 

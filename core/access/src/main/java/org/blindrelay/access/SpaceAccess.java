@@ -44,10 +44,15 @@ public final class SpaceAccess {
   private final Map<PublicKey, List<AccessRecord>> testimony = new HashMap<>();
   private final Map<ByteBuffer, List<AccessRecord>> notes = new HashMap<>();
 
-  private final ErasureIndex erasures = new ErasureIndex();
+  private final ErasureIndex erasures;
   private Object stamp = new Object();
 
   public SpaceAccess(Organization organization, Hash space) {
+ this(organization, space, ListingRows.NONE);
+ }
+
+  public SpaceAccess(Organization organization, Hash space, ListingRows rows) {
+ this.erasures = new ErasureIndex(rows);
     this.organization = organization;
     this.space = space;
     this.rights = new Rights(graph, organization, Set.of());
@@ -130,10 +135,9 @@ public final class SpaceAccess {
   /** Adds an admissible record after its needs. Adding one again does nothing. */
   public void add(Statement statement) {
     if (graph.find(statement.id()) == null) {
-      AccessRecord record = new AccessRecord(statement);
+      AccessRecord record = erasures.add(new AccessRecord(statement));
       graph.add(record);
       rights.add(record);
-      erasures.add(record);
       stamp = new Object();
       if (record.action() instanceof Action.StartsEpoch) {
         epochs.add(record);
@@ -248,7 +252,7 @@ public final class SpaceAccess {
     return Collections.unmodifiableList(notes.getOrDefault(ByteBuffer.wrap(ids), List.of()));
   }
 
-  /** A record that must be here. */
+  /** A record that must be here. An erasure lacks its items, which {@link #erasures} has. */
   public AccessRecord record(Hash id) {
     return graph.get(id);
   }

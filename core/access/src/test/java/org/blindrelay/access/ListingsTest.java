@@ -23,22 +23,40 @@ class ListingsTest {
 
   @Test
   void manyErasedBundlesFitASmallHeapAndEachIsFound() throws Exception {
+    assertThat(inSmallHeap("bundles")).endsWith("exit 0");
+  }
+
+  /** Expected to fail, by the open bug purge-14. */
+  @Test
+  void aMillionErasedDocumentsDoNotFitYet() throws Exception {
+    assertThat(inSmallHeap("documents")).contains("OutOfMemoryError");
+  }
+
+  private String inSmallHeap(String what) throws Exception {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");
     Process run =
         new ProcessBuilder(
-                java, "-Xmx56m", "-XX:+UseSerialGC", "-cp", classes, getClass().getName())
+                java, "-Xmx56m", "-XX:+UseSerialGC", "-cp", classes, getClass().getName(), what)
             .redirectErrorStream(true)
             .start();
     String said = new String(run.getInputStream().readAllBytes(), UTF_8);
-    assertThat(run.waitFor()).as(said).isZero();
+    return said + "exit " + run.waitFor();
   }
 
   public static void main(String[] args) {
     Signer signer = Signer.generate(new Random(1));
     Hash space = item(-1);
     Topic document = Topic.fromBytes(Arrays.copyOf(space.toBytes(), Topic.BYTES));
-    ErasureIndex index = new ErasureIndex();
+    ErasureIndex index = new ErasureIndex(ListingRows.NONE);
+    for (int first = 0; args[0].equals("documents") && first < 1_000_000; first += ITEMS) {
+      TreeSet<Topic> documents = new TreeSet<>();
+      for (int n = first; n < first + ITEMS; n++) {
+        documents.add(Topic.fromBytes(Arrays.copyOf(item(n).toBytes(), Topic.BYTES)));
+      }
+      Action erase = new Action.Erase(documents, List.of(), List.of());
+      index.add(new AccessRecord(AccessRecord.sign(space, signer, space, List.of(), erase, Wraps.of(Map.of()))));
+    }
     for (int first = 0; first < ERASURES * ITEMS; first += ITEMS) {
       List<Action.Erased> items =
           IntStream.range(first, first + ITEMS)

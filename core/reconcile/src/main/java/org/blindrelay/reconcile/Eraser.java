@@ -1,5 +1,8 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.store.ErasureRows;
+import org.blindrelay.access.ListingRows;
+import java.util.Objects;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.access.AccessRecord;
@@ -101,6 +104,9 @@ public final class Eraser {
     Item item = verified.item();
     if (erasureIn(item) != null) {
       queue.addItem(due(batch), item.space(), item.id());
+      if (access.erasures().isFull()) {
+        withRows(item, batch);
+      }
     }
     if (access.erasures().isEmpty() || !access.erasures().lists(item.id())) {
       return verified;
@@ -113,6 +119,13 @@ public final class Eraser {
     }
     owner.replacing(item, redacted, batch);
     return verifiedStore.verifier().verify(redacted);
+  }
+
+  /** Adds to the batch that will store an erasure the rows that keep its items out of the heap. */
+  public Batch withRows(Item erasure, Batch batch) {
+    ErasureRows rows = new ErasureRows(store, erasure.space());
+    ListingRows.make(erasure.id(), Objects.requireNonNull(erasureIn(erasure)), (id, by, value) -> rows.put(batch, id, by, value));
+    return batch;
   }
 
   /** For an item that is stored or mended without a look at the erasures. It gets that later. */

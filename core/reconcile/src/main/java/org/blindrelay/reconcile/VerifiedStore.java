@@ -1,5 +1,6 @@
 package org.blindrelay.reconcile;
 
+import org.blindrelay.store.ErasureRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -137,7 +138,7 @@ public final class VerifiedStore {
   }
 
   private Rights loadRights(Hash space) {
-    SpaceAccess access = new SpaceAccess(organization, space);
+    SpaceAccess access = new SpaceAccess(organization, space, new ErasureRows(store, space)::under);
     Set<Hash> loaded = new HashSet<>();
     List<Long> positions = store.space(space).positions(Topic.ACCESS, 0, Integer.MAX_VALUE);
     for (long position : positions) {

@@ -40,6 +40,8 @@ enum Row {
   USE('U'),
   /** On a server, the id of a part of an erased attachment. */
   GONE('G'),
+  /** The id of an item, a part or an erasure, and an erasure's, to what that lists of it. */
+  LISTED('Z'),
   /** Another store's id, to how far its log has been read. */
   CURSOR('C'),
   /** A path, to a branch of the Merkle tree. */

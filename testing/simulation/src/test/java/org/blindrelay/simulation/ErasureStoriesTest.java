@@ -221,6 +221,26 @@ class ErasureStoriesTest {
     assertThat(plan(admin).documents()).isEmpty();
   }
 
+  @Test
+  void anErasureThatIsKeptInRowsDoesTheSameAndOutlastsFreeing() {
+    quay.upToDate(anna);
+    quay.upToDate(admin);
+    quay.upToDate(ben);
+    Item erasure = eraseUnsentMemo();
+    VerifiedStore store = core(ben).verifiedStore();
+    core(ben).run(() -> store.addOwn(erasure, store.eraser().withRows(erasure, new Batch())));
+    quay.upToDate(admin);
+    quay.upToDate(ben);
+    assertHasOnlyTheReport(ben);
+
+    core(ben).run(() -> core(ben).workspace().eviction(space).run());
+    core(ben).run(() -> core(ben).keyring().setFollowed(space, true));
+    quay.upToDate(ben);
+
+    assertThat(store.access(space).erasures().hasRows(erasure.id())).isTrue();
+    assertHasOnlyTheReport(ben);
+  }
+
   private static void admit(Tablet tablet, Item item) {
     VerifiedStore store = core(tablet).verifiedStore();
     core(tablet)

@@ -2,6 +2,8 @@ package org.blindrelay.client.maintenance;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.util.HashSet;
+import org.blindrelay.access.ErasureIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -155,13 +157,22 @@ public final class SpaceEviction {
       throw new BlindrelayException(
           "An access record of " + state.label() + " could not be read. Sync, and free it again.");
     }
+    ErasureIndex erasures = auth.verifiedStore.access(space).erasures();
+    Set<Hash> inRows = new HashSet<>(erasures.records());
+    inRows.removeIf(id -> !erasures.hasRows(id));
     auth.outbox.erase(space);
     Batch batch =
         new Batch().put(PRIVATE, PrivateRow.SPACE_STATE.key(space), state.unexamined().encode());
     documents.forget(space, PrivateRow.Event.SPACE_FREED, batch);
     auth.verifiedStore.store().forget(space, batch);
     sheets.forEach(stored()::addPart);
-    records.forEach(record -> stored().add(record, new Batch()));
+    for (Verified record : records) {
+      Batch rows = new Batch();
+      if (inRows.contains(record.item().id())) {
+        auth.verifiedStore.eraser().withRows(record.item(), rows);
+      }
+      stored().add(record, rows);
+    }
     auth.outbox.saved().vouchForAll(space);
     auth.reload();
   }
