@@ -4,8 +4,9 @@
 
 **Cause.** Indexes hold only what shows, and no command made an erasure's list of deleted documents.
 
-**Fix.** A query that makes a list says how many deleted documents each space has, and `doc list --deleted --with-space` lists them. Queries still cannot filter them by their last values, which would need a second catalog.
+**Fix.** A query that makes a list reads each deleted document's last value, and lists those that pass its filter. The code that searches the indexes judges that value, so no second catalog is needed.
+It never lists more than `--limit`, which may be what bounds an erasure. It counts those that it leaves out or cannot judge. A first fix only counted the deleted documents, and added `doc list --deleted --with-space`.
 
-**Cost.** Such a query reads the feed of each space that it covers.
+**Cost.** Such a query reads the feed and every deleted document of each space that it covers. An existing retention job now erases deleted documents too.
 
-**Test.** `ErasureListTest.whatChangedIsRefusedAndWhatIsPassedOverIsNamed`.
+**Test.** `ErasureListTest.retentionJudgesDeletedDocumentsByTheirLastValues`.

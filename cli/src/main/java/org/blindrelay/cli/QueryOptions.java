@@ -102,7 +102,7 @@ final class QueryOptions {
 
   @Option(
       names = "--with-space",
-      description = "Print a list for 'erasure', with each document's space and heads.")
+      description = "Print a list for 'erasure', with spaces, heads, and deleted documents too.")
   boolean withSpace;
 
   @Mixin Report report;
@@ -151,10 +151,12 @@ final class QueryOptions {
           home.get(
               device -> {
                 Searchable space = IndexCommand.scope(device, spaceName);
-                Listed listed = list(device, space, query.where(also.apply(space)), listing);
+                Query whole = query.where(also.apply(space));
+                Listed listed = list(device, space, whole, listing);
                 if (withSpace) {
-                  (space instanceof Space one ? List.of(one) : device.spaces())
-                      .forEach(each -> noteDeleted(each, listed.warnings));
+                  int room = report.json || listed.next != null ? 0 : limit - listed.rows;
+                  DeletedMatches deleted = new DeletedMatches(space, whole.filter(), room, listing::addText, listed.warnings);
+                  (space instanceof Space one ? List.of(one) : device.spaces()).forEach(deleted::list);
                 }
                 return listed;
               }));
@@ -206,20 +208,6 @@ final class QueryOptions {
         + row.name()
         + "\t"
         + Json.print(row.value());
-  }
-
-  private static void noteDeleted(Space space, Set<String> warnings) {
-    String name = Names.shown(space.name());
-    try {
-      int deleted = space.deletedDocuments().size();
-      if (deleted > 0) {
-        warnings.add(
-            (name + " has " + Output.count(deleted, "deleted document") + ", which no query finds.")
-                + " To erase those too, see 'doc list --deleted --with-space'.");
-      }
-    } catch (BlindrelayException e) {
-      warnings.add("the deleted documents of " + name + " cannot be counted: " + e.getMessage());
-    }
   }
 
   private void end(Listing listing, Listed result) {

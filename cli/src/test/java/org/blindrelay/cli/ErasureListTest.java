@@ -87,6 +87,30 @@ class ErasureListTest {
   }
 
   @Test
+  void retentionJudgesDeletedDocumentsByTheirLastValues(@TempDir Path dir) {
+    Shell shell = new Shell(dir);
+    String left =
+        shell.ok(
+            """
+            export BLINDRELAY_HOME=h
+            exec 3>&1 > log
+            blindrelay org create Tidewater; mv h-recovery-key.json key.json
+            blindrelay space create aurora
+            printf '{"id": "%s", "t": "%s"}\\n' a old b old c keep | blindrelay import aurora --name-at /id
+            blindrelay doc delete aurora b; blindrelay doc delete aurora c
+            blindrelay index add '*' t /t
+            blindrelay query '*' --where t ne keep --limit 1 --with-space > short 2> notes
+            grep 'leaves out 1 deleted' notes; test $(wc -l < short) = 2
+            blindrelay query aurora --sign-off unsigned --with-space > short 2> notes
+            grep 'leaves out 2 deleted' notes; test $(wc -l < short) = 2
+            blindrelay query '*' --where t ne keep --with-space > list
+            blindrelay erasure confirm '*' --from list --recovery key.json --yes --offline
+            blindrelay doc list aurora >&3; blindrelay doc list aurora --deleted >&3
+            """);
+    assertThat(left).isEqualTo("c\n");
+  }
+
+  @Test
   void aListThatIsCutOffAnywhereIsRefused(@TempDir Path dir) throws IOException {
     String rest = "\t{}\t" + "a".repeat(64) + "," + "b".repeat(64) + "\n";
     String list = "aurora\treport-170" + rest + "aurora\treport-171" + rest + DocumentList.END;

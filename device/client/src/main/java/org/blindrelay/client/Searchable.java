@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import com.google.gson.JsonObject;
 import java.util.List;
 
 /**
@@ -28,6 +29,12 @@ public interface Searchable {
    * document with several values counts once under each.
    */
   List<Group> countBy(String indexName, Filter filter);
+
+  /**
+   * Whether a document with this value would pass a filter, as for a deleted one, which no query
+   * finds. Throws if the filter asks for a status, conflicts or a sign-off.
+   */
+  boolean passes(Filter filter, String spaceName, String documentName, JsonObject value);
 
   /** Tells the listener a query's result at once, and again whenever it changes. */
   Watch watch(Query query, Listener<QueryResult> listener);

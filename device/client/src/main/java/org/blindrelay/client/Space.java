@@ -2,6 +2,7 @@ package org.blindrelay.client;
 
 import static java.util.stream.Collectors.toList;
 
+import com.google.gson.JsonObject;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -154,6 +155,11 @@ public final class Space implements Searchable {
   public List<Group> countBy(String indexName, Filter filter) {
     return queries.countBy(id, indexName, filter);
   }
+
+  @Override
+  public boolean passes(Filter filter, String spaceName, String documentName, JsonObject value) {
+ return queries.passes(id, filter, spaceName, documentName, value);
+ }
 
   @Override
   public Watch watch(Query query, Listener<QueryResult> listener) {

@@ -1,5 +1,6 @@
 package org.blindrelay.client.query;
 
+import com.google.gson.JsonObject;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -99,6 +100,10 @@ public final class Queries implements AutoCloseable {
 
   public QueryResult query(Hash space, Query query) {
     return catalogs.answer(space, answers -> answers.query(query));
+  }
+
+  public boolean passes(Hash scope, Filter filter, String space, String name, JsonObject value) {
+    return Selection.passes(catalogs.schema(scope), filter, space, name, value);
   }
 
   /** Why the space's documents may lack some edits. */

@@ -153,6 +153,23 @@ record Schema(List<Index> declared, boolean isOfAllSpaces) {
     byte[] conflicts = Values.encode(new JsonPrimitive(shown.hasConflicts()));
     terms.add(new Term(CONFLICTS, new Bytes(conflicts), true));
     terms.add(new Term(SIGN_OFF, new Bytes(Values.encode(Fields.valueOf(shown.signOff()))), true));
+    return withDeclared(name, value, terms);
+  }
+
+  /** Whether an index tells of a document's state, and not of its name or value. */
+  static boolean isOfState(int index) {
+    return index == STATUS || index == CONFLICTS || index == SIGN_OFF;
+  }
+
+  /** The terms in all other indexes. */
+  Set<Term> termsOfValue(String space, String name, JsonObject value) {
+    Set<Term> terms = new LinkedHashSet<>();
+    terms.add(new Term(NAME, new Bytes(Values.encode(name)), true));
+    terms.add(new Term(SPACE, new Bytes(Values.encode(space)), true));
+    return withDeclared(name, value, terms);
+  }
+
+  private Set<Term> withDeclared(String name, JsonObject value, Set<Term> terms) {
     for (int i = 0; i < declared.size(); i++) {
       Index index = declared.get(i);
       if (index.kind() == Index.Kind.FIELD) {

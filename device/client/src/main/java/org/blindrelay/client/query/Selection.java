@@ -2,6 +2,7 @@ package org.blindrelay.client.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.IntFunction;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.BitSet;
@@ -21,23 +22,47 @@ import org.blindrelay.store.Keys;
 final class Selection {
   private static final int MAX_FILTERS = 1000;
 
-  private final Catalog catalog;
-  private final Function<Entry, JsonObject> values;
-  private final Postings postings;
+  /** The documents with a value from {@code from} up to but not including {@code to}. */
+  private interface Finder {
+    BitSet find(int index, byte[] from, byte[] to);
+  }
+
   private final Schema schema;
+  private final Finder postings;
+  private final IntFunction<String> names;
+  private final IntFunction<JsonObject> values;
   private int filters;
 
-  private Selection(Catalog catalog, Function<Entry, JsonObject> values) {
-    this.catalog = catalog;
+  private Selection(Schema schema, Finder postings, IntFunction<String> names, IntFunction<JsonObject> values) {
+    this.schema = schema;
+    this.postings = postings;
+    this.names = names;
     this.values = values;
-    this.postings = catalog.postings;
-    this.schema = catalog.schema();
   }
 
   static BitSet of(Catalog catalog, Filter filter, Function<Entry, JsonObject> values) {
     BitSet documents = catalog.existing();
-    new Selection(catalog, values).narrow(documents, filter);
+    new Selection(catalog.schema(), catalog.postings::find, document -> catalog.entry(document).name(), document -> values.apply(catalog.entry(document))).narrow(documents, filter);
     return documents;
+  }
+
+  /** Judges one value that no catalog has. */
+  static boolean passes(Schema schema, Filter filter, String space, String name, JsonObject value) {
+    Set<Term> terms = schema.termsOfValue(space, name, value);
+    Finder finder =
+        (index, from, to) -> {
+          if (Schema.isOfState(index)) {
+            throw new BlindrelayException("a value alone has no status, conflicts or sign-off");
+          }
+          BitSet found = new BitSet();
+          found.set(0, terms.stream().filter(term -> term.index() == index).map(term -> term.value().array)
+              .anyMatch(at -> Bytes.compare(from, at, 0) <= 0 && Bytes.compare(at, to, 0) < 0));
+          return found;
+        };
+    BitSet only = new BitSet();
+    only.set(0);
+    new Selection(schema, finder, unused -> name, unused -> value).narrow(only, filter);
+    return !only.isEmpty();
   }
 
   /** Takes those that fail out of a set. */
@@ -126,17 +151,16 @@ final class Selection {
 
   /** The index has only a run's pairs, which a document may have in different places. */
   private boolean hasAll(List<String> runs, int document, int index) {
-    Entry entry = catalog.entry(document);
     JsonObject value;
     try {
-      value = values.apply(entry);
+      value = values.apply(document);
     } catch (TooLargeException e) {
       return true; // The query then says that it is left out.
     }
     Set<String> missing = new HashSet<>(runs);
     schema.visitTexts(
         index,
-        entry.name(),
+names.apply(document),
         value,
         text -> Words.longRuns(text).forEach(run -> missing.removeIf(run::contains)));
     return missing.isEmpty();
