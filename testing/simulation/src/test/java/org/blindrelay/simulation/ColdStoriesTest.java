@@ -463,6 +463,28 @@ class ColdStoriesTest {
     await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
   }
 
+  /** Expected to fail, by the open bug ledger-15. The right outcome is that no pack is left. */
+  @Test
+  @Tag(LOSES_ACKED_ITEMS)
+  void anErasureStillMissesAPhotoThatARestoreTookBeforeItsAuthorHeardOfIt() {
+    photograph(10);
+    quay.upToDate(quay.admin);
+    Runnable beforeTheUpload = quay.backUp();
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    quay.comeBackFrom(beforeTheUpload);
+
+    assertThat(Erasures.erase(quay.admin.run(), space, List.of("hull"))).isTrue();
+    quay.sync(quay.admin);
+    quay.scheduler.sleep(60 * SECOND);
+    assertThat(buckets.first.packs()).as("if none, ledger-15 is fixed").hasSize(1);
+
+    List.of(quay.anna, quay.anna, quay.admin).forEach(quay::sync);
+    assertThat(Erasures.erase(quay.admin.run(), space, List.of())).as("a follow-up").isTrue();
+    quay.sync(quay.admin);
+    await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
+  }
+
   @Test
   void anErasureFindsThePacksThatOnlyALostNodeKnewOf() {
     quay.loses = allButOneCopy(quay.admin);
