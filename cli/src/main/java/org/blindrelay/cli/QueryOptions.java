@@ -19,8 +19,6 @@ import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Searchable;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.Space;
-import org.blindrelay.client.names.Names;
-import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
@@ -155,8 +153,11 @@ final class QueryOptions {
                 Listed listed = list(device, space, whole, listing);
                 if (withSpace) {
                   int room = report.json || listed.next != null ? 0 : limit - listed.rows;
-                  DeletedMatches deleted = new DeletedMatches(space, whole.filter(), room, listing::addText, listed.warnings);
-                  (space instanceof Space one ? List.of(one) : device.spaces()).forEach(deleted::list);
+                  DeletedMatches deleted =
+                      new DeletedMatches(
+                          space, whole.filter(), room, listing::addText, listed.warnings);
+                  (space instanceof Space one ? List.of(one) : device.spaces())
+                      .forEach(deleted::list);
                 }
                 return listed;
               }));

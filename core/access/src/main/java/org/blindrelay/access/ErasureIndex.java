@@ -128,7 +128,12 @@ public final class ErasureIndex {
 
   /** Visits the erased headers that had parts. */
   public void forEachHeader(Consumer<Hash> visitor) {
-    listings.forEachWithParts(each -> { if (each.isHeader()) { visitor.accept(each.item()); } });
+    listings.forEachWithParts(
+        each -> {
+          if (each.isHeader()) {
+            visitor.accept(each.item());
+          }
+        });
   }
 
   public void forEachLostPart(Consumer<Hash> visitor) {

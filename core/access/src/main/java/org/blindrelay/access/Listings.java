@@ -1,25 +1,24 @@
 package org.blindrelay.access;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.function.Consumer;
-import org.blindrelay.format.Encoder;
-import org.blindrelay.format.Decoder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 
 /**
- * Finds the erasures that list an item. It keeps no object for one, since there may be millions.
- * Of an erasure that has {@link ListingRows rows} it keeps only the documents.
+ * Finds the erasures that list an item. It keeps no object for one, since there may be millions. Of
+ * an erasure that has {@link ListingRows rows} it keeps only the documents.
  */
 final class Listings {
   /** That one erasure lists one item. */
@@ -54,8 +53,8 @@ final class Listings {
   }
 
   /**
-   * Each row is a list of items: under an item's id that one, under a part's those that lose it, and
-   * under the erasure's all that lose parts.
+   * Each row is a list of items: under an item's id that one, under a part's those that lose it,
+   * and under the erasure's all that lose parts.
    */
   static void makeRows(Hash id, Action.Erase erase, ListingRows.Sink sink) {
     Map<Hash, Encoder> made = new TreeMap<>(Map.of(id, new Encoder()));
@@ -66,7 +65,8 @@ final class Listings {
         ErasedItems.encode(each, row.apply(id));
       }
       for (Hash part : each.parts()) {
-        ErasedItems.encode(new Action.Erased(each.item(), each.changes(), List.of(part)), row.apply(part));
+        ErasedItems.encode(
+            new Action.Erased(each.item(), each.changes(), List.of(part)), row.apply(part));
       }
     }
     made.forEach((key, value) -> sink.put(key, id, value.toBytes()));
@@ -75,12 +75,14 @@ final class Listings {
   private List<Listing> under(Hash id) {
     List<Listing> found = new ArrayList<>();
     if (!inRows.isEmpty()) {
-      rows.under(id).forEach((erasure, row) -> {
-        Set<Topic> documents = inRows.get(erasure);
-        for (Decoder in = new Decoder(row); documents != null && in.remaining() > 0; ) {
-          found.add(new Listing(erasure, documents, ErasedItems.decode(in)));
-        }
-      });
+      rows.under(id)
+          .forEach(
+              (erasure, row) -> {
+                Set<Topic> documents = inRows.get(erasure);
+                for (Decoder in = new Decoder(row); documents != null && in.remaining() > 0; ) {
+                  found.add(new Listing(erasure, documents, ErasedItems.decode(in)));
+                }
+              });
     }
     return found;
   }
@@ -99,7 +101,9 @@ final class Listings {
 
   List<Hash> losersOf(Hash part) {
     List<Hash> items = new ArrayList<>(losers.getOrDefault(part, List.of()));
-    under(part).stream().filter(each -> each.what.parts().contains(part)).forEach(each -> items.add(each.what.item()));
+    under(part).stream()
+        .filter(each -> each.what.parts().contains(part))
+        .forEach(each -> items.add(each.what.item()));
     return items;
   }
 
@@ -134,7 +138,10 @@ final class Listings {
   }
 
   void forEachWithParts(Consumer<Action.Erased> visitor) {
-    erasures.stream().flatMap(each -> each.action.items().stream()).filter(each -> !each.parts().isEmpty()).forEach(visitor);
+    erasures.stream()
+        .flatMap(each -> each.action.items().stream())
+        .filter(each -> !each.parts().isEmpty())
+        .forEach(visitor);
     inRows.keySet().forEach(id -> under(id).forEach(each -> visitor.accept(each.what)));
   }
 

@@ -48,11 +48,11 @@ public final class SpaceAccess {
   private Object stamp = new Object();
 
   public SpaceAccess(Organization organization, Hash space) {
- this(organization, space, ListingRows.NONE);
- }
+    this(organization, space, ListingRows.NONE);
+  }
 
   public SpaceAccess(Organization organization, Hash space, ListingRows rows) {
- this.erasures = new ErasureIndex(rows);
+    this.erasures = new ErasureIndex(rows);
     this.organization = organization;
     this.space = space;
     this.rights = new Rights(graph, organization, Set.of());

@@ -55,7 +55,9 @@ class ListingsTest {
         documents.add(Topic.fromBytes(Arrays.copyOf(item(n).toBytes(), Topic.BYTES)));
       }
       Action erase = new Action.Erase(documents, List.of(), List.of());
-      index.add(new AccessRecord(AccessRecord.sign(space, signer, space, List.of(), erase, Wraps.of(Map.of()))));
+      index.add(
+          new AccessRecord(
+              AccessRecord.sign(space, signer, space, List.of(), erase, Wraps.of(Map.of()))));
     }
     for (int first = 0; first < ERASURES * ITEMS; first += ITEMS) {
       List<Action.Erased> items =

@@ -1,13 +1,12 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.store.ErasureRows;
-import org.blindrelay.access.ListingRows;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.ErasureIndex;
+import org.blindrelay.access.ListingRows;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -16,6 +15,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.ErasureQueue;
+import org.blindrelay.store.ErasureRows;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.Purge;
 import org.blindrelay.store.SpaceStore;
@@ -124,7 +124,10 @@ public final class Eraser {
   /** Adds to the batch that will store an erasure the rows that keep its items out of the heap. */
   public Batch withRows(Item erasure, Batch batch) {
     ErasureRows rows = new ErasureRows(store, erasure.space());
-    ListingRows.make(erasure.id(), Objects.requireNonNull(erasureIn(erasure)), (id, by, value) -> rows.put(batch, id, by, value));
+    ListingRows.make(
+        erasure.id(),
+        Objects.requireNonNull(erasureIn(erasure)),
+        (id, by, value) -> rows.put(batch, id, by, value));
     return batch;
   }
 

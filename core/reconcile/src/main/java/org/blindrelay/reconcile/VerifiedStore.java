@@ -1,6 +1,5 @@
 package org.blindrelay.reconcile;
 
-import org.blindrelay.store.ErasureRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,6 +23,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.format.Verified;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.ErasureRows;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;

@@ -27,7 +27,8 @@ public final class ErasureRows {
     byte[] prefix = store.space(space).key(Row.LISTED).id(id).toBytes();
     store
         .engine()
-        .scan(INDEX, prefix, (key, value) -> rows.put(Store.rest(key, prefix).hash(), value) == null);
+        .scan(
+            INDEX, prefix, (key, value) -> rows.put(Store.rest(key, prefix).hash(), value) == null);
     return rows;
   }
 }

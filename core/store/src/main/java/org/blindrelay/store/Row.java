@@ -35,7 +35,8 @@ enum Row {
   /** A part's id, to the pack in the cold tier that has its bytes. */
   COLD('K'),
   /**
-   * A part's id, to when a server's scrub last saw that it was needed, or first that it was not. A device's, to when it last saw a slow upload of that device advance.
+   * A part's id, to when a server's scrub last saw that it was needed, or first that it was not. A
+   * device's, to when it last saw a slow upload of that device advance.
    */
   USE('U'),
   /** On a server, the id of a part of an erased attachment. */

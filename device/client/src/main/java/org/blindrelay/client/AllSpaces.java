@@ -93,8 +93,8 @@ public final class AllSpaces implements Searchable {
 
   @Override
   public boolean passes(Filter filter, String spaceName, String documentName, JsonObject value) {
- return queries.passes(ALL_SPACES, filter, spaceName, documentName, value);
- }
+    return queries.passes(ALL_SPACES, filter, spaceName, documentName, value);
+  }
 
   @Override
   public Watch watch(Query query, Listener<QueryResult> listener) {

@@ -158,8 +158,8 @@ public final class Space implements Searchable {
 
   @Override
   public boolean passes(Filter filter, String spaceName, String documentName, JsonObject value) {
- return queries.passes(id, filter, spaceName, documentName, value);
- }
+    return queries.passes(id, filter, spaceName, documentName, value);
+  }
 
   @Override
   public Watch watch(Query query, Listener<QueryResult> listener) {

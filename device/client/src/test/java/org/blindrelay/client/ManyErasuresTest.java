@@ -40,7 +40,14 @@ class ManyErasuresTest {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");
     Process run =
-        new ProcessBuilder(java, "-Xmx40m", "-XX:+UseSerialGC", "-cp", classes, getClass().getName(), dir.toString())
+        new ProcessBuilder(
+                java,
+                "-Xmx40m",
+                "-XX:+UseSerialGC",
+                "-cp",
+                classes,
+                getClass().getName(),
+                dir.toString())
             .redirectErrorStream(true)
             .start();
     String said = new String(run.getInputStream().readAllBytes(), UTF_8);
@@ -55,7 +62,9 @@ class ManyErasuresTest {
       String kit = core.with(parts -> parts.administration().exportRecoveryKey());
       Signer recovery = new DeviceSecrets(RecoveryKit.fromJson(kit).key()).signer();
       for (int first = 0; first < PHOTOS; first += PHOTOS_PER_RECORD) {
-        Item record = AccessRecord.sign(space, recovery, space, List.of(), erasureFrom(first), Wraps.of(Map.of()));
+        Item record =
+            AccessRecord.sign(
+                space, recovery, space, List.of(), erasureFrom(first), Wraps.of(Map.of()));
         core.run(() -> core.verifiedStore().addOwn(record, new Batch()));
       }
     }
@@ -71,7 +80,10 @@ class ManyErasuresTest {
     assertThat(headers[0]).isEqualTo(PHOTOS);
     for (int n = 0; n < PHOTOS; n += PHOTOS_PER_RECORD) {
       Hash header = header(n);
-      assertThat(index.lostParts(header)).isEqualTo(partsOf(header)).allMatch(index::isLost).noneMatch(index::lists);
+      assertThat(index.lostParts(header))
+          .isEqualTo(partsOf(header))
+          .allMatch(index::isLost)
+          .noneMatch(index::lists);
       assertThat(index.withSharers(header)).containsExactly(header);
     }
     assertThat(index.lists(header(PHOTOS))).isFalse();
@@ -95,6 +107,9 @@ class ManyErasuresTest {
   }
 
   private static List<Hash> partsOf(Hash header) {
-    return IntStream.range(0, PARTS).mapToObj(n -> new Encoder().id(header).varint(n).hash()).sorted().toList();
+    return IntStream.range(0, PARTS)
+        .mapToObj(n -> new Encoder().id(header).varint(n).hash())
+        .sorted()
+        .toList();
   }
 }

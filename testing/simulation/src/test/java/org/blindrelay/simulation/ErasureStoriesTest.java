@@ -6,8 +6,6 @@ import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
-import org.blindrelay.store.Engine;
-import org.blindrelay.simulation.machine.Program;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -37,7 +35,9 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Line;
+import org.blindrelay.simulation.machine.Program;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import org.blindrelay.sync.FileIntake;
 import org.blindrelay.sync.FileOutput;
 import org.blindrelay.wire.Frame;

@@ -2,12 +2,12 @@ package org.blindrelay.client.maintenance;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
-import java.util.HashSet;
-import org.blindrelay.access.ErasureIndex;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.blindrelay.access.Chunks;
+import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.documents.BacklogSalvage;

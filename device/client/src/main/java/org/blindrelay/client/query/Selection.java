@@ -2,7 +2,6 @@ package org.blindrelay.client.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.IntFunction;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.BitSet;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.documents.Spellings;
@@ -33,7 +33,8 @@ final class Selection {
   private final IntFunction<JsonObject> values;
   private int filters;
 
-  private Selection(Schema schema, Finder postings, IntFunction<String> names, IntFunction<JsonObject> values) {
+  private Selection(
+      Schema schema, Finder postings, IntFunction<String> names, IntFunction<JsonObject> values) {
     this.schema = schema;
     this.postings = postings;
     this.names = names;
@@ -42,7 +43,12 @@ final class Selection {
 
   static BitSet of(Catalog catalog, Filter filter, Function<Entry, JsonObject> values) {
     BitSet documents = catalog.existing();
-    new Selection(catalog.schema(), catalog.postings::find, document -> catalog.entry(document).name(), document -> values.apply(catalog.entry(document))).narrow(documents, filter);
+    new Selection(
+            catalog.schema(),
+            catalog.postings::find,
+            document -> catalog.entry(document).name(),
+            document -> values.apply(catalog.entry(document)))
+        .narrow(documents, filter);
     return documents;
   }
 
@@ -55,8 +61,12 @@ final class Selection {
             throw new BlindrelayException("a value alone has no status, conflicts or sign-off");
           }
           BitSet found = new BitSet();
-          found.set(0, terms.stream().filter(term -> term.index() == index).map(term -> term.value().array)
-              .anyMatch(at -> Bytes.compare(from, at, 0) <= 0 && Bytes.compare(at, to, 0) < 0));
+          found.set(
+              0,
+              terms.stream()
+                  .filter(term -> term.index() == index)
+                  .map(term -> term.value().array)
+                  .anyMatch(at -> Bytes.compare(from, at, 0) <= 0 && Bytes.compare(at, to, 0) < 0));
           return found;
         };
     BitSet only = new BitSet();
@@ -160,7 +170,7 @@ final class Selection {
     Set<String> missing = new HashSet<>(runs);
     schema.visitTexts(
         index,
-names.apply(document),
+        names.apply(document),
         value,
         text -> Words.longRuns(text).forEach(run -> missing.removeIf(run::contains)));
     return missing.isEmpty();

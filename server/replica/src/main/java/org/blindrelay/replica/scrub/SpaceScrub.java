@@ -132,7 +132,8 @@ final class SpaceScrub {
 
   /**
    * Deletes a part if it has been idle for long enough, and returns whether it did. While an upload
-   * advances from pass to pass, all of its payer's parts stay: only its header can tell which it needs.
+   * advances from pass to pass, all of its payer's parts stay: only its header can tell which it
+   * needs.
    */
   private boolean reclaim(Hash part) {
     Use use = uses.of(part);
@@ -147,7 +148,8 @@ final class SpaceScrub {
     if (charge != null && hasNewChunk(part)) {
       uses.recordSlowUpload(charge.payer(), times.now);
     }
-    if (use.time() > times.idleBy || (charge != null && uses.hasSlowUploadAfter(charge.payer(), times.idleBy))) {
+    if (use.time() > times.idleBy
+        || (charge != null && uses.hasSlowUploadAfter(charge.payer(), times.idleBy))) {
       return false;
     }
     drop(part);
