@@ -11,6 +11,7 @@ The rows go in the write that stores the erasure. Making them when a space is lo
 **Still open.** Each erased document's id and each erasure's record still take some heap, so a space with some hundred thousand erased documents should fill 128 MB. Freeing a space also holds all of its records at once.
 
 **Cost.** Beyond that limit, about 130 bytes of disk for each item and 200 for each top part, by their layout, and a search of the index for each item or part that arrives. Time was not measured.
+The tester's script, run again on an overloaded machine, was stopped after 13 minutes while three admins were still confirming 150,000 bundles each. By reading, `ErasedDocuments.forget` looks up all of its documents' bundles for each record, and the rows add a search to each of those.
 
 **Tests.** `ListingsTest` loads 300,000 bundles in a heap of 56 MB, and expects a million documents not to fit. `ManyErasuresTest` ran out of memory without the rows.
 `ErasureStoriesTest.anErasureThatIsKeptInRowsDoesTheSameAndOutlastsFreeing`. All of that class also passed in one run with the limit at zero.
