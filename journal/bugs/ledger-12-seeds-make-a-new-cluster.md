@@ -19,6 +19,10 @@ The revocation list had the same mistake: three nodes with no list agreed on an 
 
 **Cost.** One more command when a cluster is installed on other hosts.
 
-**Left.** Two nodes that start from seeds still take the revocations of a third, which may have been away, once the operator has confirmed. Making them wait for the administrator too left five seeds of the simulation without progress, so that was taken back.
+**Two seeds beside a third that was away.** They took its revocations, so after a confirmation a revoked tablet was served. Two replicas with no list now wait for the named administrator, as two restored ones do,
+unless some node's list is known to be current. `DoubleLossStoriesTest.twoEmptyOrLostReplicasDoNotRelyOnTheRevocationsOfAThirdThatWasAway` shows it. [davit-3](davit-3-lost-replicas-revocations.md) is the same for lost nodes.
 
-A later try, 5500ca2c and 16b8aeb3, passed the simulation and a tester. But two cases of `StoredFormatsTest` then waited for an administrator, since its archives have one store of three. It was taken back too, until that test has one who can sync.
+Two tries left seeds of the simulation without progress. In the second, the nodes asked for the administrator only once confirmed. Until then they could not copy, so some never came to ask for the confirmation either.
+A third that has a list shows that the cluster is not new, so they now ask at once. The simulated operator, too, brought the administrator only when three nodes waited.
+
+That fix was taken back once, because two archives of `StoredFormatsTest` have one store of three and no administrator. The test now gives their two empty nodes the empty list that the later archives have.

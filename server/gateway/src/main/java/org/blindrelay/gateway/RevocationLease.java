@@ -60,6 +60,8 @@ final class RevocationLease {
   private List<Integer> own = List.of();
 
   private long ownVersion;
+  private Losses losses = Losses.NONE;
+  private long answersFrom;
   private int renewedBy;
   private int other;
   private long renewedAt = Long.MIN_VALUE;
@@ -110,6 +112,7 @@ final class RevocationLease {
 
   /** Goes on for ever. */
   void renew() {
+    heedLosses();
     ClusterMap map = maps.current();
     if (loop.nowMillis() > renewedAt + RENEW_MILLIS) {
       askAround(map, loop.nowMillis() > renewedAt + RENEW_MILLIS + CHECK_MILLIS);
@@ -144,7 +147,7 @@ final class RevocationLease {
 
   /** The node's list is the same as this one's. Under a newer map it may be in no quorum. */
   void answered(int node, long askedAt, Revocations word, long mapVersion) {
-    if (mapVersion <= maps.current().version()) {
+    if (mapVersion <= maps.current().version() && mapVersion >= answersFrom) {
       answers.put(node, new Answer(askedAt, word));
       if (askedAt > renewedAt) {
         judge();
@@ -159,8 +162,30 @@ final class RevocationLease {
         : last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
   }
 
+  /**
+   * Two replicas that are declared lost may have acked an entry by themselves. So unless this node
+   * is known to have missed none, it is sure no more, and what others said before is void.
+   */
+  void heedLosses() {
+    ClusterMap map = maps.current();
+    if (losses.mapVersion() != map.version()) {
+      Losses earlier = losses;
+      losses = Losses.in(map);
+      if (losses.lastDouble() > earlier.lastDouble()) {
+        answers.clear();
+        answersFrom = losses.last();
+      }
+    }
+    if (known.isFresh()) {
+      known.outlive(losses.last());
+    } else if (losses.lastDouble() > known.outlived()) {
+      known.beUnsure();
+    }
+  }
+
   private void judge() {
     ClusterMap map = maps.current();
+    heedLosses();
     for (int number : numbers(map)) {
       Quorums partition = new Quorums(map, number);
       List<Integer> members = present(map, partition);
@@ -204,14 +229,41 @@ final class RevocationLease {
           known.doubt() == Doubt.RESTORED
               || answers.values().stream()
                   .anyMatch(answer -> answer.word.getDoubt() == Doubt.RESTORED);
-      boolean unlisted = words.values().stream().allMatch(Revocations::getUnexplained);
-      if (!(restored || unlisted) || haveEveryAck(map, partition, words)) {
+      long lost =
+          partition.placement().replicas().stream()
+              .filter(node -> Losses.versionOf(map.nodes().get(node)) > known.outlived())
+              .count();
+      boolean unlisted = mayHaveLostAnAck(partition, words, lost);
+      if (!(restored || unlisted)
+          || (lost > 1 ? isAnyFresh(words) : haveEveryAck(map, partition, words))) {
         known.beSure();
-      } else if (restored || known.isConfirmed()) {
+      } else if (restored
+          || known.isConfirmed()
+          || words.values().stream().anyMatch(RevocationLease::isKept)) {
         awaitsAdministrator = true;
         known.learntFromBackups();
+      } else if (!words.values().stream().allMatch(Revocations::getUnexplained)) {
+        // The third has no list either. If it was only the first to be begun, this passes.
+        awaitsAdministrator |= known.word().getUnexplained();
       }
     }
+  }
+
+  /** No node of a new cluster has a list yet. */
+  private static boolean isKept(Revocations word) {
+    return word.getDoubt() == Doubt.SURE || word.getDoubt() == Doubt.KEPT;
+  }
+
+  /** Two replicas can ack an entry by themselves. A newcomer is empty with good reason. */
+  private static boolean mayHaveLostAnAck(
+      Quorums partition, Map<Integer, Revocations> words, long lost) {
+    return words.values().stream().allMatch(Revocations::getUnexplained)
+        || partition.members().stream()
+                    .limit(ClusterMap.REPLICAS)
+                    .filter(node -> words.containsKey(node) && words.get(node).getUnexplained())
+                    .count()
+                + lost
+            > 1;
   }
 
   /**
@@ -220,13 +272,13 @@ final class RevocationLease {
    * those.
    */
   static boolean haveEveryAck(ClusterMap map, Quorums partition, Map<Integer, Revocations> words) {
-    IntPredicate kept =
-        node ->
-            words.containsKey(node)
-                && Set.of(Doubt.SURE, Doubt.KEPT).contains(words.get(node).getDoubt());
+    IntPredicate kept = node -> words.containsKey(node) && isKept(words.get(node));
+    return isAnyFresh(words) || areEnough(map, partition, kept);
+  }
+
+  private static boolean isAnyFresh(Map<Integer, Revocations> words) {
     return words.values().stream()
-            .anyMatch(word -> word.getDoubt() == Doubt.SURE && word.getFresh())
-        || areEnough(map, partition, kept);
+        .anyMatch(word -> word.getDoubt() == Doubt.SURE && word.getFresh());
   }
 
   /** Its own partitions, the one that last renewed the lease, and each of the others in turn. */

@@ -197,6 +197,7 @@ public final class RevocationService implements RevocationSync.Holder {
   }
 
   private Frame.Builder withDoubt(Frame.Builder reply) {
+    lease.heedLosses();
     Revocations.Builder word = reply.getRevocations().toBuilder().mergeFrom(known.word());
     return reply.setRevocations(word.setStoreWhole(census.isOwnStoreWhole()));
   }

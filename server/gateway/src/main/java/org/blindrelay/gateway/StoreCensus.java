@@ -75,9 +75,8 @@ final class StoreCensus {
   private long lastLoss(ClusterMap map) {
     long version = 0;
     for (int number = 0; number < map.nodes().size(); number++) {
-      ClusterMap.Node node = map.nodes().get(number);
-      if (node.state() == ClusterMap.State.LOST && !events.wasLostSafely(number)) {
-        version = Math.max(version, node.changed());
+      if (!events.wasLostSafely(number)) {
+        version = Math.max(version, Losses.versionOf(map.nodes().get(number)));
       }
     }
     return version;

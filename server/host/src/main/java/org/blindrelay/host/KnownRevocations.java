@@ -7,6 +7,8 @@ import java.util.List;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.RevocationRows;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KnownRevocations {
   private static final byte[] DOUBT = {'V', 'd'};
+  private static final byte[] OUTLIVED = {'V', 'o'};
 
   private final Engine engine;
   private final NodeEnvironment environment;
@@ -33,6 +36,7 @@ public final class KnownRevocations {
   private volatile Doubt doubt;
   private volatile long currentUntil = Long.MIN_VALUE;
   private volatile boolean isJustRecovered;
+  private long outlived;
   private int writing;
 
   /** {@code intact} says whether the store is proved to have lost nothing. */
@@ -54,6 +58,8 @@ public final class KnownRevocations {
       boolean neverListed = row == null && !Store.namespaces(engine).isEmpty();
       doubt = kept == null && !neverListed ? Doubt.UNKEPT : Doubt.KEPT;
     }
+    byte[] loss = engine.get(PRIVATE, OUTLIVED);
+    outlived = loss == null ? 0 : new Decoder(loss).varint();
     fromCopy = kept == null ? List.of() : kept;
     list = list.with(fromCopy);
   }
@@ -118,6 +124,31 @@ public final class KnownRevocations {
     }
   }
 
+  /** Others may have acked an entry that no node can show any more. */
+  public void beUnsure() {
+    if (doubt == Doubt.SURE) {
+      doubt = Doubt.KEPT;
+      save(List.of(), () -> {});
+    }
+  }
+
+  /** The list has all that was acked by the nodes that were lost up to this version of the map. */
+  public long outlived() {
+    return outlived;
+  }
+
+  public void outlive(long version) {
+    if (version > outlived) {
+      outlived = version;
+      save(List.of(), () -> {});
+    }
+  }
+
+  /** Whether it has missed no ack. */
+  public boolean isFresh() {
+    return isCurrent() || isJustRecovered;
+  }
+
   /** As {@link #beSure}, from any thread. */
   public void beSureSoon() {
     environment.gateway().execute(this::beSure);
@@ -146,7 +177,7 @@ public final class KnownRevocations {
     return Revocations.newBuilder()
         .setDoubt(doubt)
         .setUnexplained(doubt == Doubt.UNKEPT && environment.events().isEmptinessUnexplained())
-        .setFresh(isCurrent() || isJustRecovered)
+        .setFresh(isFresh())
         .build();
   }
 
@@ -174,9 +205,13 @@ public final class KnownRevocations {
   private void save(List<RevocationEntry> entries, Runnable then) {
     RevocationList all = list;
     Doubt now = doubt;
+    Batch batch = batch(entries, now);
+    if (outlived > 0) {
+      batch.put(PRIVATE, OUTLIVED, new Encoder().varint(outlived).toBytes());
+    }
     Runnable write =
         () -> {
-          engine.write(batch(entries, now));
+          engine.write(batch);
           engine.sync();
           if (now == Doubt.SURE || now == Doubt.KEPT) {
             copy.write(encoded(all));

@@ -21,7 +21,6 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.simulation.check.Edits;
@@ -89,10 +88,9 @@ final class Calm {
     onEveryTablet(ProofClaims::checkAll);
   }
 
-  /** The manual's last step, if a confirmed partition had lost all three of its lists. */
+  /** The manual's last step, if two replicas were without their lists at once. */
   private void bringBackRevocations() {
-    if (world.servers.stream().filter(one -> one.isConfirmed() && one.awaitsAdministrator()).count()
-        >= ClusterMap.REPLICAS) {
+    if (world.hadTwoEmptyStores && world.servers.stream().anyMatch(Server::awaitsAdministrator)) {
       Consumer<Tablet.Run> syncIfIdle =
           run -> {
             if (run.background != null && !run.background.isOnline()) {

@@ -52,7 +52,7 @@ final class Server implements Durability.Replica {
   private Memory memory;
   private ErasureFolder erasures = new ErasureFolder();
   private boolean recovering;
-  private boolean beganEmpty;
+  private boolean unexplained;
   private boolean dead;
   private boolean restored;
   private boolean hasVoted;
@@ -341,9 +341,9 @@ final class Server implements Durability.Replica {
 
   private void use(Disk disk) {
     disks.add(disk);
-    beganEmpty = disk.bodies().isEmpty();
     erasures = new ErasureFolder();
     recovering = holdsPartitions || world.scenario.moves();
+    unexplained = recovering && disk.bodies().isEmpty();
     versionAtLoss = world.map.version();
   }
 
@@ -537,7 +537,17 @@ final class Server implements Durability.Replica {
 
     @Override
     public boolean isEmptinessUnexplained() {
-      return recovering && beganEmpty;
+      world.hadTwoEmptyStores |=
+          isUnexplained()
+              && world.servers.stream()
+                  .anyMatch(other -> !other.equals(Server.this) && other.current.isUnexplained());
+      return isUnexplained();
+    }
+
+    /** As on a real node, that ends once it both votes and knows who is revoked. */
+    private boolean isUnexplained() {
+      unexplained &= recovering || node == null || !node.knowsRevocations();
+      return unexplained;
     }
 
     @Override

@@ -92,6 +92,8 @@ final class World {
   /** When every server last went back to a backup. */
   long rolledBackAt = -1;
 
+  boolean hadTwoEmptyStores;
+
   /** What else happens then. */
   Runnable afterRollback = () -> {};
 

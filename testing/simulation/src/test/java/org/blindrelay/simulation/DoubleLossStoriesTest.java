@@ -131,6 +131,43 @@ class DoubleLossStoriesTest {
     assertThat(annaObeys()).anyMatch(one -> one.contains("erased it"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,0", "false,0", "true,1", "false,1", "true,2", "false,2"})
+  void twoEmptyOrLostReplicasDoNotRelyOnTheRevocationsOfAThirdThatWasAway(
+      boolean rebooted, int lost) {
+    sail(3);
+    Quay.core(quay.admin).with(parts -> parts.revoker().revoke(quay.ben.name, Erase.NO));
+    assertThat(quay.syncPatiently(quay.admin).upToDate()).isTrue();
+    List<Integer> two = List.of(0, 1);
+    two.subList(lost, 2).forEach(slot -> lose(slot, false));
+    replicas.subList(0, lost).forEach(Server::die);
+    for (int start = 0; start < 2; start++) {
+      replicas.get(2).kill(Long.MAX_VALUE / 2);
+      if (rebooted) {
+        replicas.get(2).loseMark();
+      }
+      replicas.get(2).restartNow();
+      quay.scheduler.sleep(5 * SECOND);
+      if (start == 0) {
+        two.subList(0, lost).forEach(this::declareLost);
+      }
+      quay.scheduler.sleep(20 * SECOND);
+    }
+
+    replicas.subList(lost, 3).forEach(Server::confirm);
+    quay.scheduler.sleep(20 * SECOND);
+
+    assertThat(replicas.subList(lost, 3)).anyMatch(Server::awaitsAdministrator);
+    assertThat(quay.sync(quay.ben).upToDate()).isFalse();
+    quay.syncPatiently(quay.admin);
+    quay.scheduler.sleep(20 * SECOND);
+    assertThat(replicas.subList(lost, 3)).noneMatch(Server::awaitsAdministrator);
+    if (lost < 2) {
+      List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    }
+    assertThat(quay.sync(quay.ben).problems()).anyMatch(one -> one.contains("revoked"));
+  }
+
   private void revokeAnna() {
     Quay.core(quay.admin)
         .with(parts -> parts.revoker().revoke(quay.anna.name, Erase.UNLESS_UNSENT));
