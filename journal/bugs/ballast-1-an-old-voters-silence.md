@@ -8,4 +8,15 @@
 
 **Cost.** Beside a fenced node and a voter on 0.4.0, a rebooted voter waits for the fenced node, or for a vouch.
 
-**Test.** `VoterTest.whatOneOfTwoDecidedWhileTheOtherWasStoppedOutlivesItsDisk`, with a voter that answers as 0.4.0 does. Without the fix, one version is decided twice. A snapshot that takes the other voter back to 0.4.0 too is not covered.
+**Test.** `VoterTest.whatOneOfTwoDecidedWhileTheOtherWasStoppedOutlivesItsDisk`, with a voter that answers as 0.4.0 does. Without the fix, one version is decided twice.
+
+## A snapshot that takes the other voter back to 0.4.0
+
+That release ignores the field, so the stopped voter must guard itself.
+
+**Fix.** While it is unmet, it gives a caller on 0.4.0 no pledge until it has heard all other nodes, or is vouched for. It counts such a voter as met only if a survey shows it to have returned.
+A voter on 0.4.0 can do none of that, so `--stopped` is refused unless that node was last seen to run 0.5.0. Each voter notes this in its pledge.
+
+**Tests.** `VoterTest.anUnmetVoterGivesAnOlderReleaseNoPledgeUntilItHasHeardTheThirdNode` and `aVoterOfAnOlderReleaseCountsAsMetOnlyIfItIsSure` failed before. `onlyAVoterThatWasLastSeenUpgradedMayBeUnseated` covers the note.
+
+**Cost.** If one of two voters dies before its upgrade, it must be started again or declared lost.

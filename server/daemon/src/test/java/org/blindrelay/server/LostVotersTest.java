@@ -36,6 +36,7 @@ class LostVotersTest extends WithRestorableCluster {
 
   @Test
   void aFencedNodeTakesTheSeatOfAStoppedVoterWhichCanStillComeBack() {
+    await(dir, now -> now.votersReady() == 3);
     stopAndFenceTheThird();
     cluster.loseMark(1);
     cluster.start(0);

@@ -18,6 +18,7 @@ import org.blindrelay.membership.link.Calls;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.wire.control.Accepted;
+import org.blindrelay.wire.control.Condition.Seat;
 import org.blindrelay.wire.control.Note;
 import org.blindrelay.wire.control.Pledge;
 import org.blindrelay.wire.control.RollCall;
@@ -60,6 +61,7 @@ public final class Voter {
   private static final int MAX_DECISIONS = 200;
 
   private static final int NODE_BITS = 16;
+  private static final Set<Seat> RETURNED = Set.of(Seat.READY, Seat.SITTING, Seat.LEADING);
 
   /** What a voter runs on. */
   public record Surroundings(
@@ -87,6 +89,7 @@ public final class Voter {
   private long earliestStart = Long.MAX_VALUE;
 
   private final Set<Integer> outsidersHeard = new HashSet<>();
+  private Set<Integer> lastExcused = Set.of();
   private boolean diskIsCurrent;
   private boolean pledgeIsCurrent;
   private boolean asking;
@@ -191,6 +194,7 @@ public final class Voter {
    * @param excused the nodes that the operator has given up on
    */
   public void tick(boolean business, Set<Integer> excused) {
+    lastExcused = excused;
     ConsensusGroup sitting = sitting();
     if (sitting != null) {
       ledAt = sitting.hasLeader() ? now() : ledAt;
@@ -215,6 +219,11 @@ public final class Voter {
     return voters.size() == 2 && !met;
   }
 
+  /** Whether that voter, if it is unseated while it is stopped, will know that it is unmet. */
+  public boolean mayUnseat(int node) {
+    return acceptance.isUpgraded(node);
+  }
+
   /** Ends this voter. Whatever it leaves on disk is for its successor to read. */
   public void close() {
     closed = true;
@@ -224,7 +233,10 @@ public final class Voter {
   public void serve(Note request, Consumer<Note.Builder> reply) {
     ConsensusGroup sitting = sitting();
     if (request.hasRollCall() && request.getRollCall().getVotersSince() == since) {
-      reply.accept(Note.newBuilder().setPledge(answer(request.getRollCall())));
+      reply.accept(
+          mayAnswer(request.getRollCall())
+              ? Note.newBuilder().setPledge(answer(request.getRollCall()))
+              : Calls.failure("node " + self + " has yet to hear from the other nodes"));
     } else if (request.hasSeating() && sit(request.getSeating())) {
       reply.accept(Calls.done());
     } else if (sitting != null
@@ -235,7 +247,15 @@ public final class Voter {
     }
   }
 
+  /** A release before 0.5.0 would return from an unmet voter's pledge. */
+  private boolean mayAnswer(RollCall call) {
+    return call.hasCaller() || !isUnmet() || diskIsCurrent || hasHeardOutsiders(lastExcused);
+  }
+
   private Pledge.Builder answer(RollCall call) {
+    if (call.hasCaller() && voters.contains(call.getCaller())) {
+      acceptance.noteUpgraded(call.getCaller(), true);
+    }
     merge(call.getTurnsMap());
     ConsensusGroup sitting = sitting();
     boolean occupied = sitting != null && (sitting.hasLeader() || now() - ledAt < CALL_MILLIS);
@@ -411,6 +431,7 @@ public final class Voter {
         RollCall.newBuilder()
             .setVotersSince(since)
             .setBallot(ballot)
+            .setCaller(self)
             .putAllTurns(acceptance.turns());
     Note.Builder request = Note.newBuilder().setRollCall(call);
     Map<Integer, Note> replies = new TreeMap<>();
@@ -442,13 +463,27 @@ public final class Voter {
         (node, reply) -> {
           if (reply.hasPledge()) {
             pledges.put(node, reply.getPledge());
-            met |= !reply.getPledge().getUnsettled();
+            meet(node, reply.getPledge());
             merge(reply.getPledge().getTurnsMap());
             highestBallot = Math.max(highestBallot, reply.getPledge().getPromised());
           }
         });
     answered = Set.copyOf(pledges.keySet());
     then.accept(pledges);
+  }
+
+  /** A release before 0.5.0 says only in a survey whether it has returned. */
+  private void meet(int node, Pledge pledge) {
+    acceptance.noteUpgraded(node, pledge.hasUnmet());
+    if (pledge.hasUnmet() || voters.size() != 2) {
+      met |= !pledge.getUnsettled();
+    } else if (!met) {
+      world.calls.call(
+          node,
+          Note.newBuilder().setSurvey(true),
+          CALL_MILLIS,
+          reply -> met |= RETURNED.contains(reply.getCondition().getSeat()));
+    }
   }
 
   /** Whether every voter but these and this one is both silent and given up on. */

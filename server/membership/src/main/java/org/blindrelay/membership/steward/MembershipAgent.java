@@ -168,7 +168,8 @@ public final class MembershipAgent implements Callee.Service {
       if (controllerLoop != null) {
         controllerLoop.voter().trustPledge();
       }
-      return Calls.failure("node " + self + " knows that its store is restored, new or damaged");
+      return Calls.failure(
+          "node " + self + " knows that its store is restored, new, old or damaged");
     }
     if (controllerLoop != null) {
       controllerLoop.voter().trustDisk();

@@ -183,6 +183,9 @@ final class Parliament {
             }
           };
       loop.after(timeoutMillis, () -> once.accept(Calls.failure("late").build()));
+      if (request.hasRollCall() && notUpgraded.contains(self)) {
+        request.setRollCall(request.getRollCall().toBuilder().clearCaller());
+      }
       Note note = request.build();
       Member callee = members.get(node);
       if (callee != null) {
@@ -220,7 +223,9 @@ final class Parliament {
 
     private void serve(Note request, Consumer<Note.Builder> reply) {
       if (request.hasSurvey()) {
-        reply.accept(Note.newBuilder().setCondition(Condition.getDefaultInstance()));
+        boolean sure = voter() != null && voter.isSure();
+        Condition.Seat seat = sure ? Condition.Seat.READY : Condition.Seat.RETURNING;
+        reply.accept(Note.newBuilder().setCondition(Condition.newBuilder().setSeat(seat)));
       } else if (voter() == null) {
         reply.accept(Calls.failure("no voter"));
       } else {

@@ -12,6 +12,8 @@ import java.util.stream.LongStream;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.Maps;
 import org.blindrelay.membership.consensus.ModelChamber.Image;
+import org.blindrelay.wire.control.Note;
+import org.blindrelay.wire.control.RollCall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +85,57 @@ class VoterTest {
 
     house.start(2, house.disk(2));
     assertThat(decidesAgain(house)).isTrue();
+  }
+
+  @Test
+  void anUnmetVoterGivesAnOlderReleaseNoPledgeUntilItHasHeardTheThirdNode() {
+    Parliament house = ofTwo();
+    List.of(2, 0).forEach(house::kill);
+    house.interrupt(1).run();
+    assertThat(pledgesToOlderRelease(house)).isFalse();
+
+    house.start(2, house.disk(2));
+    pledgesToOlderRelease(house);
+    assertThat(pledgesToOlderRelease(house)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVoterOfAnOlderReleaseCountsAsMetOnlyIfItIsSure(boolean sure) {
+    Parliament house = ofTwo();
+    house.business = false;
+    house.loop.run(RECOVERY_MILLIS);
+    house.notUpgraded.add(0);
+    house.kill(2);
+    house.interrupt(1).run();
+    if (!sure) {
+      house.kill(0);
+      house.start(0, house.disk(0));
+    }
+    house.loop.run(RECOVERY_MILLIS);
+
+    assertThat(pledgesToOlderRelease(house)).isEqualTo(sure);
+  }
+
+  @Test
+  void onlyAVoterThatWasLastSeenUpgradedMayBeUnseated() {
+    Parliament house = ofTwo();
+    house.kill(1);
+    house.interrupt(0).run();
+    assertThat(house.members.get(0).voter().mayUnseat(1)).isTrue();
+
+    house.notUpgraded.add(1);
+    house.start(1, house.disk(1));
+    house.loop.run(RECOVERY_MILLIS);
+    assertThat(house.members.get(0).voter().mayUnseat(1)).isFalse();
+  }
+
+  private static boolean pledgesToOlderRelease(Parliament house) {
+    List<Note.Builder> replies = new ArrayList<>();
+    Note call = Note.newBuilder().setRollCall(RollCall.newBuilder().setVotersSince(1)).build();
+    house.members.get(1).voter().serve(call, replies::add);
+    house.loop.run(3000);
+    return replies.get(0).hasPledge();
   }
 
   @ParameterizedTest
