@@ -1,6 +1,6 @@
 # ledger-25: three losses outside the assumptions
 
-Status: the first is fixed, and the others are open.
+Status: the first is fixed, the second is narrowed, and the third is open.
 
 **Found by** the tester of the project's own record, in the manual. It had no script.
 
@@ -18,7 +18,12 @@ Status: the first is fixed, and the others are open.
 
 ## A vouch for an old disk
 
-After a reboot nothing on the two running nodes shows that a disk is old, as [K15](k15-reboot-beside-a-dead-node.md) explains. That is why the operator is asked. `known-bugs/ledger/ledger-25-a-vouch-for-an-old-disk.py` shows what a false word costs.
+After a reboot nothing on the two running nodes shows that a disk is old, as [K15](k15-reboot-beside-a-dead-node.md) explains. That is why the operator is asked.
+
+**Narrowed.** That holds only if the node's whole folder went back. A node now names one of its fsyncs in `last-fsync`, outside `data/`, each minute and when it stops. A store that lacks that fsync takes no vouch until it has caught up.
+The test is `FsyncNoteTest.anOlderStoreTakesNoVouchButItsOwnDoes`. The cost is one small file written each minute.
+
+**Left.** A snapshot of the whole folder, or of the store in the last minute before a power cut, still takes a false vouch. `known-bugs/ledger/ledger-25-a-vouch-for-an-old-disk.py` now shows the first.
 
 ## Both buckets lost
 

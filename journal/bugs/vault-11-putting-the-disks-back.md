@@ -1,6 +1,6 @@
 # vault-11: putting the disks back does not end the wait
 
-Status: fixed where the machine remembers the store. After a reboot there is no safe fix.
+Status: fixed, unless the machine lost power just before it started without its disk.
 
 **Found by** the tester of the operator's tools. Two nodes started once without their disks. The status said to put a newer disk back, and that changed nothing.
 
@@ -13,4 +13,7 @@ It votes in nothing while the mark is set, so that store has all that it acked. 
 
 **Test.** `RestoredClusterTest.storesThatWereMissingAtOneStartServeAgainButOlderCopiesDoNot`.
 
-**Left.** If the machine rebooted before the start without a disk, nothing names the last fsync. If the voters have vouched for the node, it may have acked on the empty store. Both still need `backup confirm`. The script now shows the first.
+**After a reboot.** We first thought that nothing could then name the last fsync. But a node that stops in good order can, so it now writes that into `last-fsync` beside the store, and deletes it before it next writes.
+If that file has gone back too, the store is trusted no more than after any reboot. The test is `FsyncNoteTest.aMissingStoreIsKnownAgainOnlyByItsVeryLastFsync`.
+
+**Left.** After a power cut the file names only an earlier fsync, which a snapshot may have too. Writing it before each ack would double the fsyncs. If the voters have vouched for the node, it may have acked on the empty store. Both still need `backup confirm`. The script now shows the first.

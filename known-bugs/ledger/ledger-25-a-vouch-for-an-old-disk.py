@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""ledger-25. Nodes 0 and 1 ack an edit. Node 1 dies, node 0 reboots on an older disk, and the operator vouches for it.
+"""ledger-25. Nodes 0 and 1 ack an edit. Node 1 dies, node 0 reboots on an older copy of its whole folder, and the operator vouches for it.
 A reader must not be "up to date" without the edit. Control: node 0 keeps its disk."""
 from ledger import *
 
 with Rig() as rig:
     ada, bo = rig.device("ada"), rig.device("bo")
     rig.stop_cluster()
-    shutil.copytree(rig.node(0) / "data", rig.dir / "old")
+    shutil.copytree(rig.node(0), rig.dir / "old")
     operate(rig, "up")
     rig.kill(2)
     ada.put("survey", {"hull": "CRACKED"})
@@ -14,8 +14,8 @@ with Rig() as rig:
     rig.kill(0, 1)
     reboot(rig, 0, 2)
     if not CONTROL:
-        shutil.rmtree(rig.node(0) / "data")
-        (rig.dir / "old").rename(rig.node(0) / "data")
+        shutil.rmtree(rig.node(0))
+        (rig.dir / "old").rename(rig.node(0))
     rig.start(0, 2)
     operate(rig, "vouch", allow=ANY)
     result, has = report(bo, 30), "CRACKED" in bo.shows("survey")

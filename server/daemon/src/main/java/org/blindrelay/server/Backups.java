@@ -60,7 +60,8 @@ public final class Backups {
     if (!node.store().exists()) {
       throw new BlindrelayException(node.data() + " holds no store; start the node first");
     }
-    if (new RestoreMark(node).isUnproven() || Files.exists(node.lostRows())) {
+    RestoreMark mark = new RestoreMark(node);
+    if (mark.isDue() || mark.isUnproven() || Files.exists(node.lostRows())) {
       throw wouldDisplace(node);
     }
     if (dir.toAbsolutePath().normalize().startsWith(node.path().toAbsolutePath().normalize())) {

@@ -45,6 +45,16 @@ public record Founding(NodeDirectory node) {
     return node.path().resolve("unexplained");
   }
 
+  /** The same mark inside the store, since another store may be mounted over this one. */
+  private Path markInStore() {
+    return node.data().resolve("unexplained");
+  }
+
+  /** Whether this store never caught up, and the node has run on another since. */
+  boolean isStandIn() {
+    return Files.exists(markInStore()) && !isUnexplained();
+  }
+
   /** Call it before an empty store is made. */
   void beginsEmpty() {
     Disk.write(
@@ -70,6 +80,8 @@ public record Founding(NodeDirectory node) {
     if (Files.exists(permit)) {
       explained();
       Disk.delete(permit);
+    } else if (isUnexplained() && !Files.exists(markInStore())) {
+      Disk.write(markInStore(), "");
     }
   }
 
@@ -79,6 +91,7 @@ public record Founding(NodeDirectory node) {
 
   /** The cluster is new, or the node has caught up. */
   void explained() {
+    Disk.delete(markInStore());
     Disk.delete(mark());
   }
 }

@@ -150,13 +150,13 @@ public final class MarkFile implements FsyncWatermark, AutoCloseable {
   }
 
   @Override
-  public Fsync get() {
+  public synchronized Fsync get() {
     return new Fsync(memory.getLong(0), memory.getLong(Long.BYTES));
   }
 
   /** The run goes first: a kill in between must not leave the last run with a lower count. */
   @Override
-  public void set(Fsync fsync) {
+  public synchronized void set(Fsync fsync) {
     memory.putLong(0, fsync.run());
     VarHandle.storeStoreFence();
     memory.putLong(Long.BYTES, fsync.count());

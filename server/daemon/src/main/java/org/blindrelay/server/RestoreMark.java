@@ -62,7 +62,9 @@ record RestoreMark(NodeDirectory node) {
 
   /** Whether it is set, or will be when the node starts. */
   boolean isDue() {
-    return isSet() || (node.store().isEmpty() && (Files.exists(node.started()) || isUnproven()));
+    return isSet()
+        || new Founding(node).isStandIn()
+        || (node.store().isEmpty() && (Files.exists(node.started()) || isUnproven()));
   }
 
   /** Sets it if it is due, and gives one that an earlier release has left a name. */
@@ -75,9 +77,13 @@ record RestoreMark(NodeDirectory node) {
   /**
    * Call it before the store is opened, which makes an empty one if there is none.
    *
-   * @param last the node's last fsync, if the machine remembers it
+   * @param remembered the node's last fsync, if the machine remembers it
    */
-  void beforeStart(@Nullable Fsync last) {
+  void beforeStart(@Nullable Fsync remembered) {
+    Fsync last =
+        remembered == null || remembered.equals(Fsync.NONE)
+            ? new FsyncNote(node).atStop()
+            : remembered;
     boolean wentMissing = isDue() && !isUnproven() && !new Founding(node).isUnexplained();
     setIfDue();
     if (wentMissing && last != null) {
@@ -92,7 +98,7 @@ record RestoreMark(NodeDirectory node) {
       Disk.delete(file());
       Log.line("the store that was missing is back");
     }
-    if (node.store().isEmpty()) {
+    if (node.store().isEmpty() || new Founding(node).isStandIn()) {
       new Founding(node).beginsEmpty();
     }
     if (node.store().isEmpty() && !isUnproven()) {

@@ -17,6 +17,7 @@ final class RestoreState {
   /** The operator speaks of one moment: the node may get a twin later. */
   static final Duration VOUCH_LASTS = Duration.ofMinutes(1);
 
+  final FsyncNote fsyncNote;
   private final NodeDirectory node;
   private final RestoreMark mark;
   private volatile ClusterConfig clusterConfig;
@@ -32,6 +33,7 @@ final class RestoreState {
 
   RestoreState(NodeDirectory node, ClusterConfig clusterConfig) {
     this.node = node;
+    this.fsyncNote = new FsyncNote(node);
     this.mark = new RestoreMark(node);
     this.clusterConfig = clusterConfig;
     this.votesFromVersion = mark.isSet() ? Long.MAX_VALUE : 0;
@@ -106,7 +108,7 @@ final class RestoreState {
 
   /** Takes the operator's word for the disk, unless the node knows better. */
   boolean trustDisk() {
-    if (unproven || unexplained || Files.exists(node.lostRows())) {
+    if (unproven || unexplained || hasGoneBack()) {
       return false;
     }
     Log.line("the operator has vouched for this node's disk");
@@ -116,7 +118,11 @@ final class RestoreState {
   }
 
   boolean isDiskVouchedFor() {
-    return System.nanoTime() - vouchedUntilNanos < 0 && !Files.exists(node.lostRows());
+    return System.nanoTime() - vouchedUntilNanos < 0 && !hasGoneBack();
+  }
+
+  private boolean hasGoneBack() {
+    return fsyncNote.isStoreOld() || Files.exists(node.lostRows());
   }
 
   boolean isConfirmed() {
@@ -147,6 +153,7 @@ final class RestoreState {
       mark.proven();
     }
     explainEmptiness();
+    fsyncNote.caughtUp();
     unproven = false;
     idle = false;
     origin = origin.toBuilder().setBlank(false).build();
@@ -157,6 +164,7 @@ final class RestoreState {
    * Call it every few seconds. A store that still counts as idle must do so after a restart too.
    */
   synchronized void noteRun() {
+    fsyncNote.renew();
     Instant now = Instant.now();
     if (!idle && Duration.between(notedRun, now).abs().compareTo(NOTE_RUN_EVERY) > 0) {
       notedRun = now;

@@ -247,6 +247,7 @@ final class Supervisor implements Runnable, NodeEvents {
       hadStore = true;
       restore.storeOpened(config.self());
       reportLoss(engine.lostRows());
+      restore.fsyncNote.runBegins(engine, fsyncWatermark);
       NodeRun run =
           new NodeRun(
               config,
@@ -272,6 +273,7 @@ final class Supervisor implements Runnable, NodeEvents {
       } finally {
         current = null;
         run.stop();
+        restore.fsyncNote.runEnded();
       }
     } catch (RuntimeException e) {
       return e;
@@ -280,7 +282,7 @@ final class Supervisor implements Runnable, NodeEvents {
 
   private void reportLoss(long rows) {
     if (rows > 0) {
-      fsyncWatermark.set(new FsyncWatermark.Fsync(0, 0)); // Whatever the store says of itself.
+      fsyncWatermark.set(FsyncWatermark.Fsync.NONE); // Whatever the store says of itself.
       meters.add(Measure.ROWS_LOST, rows);
       restore.lostRows();
       Log.error(

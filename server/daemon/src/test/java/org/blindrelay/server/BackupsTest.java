@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDirFactory;
 
 /** A restore gives exactly the backup that was asked for, or refuses. No node runs here. */
 class BackupsTest {
-  private static final List<ClusterLayout.Host> HOSTS =
+  static final List<ClusterLayout.Host> HOSTS =
       IntStream.range(1, 4).mapToObj(n -> ClusterLayout.Host.parse("127.0.0.1:" + n)).toList();
 
   @TempDir Path dir;
@@ -85,6 +85,42 @@ class BackupsTest {
     assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
 
     assertThat(backups.list()).map(Backups.Backup::id).containsExactly(3);
+  }
+
+  @Test
+  void aStoreThatOnceStoodInForTheRealOneCountsAsLostWhenItShowsAgain() throws IOException {
+    Path disk = dir.resolve("disk");
+    Path bare = dir.resolve("bare");
+    start();
+    Files.move(node.data(), disk);
+    start();
+    Files.move(node.data(), bare);
+    Files.move(disk, node.data());
+    RestoreState real = start();
+    real.vouchedFor(1);
+    real.recovered();
+    backUp(1);
+
+    Files.move(node.data(), disk);
+    Files.move(bare, node.data());
+
+    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
+    RestoreState standIn = start();
+    assertThat(standIn.trustDisk()).isFalse();
+    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
+
+    standIn.vouchedFor(1);
+    standIn.recovered();
+    assertThat(start().trustDisk()).isTrue();
+    backUp(1);
+  }
+
+  private RestoreState start() {
+    new RestoreMark(node).beforeStart(null);
+    RestoreState state = new RestoreState(node, CharterFile.read(node.path()));
+    RocksEngine.open(node.data()).close();
+    state.storeOpened(0);
+    return state;
   }
 
   @Test

@@ -30,7 +30,10 @@ public interface FsyncWatermark {
       };
 
   /** One fsync, by the random name of the run that made it, and that run's count of them. */
-  record Fsync(long run, long count) {}
+  record Fsync(long run, long count) {
+    /** What a machine remembers after a reboot. */
+    public static final Fsync NONE = new Fsync(0, 0);
+  }
 
   @Nullable Fsync get();
 
