@@ -10,6 +10,6 @@ and drops what others told it before. It then recovers from any partition that l
 **Weighed.** Marking the survivor as restored was simpler. But two survivors that share a partition have every ack between them, and would have waited for no reason.
 
 **Test.** `DoubleLossStoriesTest.twoEmptyOrLostReplicasDoNotRelyOnTheRevocationsOfAThirdThatWasAway` failed in all six cases. One went on failing for a fault of the simulation: its empty store counted as explained once it voted,
-and a real one must also know who is revoked.
+and a real one must also know who is revoked. My first correction took a rolled-back disk with no items for a new one too, which left seed 252 without progress.
 
 **Cost.** `backup confirm --administrator` and a sync, after two nodes of three are declared lost together, or one starts from its seed beside a lost one.

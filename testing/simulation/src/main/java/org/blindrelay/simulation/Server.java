@@ -52,7 +52,8 @@ final class Server implements Durability.Replica {
   private Memory memory;
   private ErasureFolder erasures = new ErasureFolder();
   private boolean recovering;
-  private boolean unexplained;
+  private boolean beganEmpty;
+  private boolean neverHadList;
   private boolean dead;
   private boolean restored;
   private boolean hasVoted;
@@ -343,7 +344,9 @@ final class Server implements Durability.Replica {
     disks.add(disk);
     erasures = new ErasureFolder();
     recovering = holdsPartitions || world.scenario.moves();
-    unexplained = recovering && disk.bodies().isEmpty();
+    beganEmpty = disk.bodies().isEmpty();
+    neverHadList = recovering;
+    disk.forEachValue(any -> neverHadList = false);
     versionAtLoss = world.map.version();
   }
 
@@ -546,8 +549,8 @@ final class Server implements Durability.Replica {
 
     /** As on a real node, that ends once it both votes and knows who is revoked. */
     private boolean isUnexplained() {
-      unexplained &= recovering || node == null || !node.knowsRevocations();
-      return unexplained;
+      neverHadList &= node == null || !node.knowsRevocations();
+      return neverHadList || (recovering && beganEmpty);
     }
 
     @Override
