@@ -28,14 +28,25 @@ The tester of the project's record listed ten. This is where each stands in 0.5.
 - All of `WordForLostWorkStoriesTest` had moved to a space under 0.3.0's rules. Only two stories need that; nine cases are back under today's.
 - The story that replaced fence-6's wait always restarted the source. It now runs both ways.
 - The planted faults `old-epoch-accepted` and `saved-without-its-photos` no longer applied.
+- `PrivateRowsTest` came to delete an erased document's sections itself, so it no longer showed that an erasure does. `ErasedRemainsTest.theSectionsOfALocalSnapshotGo` shows it, and fails without that step, while `PrivateRowsTest` passes.
+- `AttestationTest` ran two of its five cases only under 0.3.0's rules: a word for lost work with no restore, and a reader's. Both are back under today's.
 
 ## Loosened on the way to 0.5.0, because the product changed
 
 - `WebAppTest` and `SlipsTest` keep the shipmate's edit out of the caret's sentence, where the page now holds it back.
 - `OwnFormsTest` no longer demands the old date back once one on the way was stored. So 04, a pause of four seconds, and 31 leave a date in April, which the page names.
-- `Calm` has the administrator sync once two stores were empty together and a node asks for that. It used to take three.
 
 ## Changed since
 
 - The simulation no longer waits for a node that has left the map to hear from the administrator. All others refuse it, so it never could (seed 300000001).
 - `DamageTest` looked at a node once to end its wait, and again to judge. It failed once, probably because the node noticed its rot in between. It now waits for two clean looks in a row.
+
+## Read a second time, and found as strict
+
+| Change | Why it stands |
+| --- | --- |
+| `DamageTest`'s two looks | It always took two clean looks, and the time limit is the same. It now lets a node notice rot between them and repair it, as promised. As before, a look cannot see rot that the node has not noticed. |
+| `Server.awaitsAdministrator` | It passes over only lost and retired nodes, which never serve again. Every other node must still open. |
+| chisel-13's script | The first demanded only an answer, and allowed a refusal in its text but not in its code. The second demands the right problems under 0.4.0's form, and that a refusal's advice works. |
+| `aFencedReplicaIsAskedForADateOnlyIfItMayHaveAckedTheItem` | It is now `nobodyWaitsForAFencedReplicaToDateALateItem`. The wait that it demanded was [fence-6](bugs/fence-6-a-late-item-keeps-a-reboot-waiting.md). What the wait protected is now checked: late work is held, and saved work is not. |
+| `aFounderThatHoldsTheRecoveryKeyExportsItWithNoLock` | It demanded [ledger-21](bugs/ledger-21-an-exported-recovery-key-has-no-lock.md). As `…ExportsItLocked`, it still demands that the key leaves the device and works. |

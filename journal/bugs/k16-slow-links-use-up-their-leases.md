@@ -26,3 +26,8 @@ One more round when a link that was past the cap has just become fast.
 ## Tests
 
 `ThinLinkStoriesTest.pastTheLeaseCapSyncsHoldUpNoWriterAndUseUpNoAllowance` and `aLinkThatIsSlowerThanItsHandshakeDoesNotWaitForALeaseThatIsRefused`.
+
+## What is left
+
+`known-bugs/run K16` breaks such a link every 10 s. The edit was saved, but the sync ran into its limit of 150 s with no "current as of". Its message then suggests that the two sides
+may run different protocols. With no breaks it ends by itself.

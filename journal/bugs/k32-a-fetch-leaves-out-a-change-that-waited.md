@@ -14,3 +14,4 @@ Status: fixed for the first. The second has no fix, and every read says so.
 until the history arrives. Until then the document is read-only, reads, queries and exports name the snapshot's author, and `export` exits with 1.
 
 **Test.** `HostileMemberTest.aChangeThatWaitedWhenASnapshotWasMadeTakesEffectOnIt`, seen to fail without the fix.
+`SnapshotsTest.aFetchShowsOnlyWhatTheHistoryGives` shows the lie through real servers, and is expected to fail. A history of three changes is enough.

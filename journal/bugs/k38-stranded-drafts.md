@@ -33,3 +33,5 @@ was a private window's, no copy is left anywhere. Browsers hide whether a window
 yet" all that time, names private windows in its warning, offers *Save a copy*, and asks before it closes.
 
 Tests: the four of `StrandedDraftsTest`, in Chromium. I saw each fail without the fix.
+
+`known-bugs/run K38` shows what is left: the page is closed, its storage is cleared, and the typing is gone.

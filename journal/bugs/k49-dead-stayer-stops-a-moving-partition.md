@@ -15,3 +15,5 @@ two dead nodes were two voters of three.
 before the joint epoch would shorten it to the 4 s of the leases, but some moment must remain in which old quorums have ended and the map has not yet said so.
 
 **Test.** `ControllerTest.aVoterThatLeavesKeepsItsSeatWhileItIsAReplica`. I saw it fail without the fix.
+
+`known-bugs/run K49` shows what is left, on four nodes. A stayer and the newcomer, both voters, die in a move, and an edit is not saved in 40 s. With the same two dead and no move, it is.

@@ -345,6 +345,24 @@ class SnapshotsTest extends WithPort {
   }
 
   @Test
+  void aFetchShowsOnlyWhatTheHistoryGives() {
+    String space = "lie";
+    Device honest = port.writer(space);
+    write(honest, space, 3);
+    Port.sync(honest);
+    String truth = document(honest, space).json();
+    publishForged(space, UnaryOperator.identity());
+
+    Device misled = port.newcomer(space, Role.READER);
+    misled.fetch(space, NAME, SYNC);
+    String fetched = document(misled, space).json();
+    // Expected to fail, by the open bug K32.
+    assertThatThrownBy(() -> assertThat(fetched).isEqualTo(truth))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("forged");
+  }
+
+  @Test
   void aDemotedWritersSnapshotIsNeverShown() {
     String space = "demoted";
     Device honest = publisher(space);

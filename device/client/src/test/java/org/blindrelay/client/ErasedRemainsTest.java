@@ -147,6 +147,23 @@ class ErasedRemainsTest {
   }
 
   @Test
+  void theSectionsOfALocalSnapshotGo() {
+    for (int i = 0; i < 1500; i++) {
+      type("x");
+    }
+    carry(tablet, admin);
+    tablet.close();
+    tablet = Device.open(home, KEY, OPTIONS);
+    assertThat(sections()).isNotEmpty();
+    erase();
+    assertThat(sections()).isEmpty();
+  }
+
+  private List<byte[]> sections() {
+    return tablet.core().with(parts -> PrivateRow.SECTION.values(parts.engine));
+  }
+
+  @Test
   void anErasureIsStoredThoughNoCatalogCanBeDeleted() {
     boolean[] fails = {false};
     tablet.close();

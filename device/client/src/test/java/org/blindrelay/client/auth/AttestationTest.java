@@ -88,7 +88,9 @@ class AttestationTest {
     "V0_3,1,reader,true,1",
     "V0_3,1,mate,true,2",
     "V0_5,0,mate,false,1",
+    "V0_5,0,mate,true,1",
     "V0_5,1,mate,false,1",
+    "V0_5,1,reader,true,1",
     "V0_5,1,mate,true,1"
   })
   void onlyAWritersWordAfterARestoreAddsToTheReplicas(
