@@ -10,4 +10,7 @@
 
 **Cost.** A history with branches must fit in memory, and is merged at least once for each branch.
 
-**Left.** That version counts edits as held or admitted as they are now, not as they were for the author.
+**Held work.** That version first counted edits as held or admitted as they are now. `HeldForAuthor` reads from each edit's `SeenMark` what was held for its author.
+Increments, moves and insertions had no such mark, and now get one. The two other `theHistory` tests of `OwnPastTest` show it. A history in which an edit follows held work must fit in memory too.
+
+**No fix is possible** where nothing was recorded: those three kinds of edit up to 0.4.0, and unmarked edits up to 0.2.0. They are told against what is held now.

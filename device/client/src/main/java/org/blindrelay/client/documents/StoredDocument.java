@@ -515,7 +515,8 @@ final class StoredDocument implements Document {
   @Override
   public void historyWithValues(BiConsumer<Revision, List<Difference>> reader) {
     ValueHistory values = new ValueHistory(() -> locked(() -> History.of(withHistory())).inOrder());
-    readHistory(entry -> reader.accept(entry.revision(), values.apply(entry.change())));
+    readHistory(
+        entry -> reader.accept(entry.revision(), values.apply(entry.change(), entry.version())));
   }
 
   private void readHistory(Consumer<HistoryReader.Entry> reader) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.VerifiedHistory;
@@ -138,6 +139,30 @@ class HostileMemberTest {
     vandal.offer(vandal.bundle(late), honest.core);
 
     assertThat(honest.report().read().get("n").getAsLong()).isEqualTo(1_001_100);
+  }
+
+  // index-7
+  @Test
+  void aChangeThatWasSealedTwiceLosesItsEffectOnceBothCopiesAreHeld() {
+    Vandal vandal = new Vandal(1);
+    Office office = vandal.office;
+    var deputy = office.member("deputy", Role.ADMIN);
+    Change tally = vandal.change(vandal.heads(), vandal.tally());
+    office.carry(vandal.own.core, office.admin);
+    Tablet honest = vandal.honest;
+    vandal.bundle(tally, vandal.change(List.of(tally.id()), new byte[0]));
+    honest.pullFrom(vandal.own);
+    honest.report().edit(edit -> edit.set("/text", "deck"));
+    honest.core.seal();
+    assertThat(vandal.offer(vandal.bundle(tally), office.admin)).isTrue();
+    office.admin.remove(vandal.space, "vandal");
+    deputy.remove(vandal.space, "vandal");
+    honest.pullFrom(vandal.own);
+    office.carry(office.admin, honest.core);
+    assertThat(honest.report().read().get("n").getAsLong()).isEqualTo(1_000_000);
+    office.carry(deputy, honest.core);
+    assertThat(Jury.replayed(honest.report()).get("n").getAsLong()).isZero();
+    assertThat(honest.report().read().get("n").getAsLong()).isZero();
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.blindrelay.client.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,8 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An edit is told, and merged, by what its author really had. */
 class OwnPastTest {
@@ -41,12 +42,7 @@ class OwnPastTest {
     }
     office.settle(ben, rita, cy);
 
-    List<String> told = new ArrayList<>();
-    office
-        .report(ben)
-        .historyWithValues(
-            (revision, found) -> found.forEach(at -> told.add(at.before() + " " + at.after())));
-    assertThat(told).containsExactlyInAnyOrderElementsOf(made);
+    assertThat(toldTo(ben)).containsExactlyInAnyOrderElementsOf(made);
   }
 
   // index-7
@@ -70,8 +66,51 @@ class OwnPastTest {
               edit.remove("/remark");
             });
     office.settle(ben, office.admin);
-    // Expected to fail, by the open bug index-7.
-    assertThatThrownBy(() -> assertThat(office.report(office.admin).conflicts()).isEmpty())
-        .isInstanceOf(AssertionError.class);
+    assertThat(office.report(office.admin).conflicts()).isEmpty();
+    office.report(ben).undo();
+    assertThat(office.report(ben).read().get("mm").getAsInt()).isEqualTo(2);
+    assertThat(office.report(ben).conflicts()).isEmpty();
+  }
+
+  // ledger-11
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void theHistoryCountsWorkAsItWasHeldForEachAuthor(boolean increments, boolean admits) {
+    office.report(rita).put("{\"mm\":50,\"tank\":2}");
+    office.carry(rita, cy);
+    office.report(cy).edit(edit -> edit.set("/tank", 3));
+    office.admin.remove(office.space, "rita");
+    office.settle(office.admin, cy, ben);
+    office
+        .report(ben)
+        .edit(increments ? edit -> edit.increment("/mm", 1) : edit -> edit.set("/mm", 1));
+    office.settle(office.admin, cy, ben);
+    if (admits) {
+      office.admitAll(office.admin);
+      office.settle(office.admin, cy, ben);
+    }
+    String shown = office.report(cy).read().get("mm").toString();
+    office.report(cy).edit(edit -> edit.set("/mm", 7));
+    assertThat(toldTo(cy)).hasSize(admits ? 6 : 4).endsWith("2 3", "0 1", shown + " 7");
+  }
+
+  // ledger-11
+  @Test
+  void theHistoryKeepsTheFigureThatWasIncrementedBeforeItWasHeld() {
+    office.report(rita).put("{\"mm\":50}");
+    office.carry(rita, cy);
+    office.report(cy).edit(edit -> edit.increment("/mm", 1));
+    office.admin.remove(office.space, "rita");
+    office.settle(office.admin, cy, ben);
+    assertThat(toldTo(ben)).containsExactly("null 0", "50 51");
+  }
+
+  private List<String> toldTo(Core reader) {
+    List<String> told = new ArrayList<>();
+    office
+        .report(reader)
+        .historyWithValues(
+            (revision, found) -> found.forEach(at -> told.add(at.before() + " " + at.after())));
+    return told;
   }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -121,6 +122,14 @@ public record HeldRun(String author, int first, int last, String end) {
       }
     }
     return runs;
+  }
+
+  /** The changes that these runs name. */
+  public static Set<Hash> ids(Collection<HeldRun> runs, History history) {
+    return IntStream.range(0, history.size())
+        .filter(node -> anyHas(runs, node, history))
+        .mapToObj(history.ids::id)
+        .collect(Collectors.toSet());
   }
 
   static boolean anyHas(Collection<HeldRun> runs, int node, History history) {

@@ -80,15 +80,28 @@ public final class SeenMark {
         .anyMatch(operation -> operation.kind().editsText() || COVERING.contains(operation.kind()));
   }
 
-  /** Marks an edit that is complete, if it could cover any of the held changes. */
+  /** Marks an edit that is complete, if the held changes could bear on it. */
   public static void add(Transaction transaction, Collection<Hash> held) {
     Editor editor = Editor.of(transaction);
-    if (covers(editor.operations())) {
+    if (covers(editor.operations())
+        || editor.operations().stream().anyMatch(each -> each.kind().isInValue())) {
       Set<String> tags = new TreeSet<>();
       editor.overwritten().forEach(node -> tags.add(UndoMark.tag(editor.history().ids.id(node))));
       HeldRun.of(held, editor.history()).forEach(run -> tags.add(run.word()));
       editor.operations().add(0, Operation.mark(PREFIX + String.join(" ", tags)));
     }
+  }
+
+  /** The runs that a change's mark names, or null if it has none. */
+  public static @Nullable List<HeldRun> runsOf(Change change) {
+    Set<String> words = read(ChangeSummary.operations(change.plaintext()));
+    return words == null ? null : HeldRun.parse(new TreeSet<>(words));
+  }
+
+  /** Whether it could cover held work. Releases 0.3.0 and 0.4.0 marked no other edits. */
+  public static boolean couldCover(Change change) {
+    List<Operation> operations = ChangeSummary.operations(change.plaintext());
+    return covers(operations) && UndoMark.read(operations) == null;
   }
 
   public static boolean isIn(Change change) {

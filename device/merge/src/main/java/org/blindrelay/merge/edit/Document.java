@@ -183,6 +183,13 @@ public final class Document {
     }
   }
 
+  /** As {@link #apply}. Returns false if the change was applied or waiting already. */
+  public boolean applyIfNew(Change change) {
+    int known = history.size() + waiting.size();
+    apply(change);
+    return history.size() + waiting.size() > known;
+  }
+
   private void offer(Change change) {
     History.Outcome outcome = history.add(change, OperationReader.pageHint(change.plaintext()));
     if (outcome == History.Outcome.WAITS) {

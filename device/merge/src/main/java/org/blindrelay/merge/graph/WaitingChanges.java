@@ -38,6 +38,10 @@ public final class WaitingChanges {
     }
   }
 
+  public int size() {
+    return byId.size();
+  }
+
   public boolean isEmpty() {
     return byId.isEmpty();
   }

@@ -130,7 +130,7 @@ public final class DocumentSource {
   /** Those of some unsealed changes whose keys have arrived, as they will read once sealed. */
   public List<org.blindrelay.merge.Change> decryptUnsealed(List<Change> unsealed) {
     List<org.blindrelay.merge.Change> opened = keys.decryptKnown(unsealed, false);
-    if (!opened.isEmpty() && shared.backlog().isEarlier(address.space())) {
+    if (!opened.isEmpty() && shared.backlog().version(address.space()) == FormatVersion.V0_1) {
       opened.replaceAll(keys.marksOfEarlier(unsealed.get(0).context()));
     }
     return opened;
@@ -189,7 +189,7 @@ public final class DocumentSource {
   }
 
   /** Gives each change, with its bundle, of the authors who have a held one. */
-  private void forEachByHeldAuthors(BiConsumer<Hash, org.blindrelay.merge.Change> action) {
+  void forEachByHeldAuthors(BiConsumer<Hash, org.blindrelay.merge.Change> action) {
     Set<PublicKey> authors = new HashSet<>();
     if (accessVersion().length > 0) {
       forEachSlice(

@@ -145,13 +145,13 @@ public final class Replay {
   }
 
   private void merge(org.blindrelay.merge.Change change) {
-    if (change.held()) {
+    boolean isFirstCopy = merged.applyIfNew(change);
+    if (change.held() && isFirstCopy) {
       held.add(change.id());
-    } else if (held.contains(change.id())) {
+    } else if (!change.held() && held.contains(change.id())) {
       neverHeld.add(change.id());
       spoiled = true;
     }
-    merged.apply(change);
     appliedChanges++;
   }
 
@@ -172,6 +172,11 @@ public final class Replay {
 
   public boolean isSpoiled() {
     return spoiled;
+  }
+
+  /** Call it when the access records change, since a copy that was in effect may be held now. */
+  public void forgetCopiesInEffect() {
+    neverHeld.clear();
   }
 
   /** An empty replay that avoids what spoiled this one. */

@@ -1,6 +1,9 @@
 package org.blindrelay.client.documents.changes;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ChangeContext;
@@ -28,7 +31,16 @@ public record StoredPast(DocumentSource source, boolean isPreview) implements Pa
 
   @Override
   public void forEach(Consumer<Change> action) {
-    visit((change, context, bundle) -> action.accept(change));
+    // A change that was sealed twice is held only if both copies are.
+    Set<Hash> inEffect = new HashSet<>();
+    visit(
+        copy -> {
+          if (!copy.held()) {
+            inEffect.add(copy.id());
+          }
+        },
+        copy -> copy.held() && inEffect.contains(copy.id()) ? copy.withHeld(false) : copy,
+        (change, context, bundle) -> action.accept(change));
   }
 
   public Seals seals() {
@@ -40,17 +52,26 @@ public record StoredPast(DocumentSource source, boolean isPreview) implements Pa
     return seals.settled(() -> History.of(source));
   }
 
+  /** Gives each copy of a change, held if its bundle is. */
   public void visit(Visitor visitor) {
+    visit(copy -> {}, UnaryOperator.identity(), visitor);
+  }
+
+  /** {@code survey} first gets all copies by the authors who have a held one. */
+  private void visit(Consumer<Change> survey, UnaryOperator<Change> standing, Visitor visitor) {
     if (isPreview) {
       throw new Unavailable("that needs the document's history; sync to get it");
     }
-    var withEnds = StrandedPieces.holding(source.strandedPieces());
+    StrandedPieces pieces = new StrandedPieces();
+    source.forEachByHeldAuthors((bundle, copy) -> survey.andThen(pieces::add).accept(copy));
+    var withEnds = StrandedPieces.holding(pieces.ids());
     source.visit(
         0,
         (bundle, slice) -> {
           if (slice != null) {
             source.keys.decryptKnown(slice.changes(), source.isHeld(slice)).stream()
                 .map(source.keys.marksOf(slice))
+                .map(standing)
                 .map(withEnds)
                 .forEach(change -> visitor.visit(change, slice.header().context(), bundle));
           } else if (!source.store().holds(bundle)) {

@@ -56,9 +56,9 @@ public final class UnsignedChanges {
     return open(space).changes();
   }
 
-  /** Whether a release before 0.3.0 made them. */
-  boolean isEarlier(Hash space) {
-    return open(space).version() == FormatVersion.V0_1;
+  /** The rules under which they were made. */
+  public FormatVersion version(Hash space) {
+    return open(space).version();
   }
 
   public List<Hash> roots(Hash space) {

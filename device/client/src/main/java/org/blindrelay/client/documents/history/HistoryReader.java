@@ -12,6 +12,7 @@ import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.client.storage.SizedCache;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Footprint;
@@ -29,10 +30,14 @@ public final class HistoryReader implements AutoCloseable {
   private final SizedCache<Hash, List<Change>> decrypted = new SizedCache<>(Footprint.LIMIT / 2);
 
   private final Map<Hash, Instant> storedBy = new HashMap<>();
+
+  /** Of the bundles that earlier releases made. {@link Hash#ZERO} stands for unsealed changes. */
+  private final Map<Hash, FormatVersion> versions = new HashMap<>();
+
   private final Revisions revisions;
   private final Set<Hash> stranded;
 
-  public record Entry(Change change, Revision revision) {}
+  public record Entry(Change change, Revision revision, FormatVersion version) {}
 
   public HistoryReader(DocumentSource source) {
     this.source = source;
@@ -53,11 +58,19 @@ public final class HistoryReader implements AutoCloseable {
           if (slice != null && source.keys.key(slice.epoch()) != null) {
             boolean held = source.isHeld(slice);
             order.addBundle(bundle, held, keep(slice, held));
+            noteVersion(bundle, slice.header().version());
           }
           return true;
         });
     order.add(source.keys.decryptKnown(source.unsealed(), false));
+    noteVersion(Hash.ZERO, source.shared.backlog().version(source.address.space()));
     storedBy.putAll(source.storedBy());
+  }
+
+  private void noteVersion(Hash bundle, FormatVersion version) {
+    if (version != FormatVersion.CURRENT) {
+      versions.put(bundle, version);
+    }
   }
 
   @Override
@@ -75,7 +88,10 @@ public final class HistoryReader implements AutoCloseable {
         break;
       }
       change = StrandedPieces.holding(stranded).apply(change);
-      changes.add(new Entry(change, revisions.next(change, storedBy.get(order.lastBundle()))));
+      Hash bundle = order.lastBundle();
+      FormatVersion version =
+          versions.getOrDefault(bundle == null ? Hash.ZERO : bundle, FormatVersion.CURRENT);
+      changes.add(new Entry(change, revisions.next(change, storedBy.get(bundle)), version));
       bytes += change.footprint();
     }
     return changes;

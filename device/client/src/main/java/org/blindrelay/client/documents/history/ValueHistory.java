@@ -3,7 +3,6 @@ package org.blindrelay.client.documents.history;
 import com.google.gson.JsonElement;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.blindrelay.client.Difference;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Footprint;
@@ -25,25 +25,40 @@ public final class ValueHistory {
   /** A branch beyond so many is merged again from the start. */
   private static final int MAX_BRANCHES = 16;
 
+  /** A version, and which of its changes have no effect in it. */
+  private record Branch(Document merged, Set<Hash> held) {
+    boolean holdsJust(Set<Hash> wanted) {
+      return wanted.containsAll(held)
+          && (wanted.size() == held.size()
+              || wanted.stream().allMatch(id -> held.contains(id) || !merged.contains(id)));
+    }
+  }
+
   /** The version that each recent branch has reached, the latest first. */
-  private final Deque<Document> branches = new ArrayDeque<>(List.of(new Document()));
+  private final Deque<Branch> branches = new ArrayDeque<>();
 
   private final Supplier<List<Change>> read;
-  private final Map<Hash, Change> changes = new HashMap<>();
+  private final Map<Hash, Change> changes = new LinkedHashMap<>();
+  private final HeldForAuthor heldThen = new HeldForAuthor(() -> changes().values());
 
-  /** {@code read} gives the whole history, and is called only if that has branches. */
+  /** {@code read} gives the whole history, and is called only if that has branches or held work. */
   public ValueHistory(Supplier<List<Change>> read) {
     this.read = read;
   }
 
   /** Takes the changes in a causal order. */
-  public List<Difference> apply(Change change) {
-    Document merged = takeVersion(Set.copyOf(change.dependencies()));
+  public List<Difference> apply(Change change, FormatVersion version) {
+    if (change.held()) {
+      heldThen.noteHeldNow(change);
+      return List.of();
+    }
+    Branch branch = takeVersion(Set.copyOf(change.dependencies()), heldThen.of(change, version));
+    Document merged = branch.merged;
     while (branches.size() >= MAX_BRANCHES
-        || branches.stream().mapToLong(Document::footprint).sum() > Footprint.LIMIT) {
+        || branches.stream().mapToLong(each -> each.merged.footprint()).sum() > Footprint.LIMIT) {
       branches.removeLast();
     }
-    branches.addFirst(merged);
+    branches.addFirst(branch);
     Map<String, Optional<JsonElement>> before = new LinkedHashMap<>();
     ChangeSummary.places(change.plaintext()).forEach(at -> before.put(at, merged.get(at)));
     Map<String, byte[]> files = merged.attachments();
@@ -54,28 +69,29 @@ public final class ValueHistory {
     return differences.attachments(files, merged.attachments()).list();
   }
 
-  private Document takeVersion(Set<Hash> heads) {
-    for (Document branch : branches) {
-      if (heads.equals(Set.copyOf(branch.heads()))) {
+  private Branch takeVersion(Set<Hash> heads, Set<Hash> held) {
+    for (Branch branch : branches) {
+      if (heads.equals(Set.copyOf(branch.merged.heads())) && branch.holdsJust(held)) {
         branches.remove(branch);
         return branch;
       }
     }
-    for (Document branch : branches) {
-      if (advance(branch, heads)) {
+    for (Branch branch : branches) {
+      if (branch.holdsJust(held) && advance(branch, heads, held)) {
         branches.remove(branch);
         return branch;
       }
     }
-    Document fresh = new Document();
-    advance(fresh, heads);
+    Branch fresh = new Branch(new Document(), new HashSet<>());
+    advance(fresh, heads, held);
     return fresh;
   }
 
   /**
    * Brings a version up to these heads. Returns false, doing nothing, if it is not in their past.
    */
-  private boolean advance(Document version, Set<Hash> heads) {
+  private boolean advance(Branch branch, Set<Hash> heads, Set<Hash> held) {
+    Document version = branch.merged;
     Set<Hash> reached = new HashSet<>();
     Set<Hash> lacking = new LinkedHashSet<>();
     Deque<Hash> stack = new ArrayDeque<>(heads);
@@ -94,15 +110,20 @@ public final class ValueHistory {
     if (!reached.containsAll(version.heads())) {
       return false;
     }
-    lacking.forEach(id -> version.apply(change(id)));
+    lacking.forEach(id -> version.apply(change(id).withHeld(held.contains(id))));
+    lacking.stream().filter(held::contains).forEach(branch.held::add);
     return true;
   }
 
-  private Change change(Hash id) {
+  private Map<Hash, Change> changes() {
     if (changes.isEmpty()) {
       read.get().forEach(each -> changes.put(each.id(), each));
     }
-    Change found = changes.get(id);
+    return changes;
+  }
+
+  private Change change(Hash id) {
+    Change found = changes().get(id);
     if (found == null) {
       throw new BlindrelayException("part of the history went while it was read; sync, and retry");
     }

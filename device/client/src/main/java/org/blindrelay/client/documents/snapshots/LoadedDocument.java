@@ -186,6 +186,7 @@ public final class LoadedDocument {
   boolean advance(long maxWork) {
     if (!Arrays.equals(accessVersion, source.accessVersion())) {
       accessVersion = source.accessVersion();
+      replay.forgetCopiesInEffect();
       if (replay.hasHeld() || !source.isUntouchedByAccess()) {
         restart();
       }
