@@ -16,4 +16,11 @@ Where the undo left something other than the place would have held without it an
 
 **Attachments.** `RestoredFile` disputes the file that an undo brought back. Once that is removed, it offers the one that had the name before. The test is `aFileThatAnUndoBroughtBackIsDisputedOnceItIsHeld`.
 
-**Still open.** An undo that 0.4.0 made has no mark, and is not questioned.
+**Undos by 0.4.0** have no mark. `UnmarkedUndos` looks for an edit that leaves a place just as an earlier edit by its author found it, while the held work showed.
+That also questions going back, and typing the old value again. It spares an author who knew of the hold, and a version that was signed since.
+It cannot recognise such an undo in a list or text that a shipmate changed between the slip and the undo: nothing recorded tells that from typing.
+
+**Also found** while testing that. With two slips undone in turn, the conflict offered the first slip. And the dispute vanished if the row had been removed and restored.
+The offer now leaves out all that was done and undone in between, and a dispute in a copied row moves to its list.
+
+**Test** of both: `RestoredHeldWorkTest`. **Cost:** any document with held work reads its history for this once after loading, and each time while there is a dispute.

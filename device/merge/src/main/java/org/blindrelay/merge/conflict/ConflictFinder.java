@@ -32,6 +32,7 @@ import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.BlindEdits;
 import org.blindrelay.merge.crdt.BlindEdits.Cover;
 import org.blindrelay.merge.crdt.CoveredFile;
+import org.blindrelay.merge.crdt.HeldChanges;
 import org.blindrelay.merge.crdt.LiftedVeils;
 import org.blindrelay.merge.crdt.Outcomes;
 import org.blindrelay.merge.crdt.Path;
@@ -206,8 +207,10 @@ public final class ConflictFinder {
       }
     }
     List<Finding> files = new ArrayList<>();
-    if (past != null && state.hasHeld && state.hasUndos) {
-      RestoredHeldWork restored = new RestoredHeldWork(history, past);
+    if (past != null && state.hasHeld && state.unrestored == null) {
+      HeldChanges held = new HeldChanges(history, past);
+      RestoredHeldWork restored = new RestoredHeldWork(held, history, past);
+      state.unrestored = restored.disputes.isEmpty() && restored.files.isEmpty() ? held : null;
       restored.disputes.forEach(dispute -> examine(dispute, state));
       examineRestored(restored.files, state, files);
     }

@@ -243,8 +243,10 @@ record Removed(
   }
 
   static Slot replay(Path place, List<Step> steps, History history) {
-    Slot slot = new Slot();
-    Twins twins = new Twins();
+    return replayOn(new Slot(), new Twins(), place, steps, history);
+  }
+
+  static Slot replayOn(Slot slot, Twins twins, Path place, List<Step> steps, History history) {
     for (Step step : steps) {
       Operation operation = step.operation();
       Context context = Context.of(history, step.node(), step.held());

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.blindrelay.merge.crdt.Attachments;
@@ -19,7 +20,7 @@ import org.blindrelay.merge.graph.History;
  */
 record RestoredFile(Attachments.File file, int undo, boolean isListed) {
   static Optional<RestoredFile> at(
-      Path name, int undo, TakenBack undos, History history, Steps past) {
+      Path name, int undo, IntPredicate stands, History history, Steps past) {
     NavigableMap<Integer, Step> writes = writesOf(name, history, past);
     Step made = writes.get(undo);
     if (made == null) {
@@ -27,7 +28,7 @@ record RestoredFile(Attachments.File file, int undo, boolean isListed) {
     }
     List<Step> standing =
         writes.descendingMap().values().stream()
-            .filter(step -> undos.stands(step.node()))
+            .filter(step -> !step.held() && stands.test(step.node()))
             .collect(Collectors.toList());
     Optional<Step> rightful =
         standing.stream()
@@ -56,16 +57,18 @@ record RestoredFile(Attachments.File file, int undo, boolean isListed) {
         .noneMatch(other -> other.node() != step.node() && history.saw(step.node(), other.node()));
   }
 
-  /** The last operation on the name by each change in effect, in the total order. */
-  private static NavigableMap<Integer, Step> writesOf(Path name, History history, Steps past) {
+  /** The last operation on the name by each change, in the total order. */
+  static NavigableMap<Integer, Step> writesOf(Path name, History history, Steps past) {
     NavigableMap<Integer, Step> writes = new TreeMap<>(history::compare);
     Predicate<Operation> concerns = each -> each.kind().writesFile() && each.path().equals(name);
     past.forEach(
         concerns,
         change ->
             change.stream()
-                .filter(step -> !step.held() && concerns.test(step.operation()))
-                .forEachOrdered(step -> writes.put(step.node(), step)));
+                .filter(step -> concerns.test(step.operation()))
+                .forEachOrdered(
+                    step ->
+                        writes.merge(step.node(), step, (a, b) -> b.held() && !a.held() ? a : b)));
     return writes;
   }
 

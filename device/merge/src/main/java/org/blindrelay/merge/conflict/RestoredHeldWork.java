@@ -2,18 +2,23 @@ package org.blindrelay.merge.conflict;
 
 import com.google.gson.JsonElement;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.crdt.HeldChanges;
 import org.blindrelay.merge.crdt.HeldSince;
+import org.blindrelay.merge.crdt.HeldSince.Target;
 import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.PathHistory;
 import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Steps;
+import org.blindrelay.merge.crdt.TakeBackMark;
 import org.blindrelay.merge.graph.History;
 import org.jspecify.annotations.Nullable;
 
@@ -27,78 +32,120 @@ final class RestoredHeldWork {
 
   private final History history;
   private final TakenBack undos;
+  private final List<Restoration> unmarked;
+
+  /** Those that are in dispute, which a later undo around them has repeated. */
+  private final List<Restoration> open = new ArrayList<>();
+
   final List<Dispute> disputes = new ArrayList<>();
   final List<RestoredFile> files = new ArrayList<>();
 
-  RestoredHeldWork(History history, Steps past) {
+  RestoredHeldWork(HeldChanges held, History history, Steps past) {
     this.history = history;
     this.undos = new TakenBack(history, past);
-    find(past);
-  }
-
-  private void find(Steps past) {
-    Steps undoneEdits =
-        (concerns, action) ->
-            past.forEach(
-                concerns,
-                change -> {
-                  if (undos.undoOf(change.get(0).node()) != null) {
-                    action.accept(change);
-                  }
-                });
-    Map<Integer, Set<Path>> places = new TreeMap<>(history::compare);
-    Map<Integer, Set<Path>> names = new TreeMap<>(history::compare);
-    Set<Path> all = new HashSet<>();
-    HeldSince.beneath(undoneEdits, history, past)
-        .forEach(
-            (edit, targets) -> {
-              Integer undo = undos.undoOf(edit);
-              for (HeldSince.Target target : targets) {
-                if (undo != null && target.isFile()) {
-                  names.computeIfAbsent(undo, unused -> new HashSet<>()).add(target.path());
-                } else if (undo != null) {
-                  // A row comes back as a new one, so its list is what is in dispute.
-                  Path path = target.path();
-                  Path place = path.key == null ? path.prefix(path.length - 1) : path;
-                  places.computeIfAbsent(undo, unused -> new HashSet<>()).add(place);
-                  all.add(place);
-                }
-              }
-            });
-    names.forEach(
-        (undo, own) ->
-            Path.inOrder(own, history)
-                .forEach(
-                    name ->
-                        RestoredFile.at(name, undo, undos, history, past).ifPresent(files::add)));
-    if (!all.isEmpty()) {
-      PathHistory recall = new PathHistory(all, past);
-      places.forEach(
-          (undo, own) ->
-              Path.inOrder(own, history).forEach(place -> judge(undo, place, recall.at(place))));
-    }
-  }
-
-  private void judge(int undo, Path place, List<Step> steps) {
-    if (steps.stream().anyMatch(step -> step.clears(place) && settles(step.node(), undo))) {
+    this.unmarked = new UnmarkedUndos(held, history, past).found;
+    unmarked.removeIf(each -> !undos.stands(each.undo()));
+    List<Restoration> all = marked(past);
+    all.addAll(unmarked);
+    if (all.isEmpty()) {
       return;
     }
+    Set<Path> places = all.stream().map(each -> each.target().path()).collect(Collectors.toSet());
+    Map<Path, Integer> ranks = new HashMap<>();
+    Path.inOrder(places, history).forEach(place -> ranks.put(place, ranks.size()));
+    all.sort(
+        Comparator.comparing(Restoration::undo, history::compare)
+            .thenComparingInt(each -> ranks.getOrDefault(each.target().path(), 0)));
+    PathHistory recall = new PathHistory(places, past);
+    for (Restoration each : all) {
+      Path place = each.target().path();
+      if (each.target().isFile()) {
+        RestoredFile.at(place, each.undo(), node -> stands(node, each.target()), history, past)
+            .ifPresent(files::add);
+      } else {
+        judge(each, recall.at(place));
+      }
+    }
+  }
+
+  private List<Restoration> marked(Steps past) {
+    Map<Integer, Set<Target>> replaced = new HashMap<>();
+    HeldSince.beneath(past.only(node -> undos.undoOf(node) != null), history, past)
+        .forEach(
+            (edit, targets) ->
+                replaced
+                    .computeIfAbsent(undos.undoOf(edit), unused -> new HashSet<>())
+                    .addAll(targets));
+    Set<Restoration> marked = new HashSet<>();
+    if (!replaced.isEmpty()) {
+      past.only(replaced::containsKey)
+          .forEach(
+              TakeBackMark::is,
+              steps -> {
+                int undo = steps.get(0).node();
+                Set<Integer> changes = undos.spanOf(undo);
+                Set<Path> written =
+                    steps.stream().map(step -> step.operation().path()).collect(Collectors.toSet());
+                for (Target each : replaced.getOrDefault(undo, Set.of())) {
+                  Target target = Restoration.disputed(each);
+                  marked.add(
+                      new Restoration(
+                          written.contains(target.path()) ? target : aroundCopies(target),
+                          undo,
+                          changes));
+                }
+              });
+    }
+    return new ArrayList<>(marked);
+  }
+
+  /** An undo that wrote elsewhere did so in a copy of the row, which the outermost list has. */
+  private static Target aroundCopies(Target target) {
+    int length = 1;
+    while (length < target.path().length && target.path().prefix(length + 1).key != null) {
+      length++;
+    }
+    return new Target(target.path().prefix(length), target.isFile());
+  }
+
+  private void judge(Restoration restoration, List<Step> steps) {
+    Path place = restoration.target().path();
+    int undo = restoration.undo();
+    if (steps.stream()
+        .anyMatch(
+            step ->
+                step.clears(place)
+                    && history.saw(step.node(), undo)
+                    && stands(step.node(), restoration.target()))) {
+      return;
+    }
+    Set<Integer> leftOut = new HashSet<>(restoration.changes());
+    open.stream()
+        .filter(
+            earlier ->
+                history.saw(undo, earlier.undo())
+                    && encloses(restoration.target(), earlier.target()))
+        .forEach(earlier -> leftOut.addAll(earlier.changes()));
     IntPredicate seen = node -> history.saw(undo, node);
     JsonElement made = Removed.valueIn(seen, place, steps, history);
     JsonElement rightful =
-        Removed.valueIn(
-            seen.and(node -> !Integer.valueOf(undo).equals(undos.undoOf(node)) && node != undo),
-            place,
-            steps,
-            history);
+        Removed.valueIn(seen.and(node -> !leftOut.contains(node)), place, steps, history);
     if ((made == null || rightful == null)
         ? (made == null) != (rightful == null)
         : !Json.equal(made, rightful)) {
       disputes.add(new Dispute(place, undo, rightful));
+      open.add(restoration);
     }
   }
 
-  private boolean settles(int edit, int undo) {
-    return history.saw(edit, undo) && undos.stands(edit);
+  private boolean stands(int edit, Target at) {
+    return undos.stands(edit)
+        && unmarked.stream()
+            .noneMatch(each -> each.changes().contains(edit) && encloses(each.target(), at));
+  }
+
+  private static boolean encloses(Target outer, Target inner) {
+    return outer.isFile() == inner.isFile()
+        && inner.path().prefix(outer.path().length).equals(outer.path());
   }
 }

@@ -1,7 +1,9 @@
 package org.blindrelay.merge.conflict;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -26,6 +28,9 @@ final class TakenBack {
 
   /** By tag, the undo that has taken a change back, and has not been taken back itself. */
   private final Map<String, Integer> undoneBy = new HashMap<>();
+
+  /** The nodes of those changes, once they are needed. */
+  private int @Nullable [] undone;
 
   TakenBack(History history, Steps past) {
     this.history = history;
@@ -64,6 +69,26 @@ final class TakenBack {
         .mapToObj(this::undoOf)
         .filter(Objects::nonNull)
         .collect(Collectors.toSet());
+  }
+
+  /** An undo, what it took back, and the edits that were made and undone between those. */
+  Set<Integer> spanOf(int undo) {
+    if (undone == null) {
+      undone = IntStream.range(0, history.size()).filter(node -> undoOf(node) != null).toArray();
+    }
+    Set<Integer> span = new HashSet<>();
+    List<Integer> own = new ArrayList<>();
+    for (int edit : undone) {
+      int its = Objects.requireNonNull(undoOf(edit));
+      if (its == undo) {
+        history.addUnlessItFollows(own, edit);
+      }
+      if (its == undo
+          || (history.saw(undo, its) && own.stream().anyMatch(first -> history.saw(edit, first)))) {
+        span.addAll(List.of(edit, its));
+      }
+    }
+    return span;
   }
 
   /** Whether a change is an ordinary edit that has not been undone. */

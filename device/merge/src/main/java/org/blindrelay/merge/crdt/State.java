@@ -51,6 +51,9 @@ public final class State {
 
   @Nullable LiftedVeils veils;
 
+  /** Set while it is known that no undo has brought these back. */
+  public @Nullable HeldChanges unrestored;
+
   /** What a walk found under a top-level key, until an operation goes there. */
   public final Map<String, SoftReference<Memo>> suspectsByKey = new HashMap<>();
 
@@ -139,6 +142,11 @@ public final class State {
   }
 
   public void apply(Operation operation, Context context) {
+    if (unrestored != null
+        && !context.isTrial()
+        && (context.held || TakeBackMark.is(operation) || unrestored.showedTo(context))) {
+      unrestored = null;
+    }
     if (TextMark.isAny(operation)) {
       if (TextMark.SIGN_OFF.is(operation) && !context.isTrial()) {
         mayBeSigned = true;
@@ -222,6 +230,7 @@ public final class State {
   public long recallFootprint() {
     return blind.recallFootprint()
         + reopened.recallFootprint()
+        + (unrestored == null ? 0 : unrestored.footprint())
         + (veils == null ? 0 : veils.footprint())
         + (recall == null ? 0 : recall.footprint());
   }

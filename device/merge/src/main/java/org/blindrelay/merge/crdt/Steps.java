@@ -3,6 +3,7 @@ package org.blindrelay.merge.crdt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
@@ -20,6 +21,18 @@ public interface Steps {
    * @param concerns may not rely on an operation's references
    */
   void forEach(Predicate<Operation> concerns, Consumer<List<Step>> change);
+
+  /** The steps of only some changes, by their nodes. */
+  default Steps only(IntPredicate changes) {
+    return (concerns, action) ->
+        forEach(
+            concerns,
+            change -> {
+              if (changes.test(change.get(0).node())) {
+                action.accept(change);
+              }
+            });
+  }
 
   /** For a reader that adds up no increments. */
   static Steps of(Past past, History history) {
