@@ -34,6 +34,16 @@ class SentenceBoundsTest extends TwoDevices {
     }
   }
 
+  // K30
+  @ParameterizedTest
+  @CsvSource({"safe, unsafe", "Sound., Cracked.", "'Sound. ', 'Cracked. '", "Sound/, Cracked/"})
+  void twoWhoFillOneEmptyTextAreEachOffered(String ours, String theirs) {
+    start("{'t':''}");
+    a.edit(edit -> edit.splice("/t", 0, 0, ours.replace('/', '\n')));
+    b.edit(edit -> edit.splice("/t", 0, 0, theirs.replace('/', '\n')));
+    assertThat(offers()).contains(ours.replace('/', '\n'), theirs.replace('/', '\n'));
+  }
+
   // weave-2
   @ParameterizedTest
   @CsvSource({
