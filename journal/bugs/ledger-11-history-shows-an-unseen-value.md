@@ -13,4 +13,4 @@
 **Held work.** That version first counted edits as held or admitted as they are now. `HeldForAuthor` reads from each edit's `SeenMark` what was held for its author.
 Increments, moves and insertions had no such mark, and now get one. The two other `theHistory` tests of `OwnPastTest` show it. A history in which an edit follows held work must fit in memory too.
 
-**No fix is possible** where nothing was recorded: those three kinds of edit up to 0.4.0, and unmarked edits up to 0.2.0. They are told against what is held now.
+**Still open** where nothing was recorded: those three kinds of edit up to 0.4.0, and unmarked edits up to 0.2.0. They are told against what is held now. `OwnPastTest` has the case, expected to fail. An edit's epoch could tell a part of that, and has not been tried.

@@ -18,7 +18,8 @@ Where the undo left something other than the place would have held without it an
 
 **Undos by 0.4.0** have no mark. `UnmarkedUndos` looks for an edit that leaves a place just as an earlier edit by its author found it, while the held work showed.
 That also questions going back, and typing the old value again. It spares an author who knew of the hold, and a version that was signed since.
-It cannot recognise such an undo in a list or text that a shipmate changed between the slip and the undo: nothing recorded tells that from typing.
+
+**Still open.** It misses such an undo in a list, object or text that a shipmate changed between the slip and the undo. `RestoredHeldWorkTest` has the case, expected to fail. Comparing single rows and sentences has not been tried.
 
 **Also found** while testing that. With two slips undone in turn, the conflict offered the first slip. And the dispute vanished if the row had been removed and restored.
 The offer now leaves out all that was done and undone in between, and a dispute in a copied row moves to its list.

@@ -1,6 +1,7 @@
 package org.blindrelay.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.blindrelay.format.Hash;
@@ -97,6 +98,21 @@ class RestoredHeldWorkTest extends TwoDevices {
     assertThat(Device.offers(a.conflicts())).containsOnly("/v 9", "/v 12");
     a.commit(null, edit -> TextMark.SIGN_OFF.add(edit, "seal"));
     assertThat(a.conflicts()).isEmpty();
+  }
+
+  @Test
+  void anUnmarkedUndoIsDisputedThoughAShipmateEditedItsListMeanwhile() {
+    start("{'v':[{'mm':1},{'mm':2}]}");
+    Hash held = make(b, "/v/0/mm=9");
+    merged();
+    Hash slip = make(a, "/v/0");
+    make(b, "/v/1/mm=3");
+    merged();
+    undo(slip, false);
+    hold(held);
+    // Expected to fail, by what is left of ledger-7.
+    assertThatThrownBy(() -> assertThat(a.conflicts()).isNotEmpty())
+        .isInstanceOf(AssertionError.class);
   }
 
   /** A pointer alone removes. After it, = sets, + adds, and the others type or erase. */

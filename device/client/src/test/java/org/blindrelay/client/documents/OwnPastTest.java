@@ -1,13 +1,21 @@
 package org.blindrelay.client.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.documents.history.ValueHistory;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatVersion;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.edit.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,6 +111,35 @@ class OwnPastTest {
     office.admin.remove(office.space, "rita");
     office.settle(office.admin, cy, ben);
     assertThat(toldTo(ben)).containsExactly("null 0", "50 51");
+  }
+
+  @Test
+  void soItDoesIfAnEarlierReleaseMadeTheIncrement() {
+    Document document = new Document();
+    List<Change> changes = new ArrayList<>();
+    for (Consumer<Transaction> step :
+        List.<Consumer<Transaction>>of(
+            edit -> edit.set("/mm", 0),
+            edit -> edit.set("/mm", 50),
+            edit -> edit.increment("/mm", 1))) {
+      Change made =
+          document
+              .edit(step)
+              .seal(rita.signer().publicKey(), (after, bytes) -> new Encoder().bytes(bytes).hash())
+              .get(0);
+      document.apply(made);
+      changes.add(made.withHeld(changes.size() == 1));
+    }
+    ValueHistory values = new ValueHistory(() -> changes);
+    List<String> told = new ArrayList<>();
+    for (Change change : changes) {
+      values
+          .apply(change, FormatVersion.V0_4)
+          .forEach(at -> told.add(at.before() + " " + at.after()));
+    }
+    // Expected to fail, by what is left of ledger-11.
+    assertThatThrownBy(() -> assertThat(told).containsExactly("null 0", "50 51"))
+        .isInstanceOf(AssertionError.class);
   }
 
   private List<String> toldTo(Core reader) {
