@@ -34,7 +34,6 @@ The tester of the project's record listed ten. This is where each stands in 0.5.
 ## Loosened on the way to 0.5.0, because the product changed
 
 - `WebAppTest` and `SlipsTest` keep the shipmate's edit out of the caret's sentence, where the page now holds it back.
-- `OwnFormsTest` no longer demands the old date back once one on the way was stored. So 04, a pause of four seconds, and 31 leave a date in April, which the page names.
 
 ## Changed since
 

@@ -12,4 +12,4 @@ A pause never settles a conflict. Until then the badge says *Storing…* or *Not
 
 **Test.** `OwnFormsTest.aDisputedDateIsSettledOnlyByOneThatIsFinished`. `OwnFormsTest.nothingOnTheWayToAnImpossibleDateIsStoredAndTheNextTapActs` replaces quill-5's test, which demanded a write on the way.
 
-**Cost.** A browser that dies loses a date that was not stored yet, and shipmates' edits wait as long to show. Whoever pauses four seconds at a real date has stored that one.
+**Cost.** A browser that dies loses a date that was not stored yet, and shipmates' edits wait as long to show.

@@ -4,7 +4,7 @@
 
 **Cause.** The fixes of files-5 and files-6 knew only dates of three numbers, and none as a key.
 
-**Fix.** `DateSpellings` has one rule for keys and values: the same parts and time in another shape are a respelling, and the row is refused. The same shape, or the year first, is someone's correction. Month names are English only.
+**Fix.** `DateSpellings` has one rule for keys and values: the same parts and time in another shape are a respelling, and the row is refused. The same shape, or the year first, is someone's correction. [pennant-3](pennant-3-more-respelled-dates.md) widened it.
 
 **Test.** `MisreadSheetsTest.aRespelledDateIsRefusedAndACorrectedOneIsNot`.
 

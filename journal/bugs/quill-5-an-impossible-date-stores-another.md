@@ -9,3 +9,6 @@
 **Fix.** The first wrote the old date again, which caused [chisel-4](chisel-4-a-refused-date-settles-a-conflict.md). Now no date on the way is stored.
 
 **Test.** `OwnFormsTest.nothingOnTheWayToAnImpossibleDateIsStoredAndTheNextTapActs`.
+
+**The rest.** A pause of four seconds still stored a date on the way. A pause now stores only a date whose eight digits were all typed. Any other waits, as *Not stored yet*, until the field is left.
+The test above has that pause, and failed without the change. Four tests that typed part of a date and waited now press Enter or type all of it.

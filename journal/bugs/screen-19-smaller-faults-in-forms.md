@@ -8,7 +8,8 @@
 | In a German browser 12,345 showed as 12.345, and became text when corrected. A later tester saw this. | A number now shows with the mark that it is read by. | `SmallFaultsTest.aNumberShowsWithTheDecimalMarkThatItIsReadBy` |
 | A table listed three problems as if they were all. | It now counts the rest. | `SmallFaultsTest.aTableCountsTheProblemsThatItDoesNotList` |
 | The banner for a removed finding stayed after it was brought back. | Only *OK* cleared it. A choice on a card now does too. | None |
+| A new approver had no *Sign off* until the report was opened afresh. | No event told of it. The status now has `may_sign`. | `SmallFaultsTest.aNewApproverMaySignTheReportThatIsOpen` |
+| A form with a misspelt `required` key published, and its reports could never be signed. | It is refused. | `FormsTest.anUnsoundFormIsRefused` |
 
-**Left, or not looked at again.** A long cell is cut off on the screen. A table that two tablets import offline doubles. A new approver has no *Sign off*
-until the report is opened afresh, which the script shows. A misspelt `required` key publishes. Previews flag no value that breaks the form. An optional
+**Left, or not looked at again.** A long cell is cut off on the screen, now with an ellipsis. A table that two tablets import offline doubles. Previews flag no value that breaks the form. An optional
 rating cannot be cleared. *See what was signed* has no pictures. Printed tables break words. Going back can raise a needless card. Some messages have internal names.

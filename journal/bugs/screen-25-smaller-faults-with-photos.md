@@ -8,6 +8,8 @@
 | A photo that was tapped early opened with no picture. | Its sheet now waits for it. | `SmallFaultsTest.aPhotoThatIsOpenedBeforeItHasLoadedShows` |
 | On a phone the status squeezed out the ship's name. | The status now gives way. | `SmallFaultsTest.aLongStatusLeavesRoomForTheShipsName` |
 | "This device has no this report". | It is reworded. | None |
+| *Download* fetched while working offline. | The page now asks first, and says why it does not. | `SmallFaultsTest.nothingIsDownloadedWhileWorkingOffline` |
+| The notice that a space is gone stayed once it was back. | Only *OK* cleared it. | `DeadEndsTest.anErasedSpaceIsToldOfAndWorksWhenItReturns` |
 
-**Left, or not looked at again.** *Download* fetches while working offline, which the script shows. The badge lags while photos upload. A held report that
-was made at sea opens empty. A photo that was removed unsent counts as "to send". The notice that a space is gone stays once it is back. Some messages are not in the page's words.
+**Left, or not looked at again.** The badge lags while photos upload. A held report that
+was made at sea opens empty. A photo that was removed unsent counts as "to send". Some messages are not in the page's words.

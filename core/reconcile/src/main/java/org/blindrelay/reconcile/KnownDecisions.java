@@ -11,6 +11,7 @@ import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.wire.Receipt;
 import org.blindrelay.wire.ReceiptContext;
 import org.blindrelay.wire.ReceiptQuorum;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,15 @@ public record KnownDecisions(List<Hash> records, List<ByteString> revoked, long 
       return List.of();
     }
     return all;
+  }
+
+  /** That of its signer's map, or 0 if it does not say. */
+  public static long generationOf(Receipt receipt) {
+    try {
+      return ReceiptContext.parseFrom(receipt.getContext()).getGeneration();
+    } catch (InvalidProtocolBufferException e) {
+      return 0;
+    }
   }
 
   /** The latest of the signers' clocks, unless one of them gave no time that can be. */

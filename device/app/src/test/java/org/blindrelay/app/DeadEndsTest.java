@@ -47,6 +47,7 @@ class DeadEndsTest extends OpenSurvey {
     ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
     ship.meet();
     browser.awaitText(".rows", "Annual survey");
+    assertThat(browser.find("body").getText()).doesNotContain("no longer on this device");
   }
 
   @Test

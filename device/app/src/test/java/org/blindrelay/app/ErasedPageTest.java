@@ -8,6 +8,7 @@ import org.blindrelay.client.Erasures;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 
 /** The open report is erased. */
 @Tag("slow")
@@ -39,6 +40,14 @@ class ErasedPageTest extends OpenSurvey {
     erase();
     browser.awaitText(".report-notes", "erased for good");
     assertThat(browser.find("article.report").getText()).doesNotContain("removed", "restore");
+  }
+
+  // mooring-4
+  @Test
+  void aHalfTypedDateDoesNotKeepItOnTheScreen() {
+    browser.field("/date").sendKeys(Keys.BACK_SPACE);
+    erase();
+    browser.awaitText(".report-notes", "erased for good");
   }
 
   @Test

@@ -145,6 +145,7 @@ class OwnFormsTest extends OpenSurvey {
     holdTimers();
     browser.field("/date").sendKeys(keys.substring(0, 2));
     browser.awaitText(".state", "Storing");
+    rest();
     new Actions(browser.driver).sendKeys(keys.substring(2)).perform();
     rest();
     browser.awaitText(".state", "Not stored yet");
@@ -159,7 +160,7 @@ class OwnFormsTest extends OpenSurvey {
   @Test
   void aStrayDigitDoesNotTakeBackADateThatWasStored() {
     holdTimers();
-    browser.field("/date").sendKeys("0506");
+    browser.field("/date").sendKeys("05062027");
     rest();
     eventually(() -> assertThat(stored("/date")).isEqualTo("2027-05-06"));
     new Actions(browser.driver).sendKeys("2").perform();
@@ -207,8 +208,8 @@ class OwnFormsTest extends OpenSurvey {
 
   @Test
   void anUndoShowsInTheDateThatHasTheCaret() {
-    browser.field("/date").sendKeys("06");
-    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-06-05"));
+    browser.field("/date").sendKeys("06062027");
+    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-06-06"));
     new Actions(browser.driver).keyDown(Keys.CONTROL).sendKeys("z").keyUp(Keys.CONTROL).perform();
     eventually(() -> assertThat(stored("/date")).isEqualTo("2027-01-05"));
     eventually(() -> assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05"));

@@ -216,11 +216,11 @@ class SlipsTest extends OpenSurvey {
       ship.theirs(SURVEY).edit(edit -> edit.set("/port", "Oslo"));
     }
     ship.theirs(SURVEY).edit(edit -> edit.set("/date", "2027-06-21"));
-    browser.field("/date").sendKeys("03");
+    browser.field("/date").sendKeys("03", Keys.ENTER);
     awaitStored();
     ship.meet();
     browser.find(".disputed");
-    new Actions(browser.driver).sendKeys("04").perform();
+    new Actions(browser.driver).sendKeys("04", Keys.ENTER).perform();
     eventually(
         () ->
             assertThat(ship.ours(SURVEY).conflicts().toString())

@@ -27,6 +27,27 @@ class SmallFaultsTest extends OpenSurvey {
   }
 
   @Test
+  void aNewApproverMaySignTheReportThatIsOpen() {
+    ship.shipmate.space(Ship.SPACE).appointApprover(ship.tablet.name());
+    ship.meet();
+    browser.press("Sign off");
+    browser.awaitText("dialog", "Sign off this report");
+  }
+
+  @Test
+  void nothingIsDownloadedWhileWorkingOffline() {
+    browser.driver.executeScript(
+        """
+        const real = fetch;
+        fetch = (url, ...rest) =>
+          String(url).endsWith('bow.png') ? Promise.reject(new TypeError()) : real(url, ...rest)""");
+    ship.ours(SURVEY).attach("bow.png", new byte[] {1});
+    browser.tap(".photo");
+    browser.press("Download");
+    browser.awaitText("dialog .problem", "work offline");
+  }
+
+  @Test
   void aTableCountsTheProblemsThatItDoesNotList() {
     useTable("{}, {}, {}, {}, {}");
     browser.awaitText(".row-problems", "and 2 more");

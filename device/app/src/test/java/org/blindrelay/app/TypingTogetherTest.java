@@ -138,7 +138,7 @@ class TypingTogetherTest extends OpenSurvey {
   void aDateThatArrivesBeforeTheFirstKeyIsNotTypedInto() {
     browser.driver.executeScript("arguments[0].focus()", browser.field("/date"));
     overwrite("/date", "2027-06-21");
-    type("03");
+    type("03" + Keys.ENTER);
     awaitOffered("2027-06-21", "2027-03-05");
   }
 
@@ -186,12 +186,32 @@ class TypingTogetherTest extends OpenSurvey {
         () -> assertThat(stored("/findings/0/text")).isEqualTo("Cracked aft weld at frame 7!"));
   }
 
-  @Test
-  void aCaretThatIsPutAmongChoicesStaysByItsLetter() {
+  private void disputeTheBow() {
     ship.ours(SURVEY).edit(edit -> edit.splice("/notes", 4, 5, "worn"));
     ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 4, 5, "bent"));
     ship.meet();
     eventually(() -> assertThat(value(browser.field("/notes"))).contains("to decide"));
+  }
+
+  // mooring-5
+  @Test
+  void theTextStaysStillForAsLongAsItIsPressed() {
+    disputeTheBow();
+    // Timers fire in the order of their times, so this one comes after the page's own.
+    Object shown =
+        browser.driver.executeAsyncScript(
+            """
+            const [notes, done] = arguments;
+            notes.dispatchEvent(new MouseEvent('mousedown'));
+            notes.focus();
+            setTimeout(() => done(notes.value), 1200)""",
+            browser.field("/notes"));
+    assertThat(shown).asString().contains("to decide");
+  }
+
+  @Test
+  void aCaretThatIsPutAmongChoicesStaysByItsLetter() {
+    disputeTheBow();
     // A tap gives the focus first, and then sets the selection by what was under the finger.
     browser.driver.executeScript(
         """

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Approvals;
@@ -250,6 +251,12 @@ public final class Space implements Searchable {
     core.run(() -> Approvals.set(core.workspace(), id, deviceName, false));
   }
 
+  /** Whether this device may sign off the space's reports. */
+  public boolean maySign() {
+    return role() != null
+        && core.transact(() -> core.keyring().approvals().maySign(id, core.signer().publicKey()));
+  }
+
   /** The names of the appointed approvers, in order. */
   public List<String> approvers() {
     return core.transact(
@@ -329,6 +336,11 @@ public final class Space implements Searchable {
   /** Gives effect to held bundles, on every device. Needs the admin role. */
   public void admit(Collection<Hash> bundles) {
     core.run(() -> core.workspace().admit(id, bundles));
+  }
+
+  /** These held bundles, and those with the earlier parts of their imports. */
+  public Set<Hash> neededToAdmit(Collection<Hash> bundles) {
+    return core.transact(() -> core.workspace().withEarlierPieces(id, bundles));
   }
 
   /** How many bundles, access records and snapshots have arrived on this device. */

@@ -14,6 +14,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
+import org.blindrelay.reconcile.KnownDecisions;
 import org.blindrelay.reconcile.ReceiptCount;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
@@ -45,6 +46,7 @@ public final class FileReceipts {
     ClusterMap known = host.map();
     ClusterMap map = known;
     boolean skipped = false;
+    Set<Hash> outdated = new HashSet<>();
     Batch keys = new Batch();
     Map<Hash, ReceiptCount> counts = new HashMap<>();
     List<ReceiptCount.Ack> found = new ArrayList<>();
@@ -66,8 +68,12 @@ public final class FileReceipts {
           ReceiptCount count =
               counts.computeIfAbsent(space, id -> new ReceiptCount(signedUnder, id));
           for (ReceiptCount.Ack ack : count.add(node, frame.getReceipt(), awaited::contains)) {
-            ack.items().forEach(awaited::remove);
-            found.add(ack);
+            if (generationOf(ack) < known.generation()) {
+              outdated.addAll(ack.items());
+            } else {
+              ack.items().forEach(awaited::remove);
+              found.add(ack);
+            }
           }
         }
       }
@@ -76,8 +82,16 @@ public final class FileReceipts {
       problems.add(
           "some receipts are from a node that has left the cluster or changed its key; sync, or have the file delivered again");
     }
+    if (outdated.stream().filter(awaited::contains).anyMatch(unsaved::contains)) {
+      problems.add(
+          "some receipts are from before the cluster was restored; sync, or have the file delivered again");
+    }
     long changes = host.transact(() -> ack(found, keys));
     return new FileOutcome(changes, attachments, List.copyOf(problems));
+  }
+
+  private static long generationOf(ReceiptCount.Ack ack) {
+    return ack.receipts().values().stream().mapToLong(KnownDecisions::generationOf).max().orElse(0);
   }
 
   /** Whether the device knows that a node of the courier's map has gone, or has a newer key. */
@@ -114,12 +128,22 @@ public final class FileReceipts {
               .count();
       acks.acked(entries, ack.receipts());
     }
-    Set<Hash> delivered = new HashSet<>();
-    found.forEach(ack -> delivered.addAll(ack.items()));
-    queuedAttachments().stream()
-        .filter(entry -> delivered.contains(entry.id()))
-        .forEach(host.outbox()::noteDelivered);
+    noteDelivered(found);
     return tally.changesSent;
+  }
+
+  /** What was delivered before a restore that these receipts tell of goes into files again. */
+  private void noteDelivered(List<ReceiptCount.Ack> found) {
+    Map<Hash, Long> delivered = new HashMap<>();
+    found.forEach(ack -> ack.items().forEach(id -> delivered.put(id, generationOf(ack))));
+    long newest = delivered.values().stream().max(Long::compare).orElse(0L);
+    for (Entry entry : queuedAttachments()) {
+      Long generation = delivered.get(entry.id());
+      if (generation != null) {
+        host.outbox().noteDelivered(entry, generation);
+      }
+      host.outbox().forgetDeliveryBefore(entry, newest);
+    }
   }
 
   private List<Entry> queuedAttachments() {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.blindrelay.access.SpaceAccess;
@@ -469,22 +470,33 @@ public final class Outbox {
   }
 
   /** Notes that a courier has saved an acked attachment. Any later state replaces the note. */
-  void noteDelivered(Entry attachment) {
+  void noteDelivered(Entry attachment, long generation) {
     if (state(attachment.space, attachment.id) == State.ACKED) {
-      engine()
-          .write(
-              new Batch()
-                  .put(PRIVATE, key(attachment.space, attachment.id), asDelivered(attachment)));
+      byte[] row = encode(attachment.with(State.ACKED)).varint(generation + 1).toBytes();
+      engine().write(new Batch().put(PRIVATE, key(attachment.space, attachment.id), row));
+    }
+  }
+
+  void forgetDeliveryBefore(Entry attachment, long generation) {
+    if (deliveredIn(attachment).orElse(generation) < generation) {
+      engine().write(put(new Batch(), attachment.with(State.ACKED)));
     }
   }
 
   boolean wasDelivered(Entry entry) {
-    return entry.kind == Kind.ATTACHMENT
-        && Arrays.equals(engine().get(PRIVATE, key(entry.space, entry.id)), asDelivered(entry));
+    return entry.kind == Kind.ATTACHMENT && deliveredIn(entry).isPresent();
   }
 
-  private static byte[] asDelivered(Entry attachment) {
-    return encode(attachment.with(State.ACKED)).u8(1).toBytes();
+  /** The cluster's generation when a courier saved it. */
+  private OptionalLong deliveredIn(Entry attachment) {
+    byte[] acked = encode(attachment.with(State.ACKED)).toBytes();
+    byte[] row = engine().get(PRIVATE, key(attachment.space, attachment.id));
+    return row != null
+            && row.length > acked.length
+            && Arrays.equals(Arrays.copyOf(row, acked.length), acked)
+        ? OptionalLong.of(
+            new Decoder(Arrays.copyOfRange(row, acked.length, row.length)).varint() - 1)
+        : OptionalLong.empty();
   }
 
   private static Encoder encode(Entry entry) {

@@ -124,6 +124,21 @@ class LastCopyStoriesTest {
         .isEqualTo(AttachmentInfo.Status.ON_DEVICE);
   }
 
+  // logline-1
+  @Test
+  void oldReceiptsSaveNothingOnATabletThatKnowsOfTheRestore() {
+    photograph(quay.anna, "deck");
+    List<Frame> receipts = receiptsOfSync(quay.anna);
+    restore();
+    quay.upToDate(quay.ben);
+    Quay.handOverWithoutReceipts(quay.anna, quay.ben, space);
+
+    var outcome = new FileReceipts(core(quay.ben)).read(() -> Quay.file(receipts));
+
+    assertThat(outcome.changes()).isZero();
+    assertThat(outcome.problems()).anyMatch(one -> one.contains("restored"));
+  }
+
   @Test
   void theLossOfAFreedPhotoIsReportedThoughItsTextIsBack() {
     setBudget(quay.ben, 0);

@@ -22,6 +22,7 @@ import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SignOff;
+import org.blindrelay.client.Space;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.ConflictedVersionException;
@@ -248,7 +249,9 @@ final class DocumentRoutes {
                 + "; see 'space held --show', and then send \"other_documents\": true");
       }
     }
-    targets.space(call).admit(held.stream().map(Held::bundle).toList());
+    Space space = targets.space(call);
+    List<Hash> bundles = held.stream().map(Held::bundle).toList();
+    space.admit(body.flag("other_documents") ? space.neededToAdmit(bundles) : bundles);
     return new Admitted(held);
   }
 

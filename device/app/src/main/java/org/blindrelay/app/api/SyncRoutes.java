@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SyncRoutes {
   private static final int MAX_TIMEOUT_SECONDS = 3600;
 
-  record SpaceInfo(String name, @Nullable Role role) {}
+  record SpaceInfo(String name, @Nullable Role role, boolean maySign) {}
 
   record Status(
       String device,
@@ -84,7 +84,9 @@ final class SyncRoutes {
     DeviceStatus status = device.status();
     return new Status(
         device.name(),
-        device.spaces().stream().map(space -> new SpaceInfo(space.name(), space.role())).toList(),
+        device.spaces().stream()
+            .map(space -> new SpaceInfo(space.name(), space.role(), space.maySign()))
+            .toList(),
         status.unackedChanges(),
         device.attachmentProgress(),
         status.heldChanges(),

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
@@ -69,21 +70,32 @@ public final class Approvals {
     this.quarantine = quarantine;
   }
 
-  /** Appoints a member, or withdraws that. It records nothing if that is so already. */
+  public boolean maySign(Hash space, PublicKey device) {
+    Role role = verifiedStore.access(space).rights().role(device);
+    return role == Role.ADMIN || (role == Role.WRITER && appointed(space).contains(device));
+  }
+
+  /**
+   * Appoints a member, or withdraws that. Only this admin's own record saves another, since anyone
+   * else's may yet fall with its author.
+   */
   public static void set(AuthContext auth, Hash space, String name, boolean appointed) {
     SpaceAccess access = auth.verifiedStore.access(space);
     DeviceKeyring keyring = auth.keyring;
-    Hash epoch = keyring.writeContext(space, Role.ADMIN).epoch();
+    ChangeContext context = keyring.writeContext(space, Role.ADMIN);
     PublicKey device = keyring.findDevice(space, name, access::isMember);
     if (device == null || (appointed && Recorder.grantOf(access, device, Role.WRITER) == null)) {
       throw new BlindrelayException("'" + name + "' is no writer in that space. Add it first.");
     }
     Approvals approvals = keyring.approvals();
+    Predicate<Noted> isOwn = note -> access.record(note.id).author().equals(context.author());
     boolean isSo =
         appointed
             ? approvals.usable(access, device).stream()
-                .anyMatch(note -> isNamedAsNow(keyring, space, note))
-            : approvals.unwithdrawn(access, device, false).isEmpty();
+                .anyMatch(isOwn.and(note -> isNamedAsNow(keyring, space, note)))
+            : approvals
+                .unwithdrawn(access, device, isOwn.and(note -> approvals.counts(access, note)))
+                .isEmpty();
     if (isSo) {
       return;
     }
@@ -92,7 +104,7 @@ public final class Approvals {
       throw new BlindrelayException(
           "A withdrawal keeps only the sign-offs that are here, and the space " + behind);
     }
-    record(auth, space, epoch, device, appointed);
+    record(auth, space, context.epoch(), device, appointed);
   }
 
   /** An appointment has the signer's name, so an approver whose name has changed gets another. */
@@ -156,7 +168,9 @@ public final class Approvals {
     devices.removeIf(
         device ->
             !usable(access, device).isEmpty()
-                || current(access, device, unwithdrawn(access, device, false)).isEmpty());
+                || current(
+                        access, device, unwithdrawn(access, device, other -> counts(access, other)))
+                    .isEmpty());
     return devices;
   }
 
@@ -168,7 +182,8 @@ public final class Approvals {
 
   /**
    * The record by right of which a new change may sign: its own grant if that makes an admin, or
-   * else an appointment, in that name if there is one. Null if there is none.
+   * else an appointment, in that name if there is one, that rests on the fewest admins. Null if
+   * there is none.
    */
   public @Nullable Hash authority(ChangeContext context, String name) {
     SpaceAccess access = verifiedStore.access(context.space());
@@ -176,7 +191,9 @@ public final class Approvals {
       return context.grant();
     }
     return usable(access, context.author()).stream()
-        .min(Comparator.comparing(note -> !note.appointment.name().equals(name)))
+        .min(
+            Comparator.comparing((Noted note) -> !note.appointment.name().equals(name))
+                .thenComparing(note -> access.lineOf(note.id).size()))
         .map(Noted::id)
         .orElse(null);
   }
@@ -256,7 +273,7 @@ public final class Approvals {
 
   /** The appointments under which a device may sign now. */
   private List<Noted> usable(SpaceAccess access, PublicKey device) {
-    return current(access, device, unwithdrawn(access, device, true));
+    return current(access, device, unwithdrawn(access, device, other -> true));
   }
 
   /** Those of some appointments that hold under the grant which the device's next edit cites. */
@@ -267,16 +284,13 @@ public final class Approvals {
         .collect(toList());
   }
 
-  private List<Noted> unwithdrawn(SpaceAccess access, PublicKey device, boolean evenInVain) {
+  private List<Noted> unwithdrawn(SpaceAccess access, PublicKey device, Predicate<Noted> by) {
     List<Noted> notes = counting(access, device);
     notes.removeIf(
         note ->
             note.appointment.withdrawn()
                 || open(access).stream()
-                    .anyMatch(
-                        other ->
-                            withdraws(access, other, note)
-                                && (evenInVain || counts(access, other))));
+                    .anyMatch(other -> withdraws(access, other, note) && by.test(other)));
     return notes;
   }
 

@@ -20,7 +20,7 @@ final class Keys {
   /** The stored keys of which a spreadsheet may have made each of those. */
   private final Map<String, List<String>> stored = new HashMap<>();
 
-  /** The keys that look like dates, in the file and in the store, by their parts. */
+  /** The keys that look like dates, in the file and in the store, by their readings. */
   private final Map<String, Set<String>> givenDates = new HashMap<>();
 
   private final Map<String, Set<String>> storedDates = new HashMap<>();
@@ -34,7 +34,7 @@ final class Keys {
     if (Cells.decimal(key) != null) {
       given.merge(identity(key), 1, Integer::sum);
     } else {
-      addDate(key, givenDates);
+      DateSpellings.origins(key).forEach(reading -> addDate(key, reading, givenDates));
     }
   }
 
@@ -45,9 +45,9 @@ final class Keys {
 
   /** Call it once all of the file's keys have been added. */
   void addStored(String key) {
-    if (givenDates.containsKey(DateSpellings.parts(key))) {
-      addDate(key, storedDates);
-    }
+    DateSpellings.readings(key).stream()
+        .filter(givenDates::containsKey)
+        .forEach(reading -> addDate(key, reading, storedDates));
     for (String spelling : Respellings.of(key)) {
       if (given.containsKey(spelling)) {
         stored.computeIfAbsent(spelling, unused -> new ArrayList<>(1)).add(key);
@@ -55,11 +55,8 @@ final class Keys {
     }
   }
 
-  private static void addDate(String key, Map<String, Set<String>> dates) {
-    String parts = DateSpellings.parts(key);
-    if (parts != null) {
-      dates.computeIfAbsent(parts, unused -> new HashSet<>()).add(key);
-    }
+  private static void addDate(String key, String reading, Map<String, Set<String>> dates) {
+    dates.computeIfAbsent(reading, unused -> new HashSet<>()).add(key);
   }
 
   /** The same for all spellings of one key. */
@@ -77,16 +74,19 @@ final class Keys {
     for (String other : alike) {
       checkIsNot(other, isExact || given.containsKey(identity(other)));
     }
-    String parts = DateSpellings.parts(key);
-    Set<String> dates = storedDates.getOrDefault(parts, Set.of());
-    for (String other : dates) {
-      checkIsNot(
-          other,
-          dates.contains(key)
-              || !DateSpellings.isRespelled(key, other)
-              || givenDates.getOrDefault(parts, Set.of()).contains(other));
+    Set<String> dates = new HashSet<>();
+    DateSpellings.origins(key)
+        .forEach(each -> dates.addAll(storedDates.getOrDefault(each, Set.of())));
+    for (String other : dates.contains(key) ? Set.<String>of() : dates) {
+      checkIsNot(other, !DateSpellings.isRespelled(key, other) || isGivenDate(other));
     }
     return same.isEmpty() ? key : same.get(0);
+  }
+
+  private boolean isGivenDate(String key) {
+    return given.containsKey(identity(key))
+        || DateSpellings.readings(key).stream()
+            .anyMatch(each -> givenDates.getOrDefault(each, Set.of()).contains(key));
   }
 
   private static void checkIsNot(String other, boolean isSure) {

@@ -178,15 +178,7 @@ final class StoredSignOffs implements SignOffs {
   @Override
   public boolean maySign() {
     return locked(
-        () ->
-            role() == Role.ADMIN
-                || (role() == Role.WRITER
-                    && documents
-                        .shared
-                        .keyring()
-                        .approvals()
-                        .appointed(space)
-                        .contains(host.signer().publicKey())));
+        () -> documents.shared.keyring().approvals().maySign(space, host.signer().publicKey()));
   }
 
   private @Nullable Role role() {

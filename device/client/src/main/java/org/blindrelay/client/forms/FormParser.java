@@ -149,7 +149,7 @@ public final class FormParser {
     return choices;
   }
 
-  private static JsonObject object(JsonObject schema, String key) {
+  static JsonObject object(JsonObject schema, String key) {
     return schema.get(key) instanceof JsonObject object ? object : new JsonObject();
   }
 

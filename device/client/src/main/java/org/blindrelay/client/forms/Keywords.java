@@ -7,6 +7,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,6 +46,24 @@ final class Keywords {
   static void checkAll(JsonObject form) {
     if (forEachSchema(form, 0, Keywords::checkOne) > Footprint.LIMIT) {
       throw new TooLargeException("a form with so many rules", "split it");
+    }
+    Set<String> fields = new HashSet<>();
+    forEachSchema(
+        form, 0, schema -> fields.addAll(FormParser.object(schema, "properties").keySet()));
+    forEachSchema(form, 0, schema -> checkRequired(schema, fields));
+  }
+
+  private static void checkRequired(JsonObject schema, Set<String> fields) {
+    if (schema.has("properties")
+        && !schema.has("patternProperties")
+        && schema.get("required") instanceof JsonArray keys) {
+      for (JsonElement key : keys) {
+        check(
+            !(key instanceof JsonPrimitive name) || fields.contains(name.getAsString()),
+            "the form requires "
+                + key
+                + " but has no such field; correct it, or add it to \"properties\"");
+      }
     }
   }
 

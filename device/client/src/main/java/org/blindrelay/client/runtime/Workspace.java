@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.blindrelay.access.Organization;
 import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.identity.Identity;
@@ -139,20 +140,31 @@ public final class Workspace extends AuthContext {
   /** Gives effect to held bundles. Throws if that would show only the later part of an import. */
   public void admit(Hash space, Collection<Hash> bundles) {
     membership(space).admit(bundles);
-    Set<Hash> admitted = new HashSet<>(bundles);
-    Set<Topic> topics = new TreeSet<>();
-    for (Hash bundle : admitted) {
-      Item item = verifiedStore.item(space, verifiedStore.store().space(space).position(bundle));
-      topics.addAll(item == null ? List.of() : item.topics());
+    Set<Hash> earlier = withEarlierPieces(space, bundles);
+    bundles.forEach(earlier::remove);
+    if (!earlier.isEmpty()) {
+      throw new BlindrelayException(
+          "That would show part of an import, so nothing was admitted. Admit "
+              + earlier.stream().map(Hash::brief).collect(Collectors.joining(" and "))
+              + " too, or all by the author.");
     }
-    for (Topic topic : topics) {
-      Set<Hash> earlier = documents.heldPiecesBefore(new Address(space, topic), admitted);
-      if (!earlier.isEmpty()) {
-        throw new BlindrelayException(
-            "That would show part of an import, so nothing was admitted. Admit bundle "
-                + earlier.iterator().next().brief()
-                + " too, or all by its author.");
+  }
+
+  /** These bundles, and the held ones without which they would show only part of an import. */
+  public Set<Hash> withEarlierPieces(Hash space, Collection<Hash> bundles) {
+    Set<Hash> all = new TreeSet<>();
+    Set<Hash> added = new HashSet<>(bundles);
+    while (all.addAll(added)) {
+      Set<Topic> topics = new TreeSet<>();
+      for (Hash bundle : added) {
+        Item item = verifiedStore.item(space, verifiedStore.store().space(space).position(bundle));
+        topics.addAll(item == null ? List.of() : item.topics());
       }
+      for (Topic topic : topics) {
+        added.addAll(documents.heldPiecesBefore(new Address(space, topic), all));
+      }
+      added.removeIf(all::contains);
     }
+    return all;
   }
 }

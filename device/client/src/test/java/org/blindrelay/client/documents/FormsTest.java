@@ -112,6 +112,7 @@ public class FormsTest {
       {'type':'string','$ref':'other.json'}        | references
       {'title':'Freeboard'}                        | /a needs an "enum" or one "type"
       {'type':'array'}                             | /a/* needs "properties"
+      {'type':'object','properties':{'mm':{'type':'number'}},'required':['m']} | no such field
       """)
   void anUnsoundFormIsRefused(String field, String words) {
     String schema = ("{'$id':'f','properties':{'a':" + field + "}}").replace('\'', '"');

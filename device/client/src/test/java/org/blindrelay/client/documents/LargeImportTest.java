@@ -257,6 +257,21 @@ class LargeImportTest {
     assertThat(tablet.report().read().getAsJsonArray("rows")).hasSize(300);
   }
 
+  // chisel-15
+  @Test
+  void whatWasSentWithItsEndIsAdmittedWithAllOfIt() {
+    Core admin = office.admin;
+    admin.remove(office.space, "laptop");
+    load(laptop, report(300, "x".repeat(1000)));
+    office.carry(laptop.core, admin);
+    List<Hash> all = laptop.bundles().stream().map(Bundle::id).toList();
+    List<Hash> last = all.subList(all.size() - 1, all.size());
+
+    var workspace = admin.workspace();
+    admin.run(() -> workspace.admit(office.space, workspace.withEarlierPieces(office.space, last)));
+    assertThat(office.report(admin).json()).isEqualTo(laptop.report().json());
+  }
+
   @Test
   void itsEndIsNotAdmittedWithoutItsStart() {
     Core admin = office.admin;

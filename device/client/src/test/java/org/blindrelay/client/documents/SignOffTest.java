@@ -436,6 +436,25 @@ class SignOffTest {
     assertThat(office.admin.status().notices()).isEmpty();
   }
 
+  // logline-3, logline-4
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAdminsWordDoesNotFallWithAnothersThatSaidTheSame(boolean appointed) {
+    Core chief = office.member("chief", Role.ADMIN);
+    Core master = office.member("master", Role.ADMIN);
+    Core signer = appointed ? ben : rita;
+    appoint(chief, signer.identity().name(), appointed);
+    office.carry(chief, office.admin);
+    appoint(office.admin, signer.identity().name(), appointed);
+    office.carry(office.admin, ben);
+    sign(signer, "");
+    master.remove(office.space, "chief");
+    office.carry(master, office.admin);
+    settle();
+
+    assertThat(of(office.admin).state()).isEqualTo(appointed ? SIGNED : WITHDRAWN);
+  }
+
   @Test
   void aWithdrawalKeepsASignOffWhereItsApproversLaterWorkHasNotCome() {
     sign(rita, "");

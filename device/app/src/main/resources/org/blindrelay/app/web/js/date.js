@@ -9,11 +9,13 @@ import { asText } from './layout.js';
 import { afterTap } from './taps.js';
 
 const REST_MS = 4000;
+const DIGITS = 8;
 const ADVICE = 'Type a real day, with four digits for the year.';
 
 export function dateInput(editor, place, label) {
   let isTyping = false;
   let hasChanged = false;
+  let digits = 0;
   let timer;
   const isWhole = () => /^([1-9]\d{3}-|$)/.test(input.value) && !input.validity.badInput;
   const hasCaret = () => document.activeElement === input;
@@ -27,13 +29,16 @@ export function dateInput(editor, place, label) {
   const rest = () => {
     // A pause is no choice between a conflict's entries.
     const wouldSettle = hasChanged && editor.conflictAt(place()) && !editor.isTypingAside();
-    if (hasCaret() && (wouldSettle || !isWhole())) editor.setComposing(true, 'unsent');
+    // Nor does it say that the parts which were not typed are to stay.
+    const isMidway = hasChanged && digits !== DIGITS;
+    if (hasCaret() && (wouldSettle || isMidway || !isWhole())) editor.setComposing(true, 'unsent');
     else finish();
   };
   const finish = () => {
     clearTimeout(timer);
     if (hasChanged && isWhole() && input.value !== entry.value) entry.set(input.value);
     hasChanged = isTyping = false;
+    digits = 0;
     editor.setComposing(false);
   };
   const finishIfWhole = () => isWhole() && finish();
@@ -59,6 +64,7 @@ export function dateInput(editor, place, label) {
         finishIfWhole();
       } else if (/^(\d|Backspace|Delete)$/.test(key)) {
         isTyping = true;
+        if (key.length === 1) digits++;
         wait();
       }
     },

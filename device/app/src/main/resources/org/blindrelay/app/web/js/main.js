@@ -144,6 +144,11 @@ function showStatus(latest) {
   const bare = ({ name }) => name.split('~')[0];
   const isGone = (known) => !latest.spaces.some((each) => bare(each) === bare(known));
   status?.spaces.filter(isGone).forEach(({ name }) => unsent.element.after(spaceGone(name)));
+  document.querySelectorAll('[data-gone]').forEach((notice) => {
+    if (!isGone({ name: notice.dataset.gone })) notice.remove();
+  });
+  const rights = (known) => JSON.stringify(known?.spaces.find(({ name }) => name === space));
+  if (rights(status) !== rights(latest)) view?.editor.refresh();
   const roleIn = (known, { space: name }) => known?.spaces.find((each) => each.name === name)?.role;
   editors
     .filter((each) => each.outbox.isRefused && roleIn(status, each) !== roleIn(latest, each))

@@ -7,6 +7,7 @@ import { openPhotoStorage } from './photo-storage.js';
 import { photoProgress } from './status.js';
 
 const MAX_FILE_BYTES = 1_000_000_000;
+const OFFLINE = 'It is not on this device, which is set to work offline';
 const PICTURE = /\.(jpe?g|png|webp|gif|avif|bmp)$/i;
 
 /** The images beside items that hold an address. */
@@ -130,6 +131,13 @@ function releasePreviews() {
   }
 }
 
+async function fromCluster(target) {
+  const { sync } = await call('GET', '/v1/status');
+  if (sync.phase === 'offline') throw new Error(OFFLINE);
+  await call('POST', `${target}/fetch`);
+  return download(target);
+}
+
 function tile(editor, name) {
   const caption = captionOf(name);
   const target = editor.path('attachments', name);
@@ -170,8 +178,7 @@ function tile(editor, name) {
     const problem = h('p.problem', { role: 'alert' });
     const fail = (error) => (problem.textContent = sentence(error.message));
     // Syncs may have left it on the cluster.
-    const obtain = () =>
-      download(target).catch(() => call('POST', `${target}/fetch`).then(() => download(target)));
+    const obtain = () => download(target).catch(() => fromCluster(target));
     const save = () => obtain().then((bytes) => saveAs(caption, bytes), fail);
     const show = () =>
       obtain().then((bytes) => {

@@ -4,6 +4,7 @@
 import { h } from './dom.js';
 
 const BLANK = '—';
+const BEHIND = 'Not up to date: the report has changed, or a part was removed, during typing. Print it again.';
 
 /** Also for the browser's own menu and Ctrl-P. A past version that is open is printed instead. */
 export function printReportsAsText() {
@@ -33,6 +34,7 @@ function printout(report) {
   const grids = report.querySelectorAll('.grid');
   copy.querySelectorAll('.grid').forEach((grid, i) => grid.replaceWith(grids[i].forPaper()));
   copy.querySelectorAll('[hidden]').forEach((element) => element.remove());
+  copy.querySelector('[data-behind]')?.replaceChildren(BEHIND);
   replace('.segments', (group) => group.querySelector(':checked + span')?.textContent);
   replace('[type=checkbox]', (box) => (box.checked ? '☑' : '☐'));
   replace('select', (menu) => menu.querySelector('[selected]').textContent);

@@ -74,6 +74,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     const status = statusOf(editor.name) ?? editor.status;
     const shown = editor.loaded && !absence;
     redraw(state, [shown, status], () => [shown && badge(status)]);
+    state.toggleAttribute('data-behind', editor.isBehind);
     form.element.hidden = printer.hidden = !shown;
     form.element.disabled = !canWrite() || editor.isLocked || (editor.isSigned && !isTyping());
     undo.disabled = !mayEdit() || editor.steps.undo.length === 0;

@@ -36,12 +36,16 @@ function watchPresses() {
     }, delay);
   };
   // A finger moves the focus with the mouse's events too.
-  const onmousedown = () => {
+  const onmousedown = ({ target }) => {
     waiting ??= [];
-    endIn(LONGEST_PRESS_MS);
+    // A selection takes as long as it takes.
+    if (target.matches?.('textarea')) clearTimeout(timer);
+    else endIn(LONGEST_PRESS_MS);
   };
   addEventListener('mousedown', onmousedown, true);
-  addEventListener('mouseup', () => endIn(0), true);
+  for (const type of ['mouseup', 'dragend', 'contextmenu']) {
+    addEventListener(type, () => endIn(0), true);
+  }
 }
 
 function ignoreSecondTaps() {

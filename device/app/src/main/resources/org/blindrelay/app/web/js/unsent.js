@@ -116,7 +116,7 @@ export function spaceGone(name) {
     'It was erased here after this device was removed from it.',
     button('plain', 'OK', () => element.remove()),
   );
-  return h('div.unsent-list', { role: 'alert' }, element);
+  return h('div.unsent-list', { role: 'alert', 'data-gone': name }, element);
 }
 
 function banner(lead, text, ...actions) {

@@ -1,0 +1,40 @@
+package org.blindrelay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.app.Browser.eventually;
+
+import org.blindrelay.client.Document;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Keys;
+
+/** While typing holds a version back, the page must still act on what that version says. */
+@Tag("slow")
+class WithheldVersionTest extends OpenSurvey {
+  // mooring-3, mooring-6
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSignOffLocksUndoAndThePaperSaysThatItIsBehind(boolean isInDate) {
+    typeAndAwait();
+    ship.meet();
+    if (isInDate) {
+      browser.field("/date").sendKeys(Keys.BACK_SPACE);
+    } else {
+      browser.field("/findings/0/text").click();
+    }
+    Document theirs = ship.theirs(SURVEY);
+    theirs.edit(edit -> edit.remove("/findings/0"));
+    theirs.signOffs().sign(theirs.heads(), "");
+    ship.meet();
+
+    eventually(() -> assertThat(browser.find("[aria-label=Undo]").isEnabled()).isFalse());
+    assertThat(
+            (String)
+                browser.driver.executeScript(
+                    """
+                    dispatchEvent(new Event('beforeprint'));
+                    return document.querySelector('.printout .state').textContent"""))
+        .contains("Not up to date");
+  }
+}

@@ -1,0 +1,9 @@
+# mooring-5: A slow selection in a disputed text took other figures
+
+**Found by** the tester of the page's fixes. A drag of 1.2 s over `15` selected half a sentence, which the next key overwrote.
+
+**Cause.** A press counted as over after a second, since a menu never reports its end. The text then slid under the pointer.
+
+**Fix.** A press in a text ends only when the browser says so.
+
+**Test.** `TypingTogetherTest.theTextStaysStillForAsLongAsItIsPressed`.

@@ -1,0 +1,13 @@
+# pennant-3, mooring-8: More respelled dates
+
+**Found by** two testers of the fix of [chisel-7](chisel-7-respelled-dates-double-rows.md).
+
+**How it showed.** With no form, `3-4` came back as `3/4/2027`, `1.10` as `01. Okt`, `04-MAR-27` as `4-Mar-27`, and a time without its seconds. Each doubled a row or overwrote a value.
+
+**Cause.** A text had one reading, with English months. But a spreadsheet also adds the year, and writes in its own language.
+
+**Fix.** A cell has a set of readings, with and without a year, and its row is refused if one is the stored text's. `MonthNames` takes the names from the platform.
+
+**Test.** `MisreadSheetsTest.aRespelledDateIsRefusedAndACorrectedOneIsNot`. The cells were typed; no spreadsheet was run.
+
+**Cost.** A new key such as `3.4.27` beside a stored `3.4` is refused, unless the file lists both.
