@@ -10,6 +10,6 @@
 
 **Wrong guess.** The courier's map looked like the place for this, but it is written without its generation, and nobody signs it.
 
-**Test.** `LastCopyStoriesTest.oldReceiptsSaveNothingOnATabletThatKnowsOfTheRestore`, which failed without the fix.
+**Test.** `LastCopyStoriesTest.oldReceiptsSaveNothingOnATabletThatKnowsOfTheRestore`, which failed without the fix. It failed with it too, until its restore began a generation.
 
-**Cost.** After a restore, a file must be delivered again even if the backups had it.
+**Cost.** After a restore, a file must be delivered again even if the backups had it, or if both its signers were unsure of the revocations, and so named no generation.

@@ -8,7 +8,11 @@ from loglib import *
 
 with Rig() as rig:
     mate, master, rita = rig.device("mate", "admin"), rig.device("master", "admin"), rig.device("rita")
-    office = rig.admin
+    # Head office is an admin by the master's word, so its appointment rests on more admins than the mate's.
+    office = rig.device("office")
+    settle(rig.admin, master)
+    master("space", "add", rig.space, "office", "--role", "admin")
+    settle(master, office)
     office.put("hull", {"verdict": "sound"})
     for each in office, mate, master:
         each.sync()

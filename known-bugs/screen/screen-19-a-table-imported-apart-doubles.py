@@ -11,7 +11,7 @@ with Ship() as rig:
     sheet = rig.file("rows.csv", "point,mm\nBow,12\nKeel,14\n")
     settle(rig.admin, tablet)
     for device in rig.admin, tablet:
-        device("csv", "import", rig.space, sheet, "--document", "survey", "--table", "/rows", "--key", "point")
+        device("csv", "import", rig.space, sheet, "--table", "survey", "/rows", "--key", "point")
         CONTROL and settle(rig.admin, tablet)
     settle(rig.admin, tablet)
     rows = tablet.get("survey")["rows"]

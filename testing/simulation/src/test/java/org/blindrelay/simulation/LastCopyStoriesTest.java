@@ -129,7 +129,7 @@ class LastCopyStoriesTest {
   void oldReceiptsSaveNothingOnATabletThatKnowsOfTheRestore() {
     photograph(quay.anna, "deck");
     List<Frame> receipts = receiptsOfSync(quay.anna);
-    restore();
+    quay.comeBackFrom(this::restore);
     quay.upToDate(quay.ben);
     Quay.handOverWithoutReceipts(quay.anna, quay.ben, space);
 
