@@ -39,3 +39,17 @@ I then split node 0's resident memory by address, in MiB:
 So links no longer grow the memory outside the heap: under 0.2 kB each. The remaining 8 kB a link are in the heap, whose old generation filled until the
 collector enlarged it. That is one run of ten minutes with hardly any writes. The surges above were not repeated. Their 120 links would have left
 about 0.8 MB on each node, which is near the unexplained part, but short links may have been collected young. The entry stays open.
+
+## The surges again, at 0.5.0
+
+Three nodes had a fixed heap of 512 MB, all touched at the start. In each of 374 surges, 120 devices synced 30 edits in a bundle each, and a photo of 30 kB. All were up to date every time.
+These are node 0's figures in MB; the others' were close.
+
+| After surge | 1 | 106 | 196 | 286 | 374 |
+| --- | --: | --: | --: | --: | --: |
+| Anonymous memory outside the heap | 95 | 156 | 233 | 252 | 284 |
+
+The growth slowed from 0.7 MB a surge to 0.3, and had not stopped. At the end the JVM counted only 90 MB besides its heap, so the growth is in native code.
+The block cache may take 128 MB, and the memtables 36 MB for each table, which could be most or all of it. So this one run neither shows a leak nor rules one out.
+
+There is still no script, because no run has passed a limit that one could demand. The README allows 1 GB.
