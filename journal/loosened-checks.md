@@ -30,10 +30,16 @@ The tester of the project's record listed ten. This is where each stands in 0.5.
 - The planted faults `old-epoch-accepted` and `saved-without-its-photos` no longer applied.
 - `PrivateRowsTest` came to delete an erased document's sections itself, so it no longer showed that an erasure does. `ErasedRemainsTest.theSectionsOfALocalSnapshotGo` shows it, and fails without that step, while `PrivateRowsTest` passes.
 - `AttestationTest` ran two of its five cases only under 0.3.0's rules: a word for lost work with no restore, and a reader's. Both are back under today's.
+- Once a pause stored only [a date of eight digits](bugs/quill-5-an-impossible-date-stores-another.md), no test showed what a pause does beside a conflict. One typed too few digits, and another had come to press Enter. `OwnFormsTest` again demands that a pause settles no conflict, and that it stores a date beside one that arrived meanwhile.
 
 ## Loosened on the way to 0.5.0, because the product changed
 
 - `WebAppTest` and `SlipsTest` keep the shipmate's edit out of the caret's sentence, where the page now holds it back.
+- Four tests of dates press Enter or type all eight digits. A pause no longer stores part of a date, and the page says so.
+- [signal-10](bugs/signal-10-a-retry-counted-twice-after-a-restore.md)'s script allows a refusal before the sync. It still demands one row, and now also the first change's id, and that new work is taken offline.
+- `StoredFormatsTest` gives two storeless nodes an empty list of revocations. Without it they now [wait for an administrator](bugs/ledger-12-seeds-make-a-new-cluster.md), whom the archives lack. The stores and assertions are unchanged.
+- For the same reason, the simulated operator brings the administrator once two stores were empty, not three. It does not check that the two shared a partition.
+- `LostVotersTest` lets the voters meet before one is unseated, since `--stopped` now [refuses one that was never seen on 0.5.0](bugs/ballast-1-an-old-voters-silence.md).
 
 ## Changed since
 
@@ -49,3 +55,7 @@ The tester of the project's record listed ten. This is where each stands in 0.5.
 | chisel-13's script | The first demanded only an answer, and allowed a refusal in its text but not in its code. The second demands the right problems under 0.4.0's form, and that a refusal's advice works. |
 | `aFencedReplicaIsAskedForADateOnlyIfItMayHaveAckedTheItem` | It is now `nobodyWaitsForAFencedReplicaToDateALateItem`. The wait that it demanded was [fence-6](bugs/fence-6-a-late-item-keeps-a-reboot-waiting.md). What the wait protected is now checked: late work is held, and saved work is not. |
 | `aFounderThatHoldsTheRecoveryKeyExportsItWithNoLock` | It demanded [ledger-21](bugs/ledger-21-an-exported-recovery-key-has-no-lock.md). As `…ExportsItLocked`, it still demands that the key leaves the device and works. |
+| `ColdStoriesTest`'s slow bucket | The alert is promised from 5 s. The story waits for such a request, not for the alert, which must then be there. |
+| `SimulationTest`, `OwnPastTest` | Each lost an excuse for a bug that is now fixed. |
+| `ListingsTest`, `RestoresTest`, `Parliament`, and the stories of erasures, moves and shipmates | Code moved into helpers or follows new messages. No demand changed. |
+| The scripts of vault-11 and ledger-25 | Only the trigger changed, to what is left of each bug. Both show it, and both controls pass. |

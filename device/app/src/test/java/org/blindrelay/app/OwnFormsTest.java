@@ -181,10 +181,30 @@ class OwnFormsTest extends OpenSurvey {
     new Actions(browser.driver).sendKeys("31").perform();
     typeAndAwait();
     assertThat(ship.ours(SURVEY).conflicts()).hasSize(1);
-    browser.field("/date").sendKeys("0430");
+    browser.field("/date").sendKeys("04302027");
+    rest();
+    browser.awaitText(".state", "Not stored yet");
+    assertThat(ship.ours(SURVEY).conflicts()).hasSize(1);
     leaveField();
     eventually(() -> assertThat(stored("/date")).isEqualTo("2027-04-30"));
     assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
+  }
+
+  @Test
+  void aPauseStoresADateBesideOneThatArrivedDuringItsTyping() {
+    ship.theirs(SURVEY).edit(edit -> edit.set("/date", "2027-06-21"));
+    holdTimers();
+    browser.field("/date").sendKeys("03052027");
+    rest();
+    awaitStored();
+    ship.meet();
+    browser.find(".disputed");
+    new Actions(browser.driver).sendKeys(Keys.LEFT, Keys.LEFT, "03042027").perform();
+    rest();
+    eventually(
+        () ->
+            assertThat(ship.ours(SURVEY).conflicts().toString())
+                .contains("2027-06-21", "2027-03-04"));
   }
 
   /** However slowly keys and presses go, no pause after one ends before {@link #rest}. */
