@@ -169,8 +169,9 @@ class OwnFormsTest extends OpenSurvey {
     browser.awaitText(".unsent-list", "It is still 2027-05-06");
   }
 
-  @Test
-  void aDisputedDateIsSettledOnlyByOneThatIsFinished() {
+  @ParameterizedTest
+  @ValueSource(strings = {"0430", "04302027"})
+  void aDisputedDateIsSettledOnlyByOneThatIsFinished(String keys) {
     ship.ours(SURVEY).edit(edit -> edit.set("/date", "2027-02-02"));
     ship.theirs(SURVEY).edit(edit -> edit.set("/date", "2027-03-03"));
     ship.meet();
@@ -181,7 +182,7 @@ class OwnFormsTest extends OpenSurvey {
     new Actions(browser.driver).sendKeys("31").perform();
     typeAndAwait();
     assertThat(ship.ours(SURVEY).conflicts()).hasSize(1);
-    browser.field("/date").sendKeys("04302027");
+    browser.field("/date").sendKeys(keys);
     rest();
     browser.awaitText(".state", "Not stored yet");
     assertThat(ship.ours(SURVEY).conflicts()).hasSize(1);
