@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class SpaceAccess {
 
   private final ErasureIndex erasures;
   private Object stamp = new Object();
+  private final Set<FormatVersion> upgrades = EnumSet.noneOf(FormatVersion.class);
 
   public SpaceAccess(Organization organization, Hash space) {
     this(organization, space, ListingRows.NONE);
@@ -141,6 +143,8 @@ public final class SpaceAccess {
       stamp = new Object();
       if (record.action() instanceof Action.StartsEpoch) {
         epochs.add(record);
+      } else if (record.action() instanceof Action.Upgrade upgrade) {
+        upgrades.add(upgrade.version());
       } else if (record.action() instanceof Action.Testifies word) {
         testimony.computeIfAbsent(word.device(), device -> new ArrayList<>()).add(record);
       } else if (record.action() instanceof Action.Note note
@@ -277,6 +281,11 @@ public final class SpaceAccess {
    */
   public List<Hash> parentsFor(Action action) {
     return action instanceof Action.RequestErasure ? graph.heads() : graph.headsButRequests();
+  }
+
+  /** Whether it has an {@link Action.Upgrade} to just these rules. */
+  public boolean isUpgradedTo(FormatVersion rules) {
+    return upgrades.contains(rules);
   }
 
   /** Whether releases with earlier rules than these can have written to it. */

@@ -399,6 +399,11 @@ final class Acks {
     }
   }
 
+  /** Whether it was acked over this connection. */
+  boolean hasConfirmed(Hash item) {
+    return confirmed.contains(item);
+  }
+
   private boolean isConfirmed(Entry entry) {
     return entry.state() == State.ACKED && confirmed.contains(entry.id());
   }

@@ -168,26 +168,31 @@ final class SpaceDownload implements SignedRead.Question {
 
   /**
    * Returns whether each item that the device had when it asked has been listed by a replica of the
-   * quorum. Any other goes back to the outbox, where only receipts can clear it.
+   * quorum. Any other goes back to the outbox, where only receipts can clear it. A listed item that
+   * cannot be had does not put this off, since it may be of a later release or lost for good.
    *
    * @param offered what the same round has offered
    * @param followsAllAcks whether the round uploads nothing, so that every ack came before it asked
    */
   boolean accountForAll(List<Outbox.Entry> offered, boolean followsAllAcks) {
-    if (!quorumEnded(Outcome.COMPLETE)) {
+    if (!isExhausted() || isTurnedAway()) {
       return true;
     }
     Store store = intake.verifiedStore().store();
     PositionSet listed = new PositionSet();
     chosen.forEach(one -> listed.addAll(reached(one).listed()));
     List<Heard> unsound = new ArrayList<>(chosen);
-    unsound.removeIf(this::isSound);
+    unsound.removeIf(one -> outcome(one) == Outcome.INCOMPLETE || isSound(one));
     unsound.forEach(one -> replicaCursors.target(one.slot).forgetMark(store));
     if (!unsound.isEmpty()) {
       return false;
     }
     List<Hash> unlisted = unlisted(listed, lengthWhenAsked).collect(toList());
     intake.acks.unlistedWithoutParts(space, removeThoseWithoutParts(unlisted));
+    if (anyEnded(Outcome.INCOMPLETE)) {
+      // A mark with gaps cannot be checked, so it proves nothing against fresh receipts.
+      unlisted.removeIf(intake.acks::hasConfirmed);
+    }
     intake.acks.unlisted(space, unlisted, offered);
     if (followsAllAcks) {
       intake.acks.unlistedAfterAcks(space, unlisted);

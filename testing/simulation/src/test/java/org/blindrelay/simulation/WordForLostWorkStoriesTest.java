@@ -50,7 +50,7 @@ class WordForLostWorkStoriesTest {
     backup = backUpAndEdit();
   }
 
-  private static Hash publishFounding(AuthContext auth, FormatVersion rules) {
+  static Hash publishFounding(AuthContext auth, FormatVersion rules) {
     Hash directory = auth.organization.directory();
     Action.Found first =
         (Action.Found) auth.verifiedStore.access(directory).record(directory).action();
