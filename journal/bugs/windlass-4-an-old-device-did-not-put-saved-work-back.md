@@ -14,3 +14,5 @@ The hint from every replica has the device offer its whole space in each sync.
 **Cost.** Two bytes a read. After a restore or a lost node, an old device offers all the ids of an upgraded space if its usual replica is away or it does not follow the space, and goes on doing so until it is upgraded.
 
 **Test.** Three stories in `NewerFormatStoriesTest` failed before. They check today's device and the hint; the tester's script checked the real 0.4.0.
+
+Seed 200000024 of the simulation then showed a fault of its checker: a photo's last part came from a shipmate after a sync's moment of completion, and the sync was expected to have saved it. `Witness` now goes by that moment, as it did for late syncs.

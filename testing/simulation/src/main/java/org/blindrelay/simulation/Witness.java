@@ -132,6 +132,8 @@ final class Witness implements SyncListener {
   /** A sync asks for its moment of completion once, as it decides that it is up to date. */
   private ClusterSync.Moment completing() {
     world.note("sync completed", tablet);
+    // A shipmate may send a photo's last part between this moment and the answer.
+    completedLater = claims.attachmentsWithoutCopy();
     Set<Edits.Edit> due = world.scenario.host().keepsAcks() ? checkDisk(acksDueNow()) : Set.of();
     if (world.scenario.host() == Scenario.Host.FORGETFUL && run.lastReadAt > world.rolledBackAt) {
       checkNothingIsLost();
