@@ -62,5 +62,5 @@ which the detailed page gives, and the summary now has it or links to it. These 
 Those where the product is the weaker side are bugs, and keep the stronger words: a revoked device that is served (keys-1, capstan-2), and the
 remedy for a node that was taken over (K36). The README says which of them are still open.
 
-Three stand as they were. "A loss is found out" is silent on losses while replicas disagree on their incarnations, when the device uploads
-again without a warning. "Text never waits for photos" is silent on the limit of three overtaken rounds. "A file holds all work" is silent on attachments that a courier has saved.
+Two stand as they were. "A loss is found out" is silent on losses while replicas disagree on their incarnations, when the device uploads
+again without a warning. "Text never waits for photos" is silent on the limit of three overtaken rounds.
