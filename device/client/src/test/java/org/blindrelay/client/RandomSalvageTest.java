@@ -81,10 +81,7 @@ class RandomSalvageTest {
       carry(tablet, office);
       report(tablet).edit(edit -> edit.set("/lost", true));
     }
-    Set<ByteString> before = bodies();
-    tablet.core().seal();
-    Set<ByteString> doomed = bodies();
-    doomed.removeAll(before);
+    Set<ByteString> doomed = seal();
     work(random.nextInt(3) > 0);
     boolean isErased = !office.space("aurora").documents().isEmpty() && random.nextInt(3) == 0;
     if (isErased) {
@@ -111,6 +108,73 @@ class RandomSalvageTest {
     assertThat(tablet.status().notices()).isEmpty();
   }
 
+  /** Each file has a size of its own. The office has the rotten bundle, and nothing later. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whatItsUserTookBackStaysAway(long seed) {
+    random = new Random(seed);
+    report(tablet).put("{\"count\": 0}");
+    carry(tablet, office);
+    report(tablet).edit(edit -> edit.increment("/count", 5));
+    Set<ByteString> doomed = seal();
+    carry(tablet, office);
+    for (int edits = 1; edits <= 2 * EDITS; edits++) {
+      changeItsMind(edits);
+      if (random.nextInt(6) == 0) {
+        tablet.core().seal();
+      }
+    }
+    List<Long> meant = fileSizes(tablet);
+
+    salvage(doomed);
+    exchange();
+    tablet.core().with(parts -> parts.attachWaitingFiles());
+    exchange();
+
+    assertThat(report(office).json()).isEqualTo("{\"count\":5}");
+    assertThat(fileSizes(office)).isEqualTo(meant);
+    for (AttachmentInfo file : report(tablet).attachmentInfo()) {
+      assertThat(report(tablet).attachment(file.name(), new ByteArrayOutputStream()))
+          .isEqualTo(file.bytes());
+    }
+    erase(List.of("report"));
+    exchange();
+    assertThat(roots).noneMatch(tablet.core().verifiedStore().store().space(space)::holdsPart);
+  }
+
+  private void changeItsMind(int number) {
+    String name = "x" + random.nextInt(2);
+    if (random.nextInt(4) == 0) {
+      report(tablet).edit(edit -> edit.set("/count", 100 * number));
+    } else if (random.nextBoolean() && report(tablet).attachments().contains(name)) {
+      report(tablet).edit(edit -> edit.detach(name));
+      if (random.nextInt(3) == 0) {
+        report(tablet).undo();
+      }
+    } else {
+      attach(name, 100 * number);
+    }
+  }
+
+  private void attach(String name, int bytes) {
+    report(tablet).attach(name, new byte[bytes]);
+    Core core = tablet.core();
+    roots.addAll(core.documents().attachmentRoots(core, space, "report", name));
+  }
+
+  private static List<Long> fileSizes(Device device) {
+    return report(device).attachmentInfo().stream().map(AttachmentInfo::bytes).toList();
+  }
+
+  /** Returns the keys of the new bodies. */
+  private Set<ByteString> seal() {
+    Set<ByteString> earlier = bodies();
+    tablet.core().seal();
+    Set<ByteString> added = bodies();
+    added.removeAll(earlier);
+    return added;
+  }
+
   private void work(boolean hasCouriers) {
     for (int edits = 0; edits < EDITS; edits++) {
       String name = "x" + edits;
@@ -124,10 +188,8 @@ class RandomSalvageTest {
           increments++;
         }
         default -> {
-          report(tablet).attach(name, new byte[100]);
+          attach(name, 100);
           files.add(name);
-          Core core = tablet.core();
-          roots.addAll(core.documents().attachmentRoots(core, space, "report", name));
         }
       }
       int next = random.nextInt(5);

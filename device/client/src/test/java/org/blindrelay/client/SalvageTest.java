@@ -131,12 +131,13 @@ class SalvageTest {
     SalvageReport report = Device.salvage(home, KEY, OPTIONS);
 
     assertThat(report.damagedRows()).isEqualTo(1);
-    assertThat(report.notes()).anyMatch(note -> note.contains("made again; check [log]"));
-    assertThat(report.toEnterAgain())
-        .singleElement()
-        .asString()
-        .startsWith("log: type into \"/notes\" \"xxx")
-        .endsWith("xthe end\"");
+    int spelledOut = report.toEnterAgain().size() / 2;
+    List<String> expected = new ArrayList<>();
+    for (int i = 100 - spelledOut; i < 100; i++) {
+      expected.add("log: set \"/f" + i + "\" \"sound\"");
+      expected.add("log: type into \"/notes\" " + (i < 99 ? "\"x\"" : "\"xthe end\""));
+    }
+    assertThat(report.toEnterAgain()).endsWith(expected.toArray(String[]::new));
     assertThat(Device.salvage(home, KEY, OPTIONS))
         .isEqualTo(new SalvageReport(0, List.of(), report.toEnterAgain()));
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
@@ -145,8 +146,8 @@ class SalvageTest {
           .isEqualTo(documents(tablet))
           .containsEntry("other", "{\"late\":true}");
       assertThat(tablet.space("aurora").document("log").read().keySet())
-          .contains("f0", "f99")
-          .hasSizeBetween(80, 100);
+          .contains("f0")
+          .hasSizeBetween(80 - spelledOut, 100 - spelledOut);
     }
   }
 
@@ -308,9 +309,9 @@ class SalvageTest {
     rotOneBody(row -> row.length > 30_000);
 
     assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
-        .containsExactly("hull: set \"/mm\" 12");
+        .containsExactly("hull: set \"/mm\" 12", "hull: set \"/berth\" 7");
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
-      assertThat(hull(tablet).json()).contains("\"mm\":6", "\"berth\":7");
+      assertThat(hull(tablet).json()).isEqualTo("{\"mm\":6}");
       assertThat(hull(tablet).attachmentInfo())
           .extracting(AttachmentInfo::bytes)
           .containsExactly(20L, 10L);
@@ -351,6 +352,59 @@ class SalvageTest {
 
     assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
         .containsExactly("hull: remove \"/log\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSalvageLeavesAValueThatTheDocumentOnceHad(boolean losesABundle) {
+    hull(admin).put("{\"n\": 0}");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(admin, tablet);
+      if (losesABundle) {
+        hull(tablet).edit(edit -> edit.set("/n", 100));
+        sealALargeEdit(tablet);
+      } else {
+        hull(tablet).put("{\"n\": 100, \"log\": \"" + "x".repeat(4000) + "\"}");
+      }
+      hull(tablet).edit(edit -> edit.increment("/n", 5));
+      hull(tablet).edit(edit -> edit.set("/verdict", "seaworthy"));
+      hull(tablet).edit(edit -> edit.splice("/verdict", 0, 0, "not "));
+    }
+    if (losesABundle) {
+      rotOneBody(row -> row.length > 30_000);
+    } else {
+      rotFirstPage();
+    }
+
+    List<String> spelledOut = Device.salvage(home, KEY, OPTIONS).toEnterAgain();
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(hull(tablet).json()).isEqualTo("{\"n\":0}");
+    }
+    assertThat(spelledOut).hasSize(3);
+  }
+
+  @Test
+  void aSealedFileThatReplacedOneOfTwoRivalsIsKept() {
+    hull(admin).put("{}");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(admin, tablet);
+      hull(admin).attach("crack", new byte[10]);
+      hull(tablet).attach("crack", new byte[20]);
+      tablet.core().seal();
+      carry(admin, tablet);
+      sealALargeEdit(tablet);
+      hull(tablet).attach("crack", new byte[3000]);
+      tablet.core().seal();
+    }
+    rotOneBody(row -> row.length > 30_000);
+
+    Device.salvage(home, KEY, OPTIONS);
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.core().with(parts -> parts.attachWaitingFiles());
+      assertThat(tablet.attachmentProgress().bytesToSend()).isGreaterThan(3000);
+    }
   }
 
   @Test

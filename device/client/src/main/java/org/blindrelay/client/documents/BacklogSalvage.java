@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.documents.attachments.Attachment;
@@ -36,8 +35,8 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.ChangeSummary;
-import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.edit.Leftover;
+import org.blindrelay.merge.edit.StandingFiles;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -54,8 +53,9 @@ import org.jspecify.annotations.Nullable;
  * were given up because they need a lost one. Needs the lock.
  *
  * <p>A change whose past is whole is kept as it is. One that follows a lost change could never be
- * applied anywhere, so it is made again if it has never left the device and can overwrite no
- * colleague's work, and is otherwise spelled out.
+ * applied anywhere, and a copy would mean something else without the changes around it. So it is
+ * spelled out, and the document keeps a value that it once had. Only a file, which nobody could
+ * enter again, is attached anew.
  */
 public final class BacklogSalvage {
   /** Where a change stands among a document's orphans; see {@link Leftover.Orphan}. */
@@ -65,6 +65,14 @@ public final class BacklogSalvage {
     Link then(Change next) {
       return new Link(
           next.id(), number + 1, next.dependencies().equals(List.of(id)) ? chained + 1 : 0);
+    }
+  }
+
+  /** A change that follows a lost one. Its plaintext is empty if it does not decrypt. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Orphan(OpenBundle.Stored stored, boolean isSealed, byte[] plaintext) {
+    PublicKey author() {
+      return stored.change().context().author();
     }
   }
 
@@ -78,14 +86,11 @@ public final class BacklogSalvage {
   private final Consumer<String> notes;
   private final List<byte[]> pages = new ArrayList<>();
   private final Map<Topic, String> names = new HashMap<>();
-  private final Map<Topic, List<Leftover.Orphan>> unusable = new LinkedHashMap<>();
-  private final Set<String> remade = new TreeSet<>();
+  private final Map<Topic, List<Orphan>> orphans = new LinkedHashMap<>();
   private final Set<Hash> madeAgain = new HashSet<>();
   private final Map<Topic, UnseenWork> unseen = new LruMap<>(1);
-  private final Map<Topic, Link> lastOrphans = new HashMap<>();
   private int lostPages;
   private int keptChanges;
-  private int remadeChanges;
 
   public BacklogSalvage(Documents documents, Hash space, PublicKey self, Consumer<String> notes) {
     this.documents = documents;
@@ -145,17 +150,13 @@ public final class BacklogSalvage {
     if (context != null) {
       List<OpenBundle.Stored> changes = new ArrayList<>();
       pages.forEach(page -> changes.addAll(OpenBundle.decodePage(context, page)));
-      // A removal that is made again would miss what comes back with a bundle that was given up.
-      restore(changes, false, plaintext -> givenUp.isEmpty() || !Leftover.removes(plaintext));
+      restore(changes, false);
     }
+    orphans.forEach(this::settle);
     UndoLog.forgetLostReversals(shared, space);
     if (context != null || !givenUp.isEmpty()) {
       notes.accept(keptChanges + " unsynced edits are kept as they were");
     }
-    if (remadeChanges > 0) {
-      notes.accept(remadeChanges + " that followed lost ones were made again; check " + remade);
-    }
-    keepLeftovers();
   }
 
   /** Whether a space's head, or some page that it names, has vanished. */
@@ -173,17 +174,14 @@ public final class BacklogSalvage {
     lostPages = Math.max(expected, keys.size()) - pages.size();
   }
 
-  /**
-   * A sealed change may have left the device, so none is made again: the copy would count beside
-   * it, and outlive a colleague's removal of it. A shipmate still has its own files.
-   */
+  /** A shipmate still has its own files. */
   private void restore(Bundle bundle) {
     List<OpenBundle.Stored> changes = new ArrayList<>();
     boolean isOurs = bundle.context().author().equals(self);
     for (Change change : bundle.changes()) {
       changes.add(new OpenBundle.Stored(change, List.of(), isOurs ? partsOf(change) : List.of()));
     }
-    restore(changes, true, plaintext -> false);
+    restore(changes, true);
   }
 
   /** Those of the file that it attaches, unless that is not on this device at all. */
@@ -197,54 +195,70 @@ public final class BacklogSalvage {
         .orElse(List.of());
   }
 
-  private void restore(
-      List<OpenBundle.Stored> changes, boolean areSealed, Predicate<byte[]> mayMakeAgain) {
-    List<OpenBundle.Stored> orphans = new ArrayList<>();
+  private void restore(List<OpenBundle.Stored> changes, boolean areSealed) {
     for (OpenBundle.Stored stored : changes) {
-      if (!keep(stored)) {
-        orphans.add(stored);
+      if (keep(stored)) {
+        keptChanges++;
+      } else if (isErased(stored.change().document())) {
+        shared.verifiedStore().eraser().discard(space, stored.parts());
+        notes.accept("an unsynced edit of an erased document could not be kept");
+      } else {
+        byte[] plaintext = Optional.ofNullable(decrypt(stored.change())).orElse(new byte[0]);
+        orphans
+            .computeIfAbsent(stored.change().document(), unused -> new ArrayList<>())
+            .add(new Orphan(stored, areSealed, plaintext));
       }
     }
-    keptChanges += changes.size() - orphans.size();
-    orphans.sort(Comparator.comparing(orphan -> orphan.change().document()));
-    for (OpenBundle.Stored orphan : orphans) {
-      Topic topic = orphan.change().document();
-      if (isErased(topic)) {
-        shared.verifiedStore().eraser().discard(space, orphan.parts());
-        notes.accept("an unsynced edit of an erased document could not be kept");
-        continue;
-      }
-      byte[] plaintext = Optional.ofNullable(decrypt(orphan.change())).orElse(new byte[0]);
+  }
+
+  /** Keeps the files that a document's orphans leave attached, and spells out the other edits. */
+  private void settle(Topic topic, List<Orphan> all) {
+    Map<PublicKey, StandingFiles> filesByAuthor = new HashMap<>();
+    for (Orphan orphan : all) {
+      filesByAuthor
+          .computeIfAbsent(orphan.author(), unused -> new StandingFiles())
+          .add(orphan.plaintext);
+    }
+    List<Leftover.Orphan> toSpellOut = new ArrayList<>();
+    Link link = Link.NONE;
+    for (Orphan orphan : all) {
+      byte[] plaintext = orphan.plaintext;
+      StandingFiles files = requireNonNull(filesByAuthor.get(orphan.author()));
       String name = nameOf(topic, plaintext);
-      Link link = lastOrphans.getOrDefault(topic, Link.NONE).then(orphan.change());
-      lastOrphans.put(topic, link);
-      unseenIn(topic).saw(orphan.change().dependencies());
-      if (!orphan.parts().isEmpty() && (areSealed || name == null)) {
-        new WaitingFiles(documents).add(space, orphan, name, plaintext);
-        notes.accept(
-            "a file of "
-                + names.getOrDefault(topic, NAMELESS)
-                + " is kept for the next complete sync");
-      } else if (!orphan.parts().isEmpty()) {
-        rescue(orphan, requireNonNull(name), plaintext);
-      } else if (mayMakeAgain.test(plaintext)
-          && name != null
-          && makeAgain(name, plaintext, List.of())) {
-        remade.add(name);
-        remadeChanges++;
-      } else if (!ChangeSummary.isEmpty(plaintext) || !TextMark.spellOut(plaintext).isEmpty()) {
-        unusable
-            .computeIfAbsent(topic, unused -> new ArrayList<>())
-            .add(new Leftover.Orphan(link.number, link.chained, plaintext));
+      link = link.then(orphan.stored.change());
+      unseenIn(topic).saw(orphan.stored.change().dependencies());
+      if (orphan.stored.parts().isEmpty()) {
+        if (!files.supersede(plaintext)) {
+          toSpellOut.add(new Leftover.Orphan(link.number, link.chained, plaintext));
+        }
+      } else if (!files.includeFileOf(plaintext)) {
+        discard(orphan.stored.parts());
+        notes.accept(aFileOf(topic) + " was detached or replaced later, and is not attached again");
+      } else if (orphan.isSealed || name == null) {
+        new WaitingFiles(documents).add(space, orphan.stored, name, plaintext);
+        notes.accept(aFileOf(topic) + " is kept for the next complete sync");
+      } else {
+        rescue(orphan.stored, name, plaintext);
       }
+    }
+    keepLeftovers(topic, Leftover.spellOut(toSpellOut));
+  }
+
+  private String aFileOf(Topic topic) {
+    return "a file of " + names.getOrDefault(topic, NAMELESS);
+  }
+
+  /** The eraser spares what an item needs, but knows nothing of unsealed changes. */
+  private void discard(List<Hash> roots) {
+    if (Collections.disjoint(roots, shared.backlog().roots(space))) {
+      shared.verifiedStore().eraser().discard(space, roots);
     }
   }
 
   /** Such a change has the only key to its file, so it is kept until it can be made again. */
   private void rescue(OpenBundle.Stored orphan, String name, byte[] plaintext) {
     if (makeAgain(name, plaintext, orphan.parts())) {
-      remade.add(name);
-      remadeChanges++;
+      notes.accept("a file that followed a lost edit is attached again; check " + name);
     } else {
       byte[] row = new Encoder().string(name).bytes(plaintext).ids(orphan.parts()).toBytes();
       byte[] key = PrivateRow.RESCUED.begin(space).id(orphan.change().id()).toBytes();
@@ -389,16 +403,15 @@ public final class BacklogSalvage {
   }
 
   /** They stay in the store, so that a report which nobody read loses nothing. */
-  private void keepLeftovers() {
-    unusable.forEach(
-        (topic, plaintexts) -> {
-          byte[] key = PrivateRow.LEFTOVERS.key(space, topic);
-          Encoder row = new Encoder();
-          Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).ifPresent(row::raw);
-          String name = names.getOrDefault(topic, NAMELESS);
-          Leftover.spellOut(plaintexts).forEach(line -> row.string(name + ": " + line));
-          engine.write(new Batch().put(PRIVATE, key, row.toBytes()));
-        });
+  private void keepLeftovers(Topic topic, List<String> lines) {
+    if (!lines.isEmpty()) {
+      byte[] key = PrivateRow.LEFTOVERS.key(space, topic);
+      Encoder row = new Encoder();
+      Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).ifPresent(row::raw);
+      String name = names.getOrDefault(topic, NAMELESS);
+      lines.forEach(line -> row.string(name + ": " + line));
+      engine.write(new Batch().put(PRIVATE, key, row.toBytes()));
+    }
   }
 
   /** Every edit that a salvage of this device has spelled out. */

@@ -70,12 +70,12 @@ public final class ChangeSummary {
         .allMatch(each -> WriteMark.is(each) || TextMark.isAny(each));
   }
 
-  /** The reference to the first file that a change attaches. */
+  /** The reference to the file that a change brings. Any before it are rivals that it renames. */
   public static Optional<byte[]> attached(byte[] plaintext) {
     return operations(plaintext).stream()
         .filter(operation -> operation.kind() == Kind.ATTACH)
         .map(operation -> operation.value().toBytes())
-        .findFirst();
+        .reduce((earlier, later) -> later);
   }
 
   /** Whether a change attaches any file under this name, or this file under any. */

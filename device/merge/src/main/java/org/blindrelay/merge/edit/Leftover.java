@@ -1,9 +1,7 @@
 package org.blindrelay.merge.edit;
 
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.blindrelay.format.FormatException;
@@ -31,14 +29,7 @@ public final class Leftover {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record Orphan(int number, int chained, byte[] plaintext) {}
 
-  private static final Set<Kind> REMOVING = EnumSet.of(Kind.REMOVE, Kind.DETACH, Kind.UNDELETE);
-
   private Leftover() {}
-
-  /** Whether it takes something away. That reaches only what its author has seen. */
-  public static boolean removes(byte[] plaintext) {
-    return edits(plaintext).stream().anyMatch(operation -> REMOVING.contains(operation.kind()));
-  }
 
   /** Tells the changes that write in, or around, a place where this one does. */
   public static Predicate<byte[]> overlapping(byte[] plaintext) {
@@ -59,11 +50,11 @@ public final class Leftover {
         && one.path().shared(other.path()) == Math.min(one.path().length, other.path().length);
   }
 
-  private static String fileName(Operation operation) {
+  static String fileName(Operation operation) {
     return Attachments.listed(String.valueOf(operation.path().key));
   }
 
-  private static List<Operation> edits(byte[] plaintext) {
+  static List<Operation> edits(byte[] plaintext) {
     List<Operation> operations = ChangeSummary.operations(plaintext);
     operations.removeIf(operation -> operation.isMark() || operation.kind() == Kind.NAME);
     return operations;
