@@ -408,6 +408,53 @@ class SalvageTest {
   }
 
   @Test
+  void aDocumentIsNotSavedWhileItsFileWaits() {
+    hull(admin).put("{}");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(admin, tablet);
+      sealALargeEdit(tablet);
+      hull(tablet).attach("crack", new byte[3000]);
+      tablet.core().seal();
+    }
+    rotOneBody(row -> row.length > 30_000);
+    Device.salvage(home, KEY, OPTIONS);
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(statusWithAllItemsSaved(tablet)).isEqualTo(DocumentStatus.TEXT_SAVED);
+      tablet.core().with(parts -> parts.attachWaitingFiles());
+      assertThat(statusWithAllItemsSaved(tablet)).isEqualTo(DocumentStatus.SAVED);
+    }
+  }
+
+  @Test
+  void aDocumentIsNotSavedWhileItsFileIsKeptForTheNextSalvage() {
+    hull(admin).put("{}");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(admin, tablet);
+      hull(tablet).attach("crack", new byte[1000]);
+    }
+    rot(home, keys(home).stream().filter(key -> key.endsWith("self")).findFirst().orElseThrow());
+    Device.salvage(home, KEY, OPTIONS);
+
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.join(admin.enroll(tablet.enrolmentRequest()));
+      admin.space("aurora").add(tablet.name(), Role.READER);
+      carry(admin, tablet);
+      assertThat(statusWithAllItemsSaved(tablet)).isEqualTo(DocumentStatus.TEXT_SAVED);
+    }
+  }
+
+  private DocumentStatus statusWithAllItemsSaved(Device tablet) {
+    tablet.core().seal();
+    callAllSaved(tablet.core());
+    DocumentStatus status = hull(tablet).status();
+    assertThat(tablet.space("aurora").query(Query.all()).rows())
+        .singleElement()
+        .matches(row -> row.status() == status);
+    return status;
+  }
+
+  @Test
   void aSignOffAndAFormBehindALostEditAreSpelledOut() {
     String schema = "{'$id':'hull','properties':{'state':{'enum':['%s']}}}".replace('\'', '"');
     admin.space("aurora").add("tablet", Role.ADMIN);

@@ -112,6 +112,7 @@ public final class SpaceReader {
   private boolean hasAttachments;
   private boolean hasBareBundles;
   private boolean isBehind;
+  private Set<Topic> withWaitingFiles = Set.of();
 
   public SpaceReader(Documents documents, Hash space) {
     documents.checkNotEditing();
@@ -175,15 +176,13 @@ public final class SpaceReader {
     List<Change> unsealed = shared.backlog().changes(space);
     Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
     int end = Math.toIntExact(store().end().position());
-    return new LogView(
-        end,
-        unsaved,
-        held,
-        damaged(),
-        lacked,
-        last,
-        previews(),
-        shared.keyring().approvals().version(space));
+    return new LogView(end, unsaved, held, damaged(), lacked, last, previews(), standing());
+  }
+
+  private Hash standing() {
+    Hash approvals = shared.keyring().approvals().version(space);
+    Set<Topic> waiting = new WaitingFiles(documents).documents(space);
+    return waiting.isEmpty() ? approvals : new Encoder().id(approvals).ids(waiting).hash();
   }
 
   public BitSet held() {
@@ -257,7 +256,7 @@ public final class SpaceReader {
     Hash seen = earlier.lastUnsealed();
     boolean keyCame = !now.lackedKeys().containsAll(earlier.lackedKeys());
     int known =
-        seen == null || keyCame || !now.approvals().equals(earlier.approvals())
+        seen == null || keyCame || !now.standing().equals(earlier.standing())
             ? 0
             : Slice.indexOf(unsealed, seen) + 1;
     unsealed.subList(known, unsealed.size()).forEach(change -> changed.add(change.document()));
@@ -515,6 +514,7 @@ public final class SpaceReader {
       hasAttachments = index.hasAny(space);
       hasBareBundles = !bareBundles(1).isEmpty();
       isBehind = shared.keyring().whyBehind(space) != null;
+      withWaitingFiles = new WaitingFiles(documents).documents(space);
     }
     return new AttachmentStatuses(
         index,
@@ -523,7 +523,8 @@ public final class SpaceReader {
         statusOfText(document, view),
         view.previews().containsKey(document) || isBehind,
         hasBareBundles
-            && !Coverage.bareIn(shared.verifiedStore().store(), space, document).isEmpty());
+            && !Coverage.bareIn(shared.verifiedStore().store(), space, document).isEmpty(),
+        withWaitingFiles.contains(document));
   }
 
   private DocumentStatus statusOfText(Topic document, LogView view) {

@@ -1,11 +1,14 @@
 package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
+import static org.blindrelay.sync.PrivateRow.RESCUED;
 import static org.blindrelay.sync.PrivateRow.WAITING_FILE;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
@@ -61,6 +64,22 @@ public final class WaitingFiles {
 
   public int count() {
     return BacklogSalvage.keys(engine, WAITING_FILE.key()).size();
+  }
+
+  /** The documents of a space that lack a file which a salvage keeps, for a sync or a salvage. */
+  SortedSet<Topic> documents(Hash space) {
+    SortedSet<Topic> topics = new TreeSet<>();
+    for (byte[] key : BacklogSalvage.keys(engine, WAITING_FILE.key(space))) {
+      Decoder ids = WAITING_FILE.parse(key);
+      topics.add(new Address(ids.hash(), ids.topic()).topic());
+    }
+    for (byte[] key : BacklogSalvage.keys(engine, RESCUED.key(space))) {
+      byte[] row = engine.getUnlessDamaged(PRIVATE, key);
+      if (row != null && !shared.keyring().lackedKeys(space).contains(space)) {
+        topics.add(shared.keyring().topic(space, new Decoder(row).string()));
+      }
+    }
+    return topics;
   }
 
   /** Call it after a complete sync. Returns a line for each file that there now is to send. */

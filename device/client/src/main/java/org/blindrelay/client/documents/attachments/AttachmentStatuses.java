@@ -30,7 +30,9 @@ public final class AttachmentStatuses {
       LogView view,
       DocumentStatus ofText,
       boolean mayLackHeaders,
-      boolean hasBareBundle) {
+      boolean hasBareBundle,
+      boolean hasWaitingFile) {
+    this.holdsUnsaved = hasWaitingFile;
     this.hasBareBundle = hasBareBundle;
     this.mayLackHeaders = mayLackHeaders;
     this.ofText = ofText;

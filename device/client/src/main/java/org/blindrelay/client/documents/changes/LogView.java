@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lackedKeys the epochs whose keys have not arrived
  * @param lastUnsealed the newest unsealed change
  * @param previews a digest of each preview
- * @param approvals a digest of whose sign-offs count
+ * @param standing a digest of whose sign-offs count, and of which documents a salvage keeps files
  */
 public record LogView(
     int end,
@@ -29,10 +29,10 @@ public record LogView(
     List<Hash> lackedKeys,
     @Nullable Hash lastUnsealed,
     Map<Topic, Hash> previews,
-    Hash approvals) {
+    Hash standing) {
 
   private static final int HAS_UNSEALED = 1;
-  private static final int HAS_APPROVALS = 2;
+  private static final int HAS_STANDING = 2;
 
   public static LogView empty() {
     return new LogView(
@@ -43,7 +43,7 @@ public record LogView(
   public BitSet changedSince(LogView earlier) {
     BitSet changed = new BitSet();
     boolean readsAlike =
-        lackedKeys.containsAll(earlier.lackedKeys) && approvals.equals(earlier.approvals);
+        lackedKeys.containsAll(earlier.lackedKeys) && standing.equals(earlier.standing);
     changed.set(readsAlike ? earlier.end + 1 : 1, end + 1);
     addDifference(changed, unsaved, earlier.unsaved);
     addDifference(changed, held, earlier.held);
@@ -61,15 +61,15 @@ public record LogView(
   public Encoder encode(Encoder out) {
     out.varint(end);
     List.of(unsaved, held, damaged).forEach(set -> writeRuns(out, set));
-    boolean hasApprovals = !approvals.equals(Hash.ZERO);
+    boolean hasStanding = !standing.equals(Hash.ZERO);
     out.ids(lackedKeys)
-        .u8((lastUnsealed == null ? 0 : HAS_UNSEALED) | (hasApprovals ? HAS_APPROVALS : 0));
+        .u8((lastUnsealed == null ? 0 : HAS_UNSEALED) | (hasStanding ? HAS_STANDING : 0));
     if (lastUnsealed != null) {
       out.id(lastUnsealed);
     }
     out.varint(previews.size());
     previews.forEach((document, digest) -> out.id(document).id(digest));
-    return hasApprovals ? out.id(approvals) : out;
+    return hasStanding ? out.id(standing) : out;
   }
 
   public static LogView decode(Decoder in) {
@@ -87,7 +87,7 @@ public record LogView(
         lackedKeys,
         (flags & HAS_UNSEALED) == 0 ? null : in.hash(),
         readPreviews(in),
-        (flags & HAS_APPROVALS) == 0 ? Hash.ZERO : in.hash());
+        (flags & HAS_STANDING) == 0 ? Hash.ZERO : in.hash());
   }
 
   /** Writes a set as the length and start of each run, and then a zero. */
