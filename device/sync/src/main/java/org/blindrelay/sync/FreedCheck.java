@@ -1,23 +1,28 @@
 package org.blindrelay.sync;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.blindrelay.access.Chunks;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.ReceiptDigests.Vote;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.PositionSet;
+import org.blindrelay.sync.AttachmentIndex.State;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Put;
 
 /**
- * Asks whether the host still has what the device has freed, since no cursor covers that. It asks
- * one replica for a space's {@link Heads}, and the others only if that one does not have them all.
+ * Asks whether the host still has what the device has freed, and the attachments that it lacks in
+ * spaces that it does not follow, since no cursor covers those. It asks one replica, and the others
+ * only if that one does not have them all.
  */
 final class FreedCheck {
   private static final int PATIENCE_MILLIS = 2000;
@@ -38,9 +43,15 @@ final class FreedCheck {
 
   void start(List<Hash> spaces) {
     for (Hash space : spaces) {
-      List<Hash> heads = round.host.following().coverage().freedHeads(space);
-      if (!heads.isEmpty() && round.host.following().isMember(space)) {
-        Chunks.of(heads, MAX_IDS_PER_QUESTION).forEach(some -> open.add(new Question(space, some)));
+      if (round.host.following().isMember(space)) {
+        add(
+            space,
+            round.host.following().coverage().freedHeads(space),
+            lost -> lost.forEach(id -> acks.lostAfterFreeing(space, id)));
+        add(
+            space,
+            savedWithoutParts(space),
+            lost -> acks.unlistedWithoutParts(space, positions(space, lost)));
       }
     }
     if (open.isEmpty()) {
@@ -50,6 +61,37 @@ final class FreedCheck {
     round.onUnreachable(node -> new ArrayList<>(open).forEach(one -> one.failed(node)));
     open.forEach(Question::askOne);
     endIfSilent(-1);
+  }
+
+  private void add(Hash space, List<Hash> ids, Consumer<List<Hash>> onLoss) {
+    if (!ids.isEmpty()) {
+      Chunks.of(ids, MAX_IDS_PER_QUESTION)
+          .forEach(some -> open.add(new Question(space, some, onLoss)));
+    }
+  }
+
+  /** The attachments that {@link Heads#keepOffering} cannot offer. */
+  private List<Hash> savedWithoutParts(Hash space) {
+    List<Hash> headers = new ArrayList<>();
+    if (!round.host.following().coverage().isFollowed(space)) {
+      AttachmentIndex index = round.host.outbox().attachments();
+      PositionSet vouched = round.host.outbox().saved().vouched(space);
+      for (State state : EnumSet.complementOf(EnumSet.of(State.HELD))) {
+        index.rows(state, space).stream()
+            .filter(row -> vouched.contains(index.position(row)))
+            .forEach(row -> headers.add(row.id()));
+      }
+    }
+    return headers;
+  }
+
+  private PositionSet positions(Hash space, List<Hash> items) {
+    PositionSet positions = new PositionSet();
+    items.stream()
+        .map(round.host.verifiedStore().store().space(space)::position)
+        .filter(position -> position != 0)
+        .forEach(positions::add);
+    return positions;
   }
 
   private void endIfSilent(int repliesBefore) {
@@ -64,14 +106,16 @@ final class FreedCheck {
   private final class Question {
     final Hash space;
     final List<Hash> heads;
+    final Consumer<List<Hash>> onLoss;
     final Quorums quorums;
     final Set<Integer> asked = new HashSet<>();
     final Set<Integer> over = new HashSet<>();
     final Map<Vote, Set<Hash>> absences = new LinkedHashMap<>();
 
-    Question(Hash space, List<Hash> heads) {
+    Question(Hash space, List<Hash> heads, Consumer<List<Hash>> onLoss) {
       this.space = space;
       this.heads = heads;
+      this.onLoss = onLoss;
       this.quorums = round.quorums(space);
     }
 
@@ -96,7 +140,7 @@ final class FreedCheck {
         absences.put(new Vote(slot, reply.getStored().getIncarnationsList()), absent);
         List<Hash> lost = new ArrayList<>(heads);
         lost.removeIf(id -> !quorums.lack(absences, id));
-        lost.forEach(id -> acks.lostAfterFreeing(space, id));
+        onLoss.accept(lost);
         if (absent.isEmpty() || !lost.isEmpty()) {
           close();
         }

@@ -152,6 +152,30 @@ class LastCopyStoriesTest {
   }
 
   @Test
+  void theLossOfAnEvictedPhotoIsReportedInASpaceThatIsNotFollowed() {
+    quay.upToDate(quay.ben);
+    setBudget(quay.anna, 0);
+    annaFollows(false);
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+    assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.SAVED);
+    restore();
+
+    assertThat(quay.upToDate(quay.anna).warnings())
+        .anyMatch(one -> one.contains("lost an attachment"));
+
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+    assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+    quay.upToDate(quay.ben);
+    annaFollows(true);
+    quay.upToDate(quay.anna);
+    assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  private void annaFollows(boolean follows) {
+    core(quay.anna).run(() -> core(quay.anna).keyring().setFollowed(space, follows));
+  }
+
+  @Test
   void aForcedWipeCountsUnsavedPhotos() {
     photograph(quay.ben, "deck");
     quay.meet(quay.ben, quay.anna);
