@@ -75,8 +75,17 @@ final class ClusterStatusText {
           ("Syncs go on where partitions have two replicas. Start " + Trouble.name(away))
               + ", or name the dead in 'cluster lost'. After a power cut, see 'cluster vouch'.");
     }
+    List<Integer> cutOff =
+        status.nodes().stream().filter(Member::bucketsFailing).map(Member::node).toList();
     for (Member node : status.nodes()) {
-      if (node.needed()) {
+      if (node.needed() && !cutOff.isEmpty()) {
+        lines.add(
+            ("Node "
+                    + node.node()
+                    + " cannot leave while a bucket fails on "
+                    + Trouble.name(cutOff))
+                + "; the logs say which. Bring that back. Keep the node and its disk until then.");
+      } else if (node.needed()) {
         lines.add(
             ("Node " + node.node() + " may have had the only copy of something that the replicas")
                 + " lack. Run it with the disk that it had, or give that up: stop it, and"

@@ -13,11 +13,21 @@ import org.junit.jupiter.api.Test;
 class ClusterStatusTextTest {
   @Test
   void nobodyIsToldToGiveUpALeaverThatWaitsForItsBuckets() {
-    assertThat(ofALeaver(true)).contains("a bucket fails", "Keep the node").doesNotContain("lost");
-    assertThat(ofALeaver(false)).contains("its buckets", "the only copy", "what is at risk");
+    assertThat(ofALeaver(1, true))
+        .contains("a bucket fails", "Keep the node")
+        .doesNotContain("lost");
+    assertThat(ofALeaver(1, false)).contains("its buckets", "the only copy", "what is at risk");
   }
 
-  private static String ofALeaver(boolean bucketsFailing) {
+  @Test
+  void norOneThatHasHandedOverItsCopies() {
+    assertThat(ofALeaver(0, true))
+        .contains("a bucket fails", "Keep the node")
+        .doesNotContain("lost");
+    assertThat(ofALeaver(0, false)).contains("the only copy", "what is at risk");
+  }
+
+  private static String ofALeaver(int copies, boolean bucketsFailing) {
     Member leaver =
         new Member(
             0,
@@ -31,8 +41,8 @@ class ClusterStatusTextTest {
             0,
             0,
             0,
-            1,
-            false,
+            copies,
+            copies == 0,
             bucketsFailing,
             true,
             0,
