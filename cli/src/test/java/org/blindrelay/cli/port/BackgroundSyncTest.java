@@ -108,6 +108,42 @@ class BackgroundSyncTest extends WithPort {
   }
 
   @Test
+  void aPhotoThatMadeRoomForAPushedOneIsNamedAsLeftOut() throws Exception {
+    try (Device author = port.writer("album");
+        Device reader = port.writer("album")) {
+      Document hull = author.space("album").document("hull");
+      hull.attach("bow", new byte[300_000]);
+      sync(author);
+      reader.setAttachmentBudget(500_000L);
+      sync(reader);
+      Watched watched = new Watched(reader, BackgroundOptions.defaults());
+      assertThat(watched.until(state -> state.phase() == Phase.UP_TO_DATE).leftOut()).isEmpty();
+
+      hull.attach("stern", new byte[300_000]);
+      sync(author);
+
+      assertThat(watched.until(state -> !state.leftOut().isEmpty()).leftOut())
+          .contains("attachments that come on demand");
+    }
+  }
+
+  @Test
+  void aPhotoThatIsPushedOverAMeteredLinkIsNamedAsLeftOut() throws Exception {
+    try (Device author = port.writer("dear");
+        Device reader = port.writer("dear")) {
+      reader.setMetered(true);
+      Watched watched = new Watched(reader, BackgroundOptions.defaults());
+      assertThat(watched.until(state -> state.phase() == Phase.UP_TO_DATE).leftOut()).isEmpty();
+
+      author.space("dear").document("hull").attach("bow", new byte[300_000]);
+      sync(author);
+
+      assertThat(watched.until(state -> !state.leftOut().isEmpty()).leftOut())
+          .containsExactly("some attachments");
+    }
+  }
+
+  @Test
   void aRemovalEndsUpToDateAtOnce() throws Exception {
     Device leaver = port.writer("leaving");
     Watched watched = new Watched(port.admin, BackgroundOptions.defaults());

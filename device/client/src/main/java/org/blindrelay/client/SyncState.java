@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param problems why the latest sync failed, until one completes
  * @param causes the same, each with a kind that a program can act on
  * @param delays why the running sync has got nowhere for some seconds, though it goes on trying
- * @param leftOut what the latest complete sync did not cover; see {@link SyncResult#leftOut}
+ * @param leftOut what the syncs so far have not covered, or was evicted since; see {@link
+ *     SyncResult#leftOut}
  */
 public record SyncState(
     Phase phase,

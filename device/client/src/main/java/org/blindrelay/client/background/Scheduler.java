@@ -23,6 +23,7 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.client.SyncState.Phase;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.runtime.LeftOut;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Loop;
@@ -93,7 +94,9 @@ public final class Scheduler implements BackgroundSync {
     Online current = connection;
     boolean nothingToDo = current != null && current.isOpen();
     List<String> delays = List.of();
+    List<String> leftOutNow = leftOut;
     try {
+      leftOutNow = core.transact(() -> LeftOut.withEvicted(leftOut, core));
       delays = core.transact(core.syncActivity()::delays);
       unackedChanges = core.with(parts -> parts.standing().unsaved().changes());
       unackedAttachments = core.with(parts -> parts.standing().attachments().toSend());
@@ -116,7 +119,7 @@ public final class Scheduler implements BackgroundSync {
         SyncProblem.messages(causes),
         causes,
         delays,
-        leftOut);
+        leftOutNow);
   }
 
   /** Whether a space was followed, unfollowed or freed after the last complete sync began. */
@@ -276,7 +279,12 @@ public final class Scheduler implements BackgroundSync {
 
     private boolean awaitPartial(boolean confirmPushes) {
       try {
-        return !followsOtherSpaces() && link.syncPartly(confirmPushes);
+        LeftOut left = core.transact(() -> new LeftOut(core));
+        boolean sufficed = !followsOtherSpaces() && link.syncPartly(confirmPushes);
+        if (sufficed) {
+          leftOut = core.transact(left::names);
+        }
+        return sufficed;
       } catch (BlindrelayException e) {
         loop.execute(() -> failedOn(link, e));
         return false;

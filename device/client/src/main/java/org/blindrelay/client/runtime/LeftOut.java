@@ -1,0 +1,71 @@
+package org.blindrelay.client.runtime;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.blindrelay.format.Hash;
+import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.Coverage;
+
+/** Names what one sync, whole or partial, has left on the cluster. Needs the lock. */
+public final class LeftOut {
+  private static final String ON_DEMAND = "attachments that come on demand";
+
+  private final Core core;
+  private final Coverage coverage;
+  private final Set<Hash> wantedBefore;
+  private final int meterings;
+
+  /** Make it before the sync. */
+  public LeftOut(Core core) {
+    this.core = core;
+    this.coverage = core.following().coverage();
+    this.wantedBefore = wanted().map(AttachmentIndex.Row::id).collect(toSet());
+    this.meterings = coverage.meterings();
+  }
+
+  /** Call it after the sync. */
+  public List<String> names() {
+    List<String> names = new ArrayList<>();
+    for (Hash space : coverage.spacesBehind()) {
+      if (!coverage.isFollowed(space)
+          || core.verifiedStore().access(space).isMember(core.identity().id())) {
+        names.add("space " + core.describe(space));
+      }
+    }
+    if (!coverage.bareAfter(null, 1).isEmpty()
+        || wanted().filter(this::wasLeft).anyMatch(this::isSavedOrShown)) {
+      names.add("some attachments");
+    }
+    return withEvicted(names, core);
+  }
+
+  /** Adds what the budget or a policy leaves out, which it may do at any time. */
+  public static List<String> withEvicted(List<String> names, Core core) {
+    List<String> all = new ArrayList<>(names);
+    if (!all.contains(ON_DEMAND)
+        && core.outbox().attachments().hasAny(AttachmentIndex.State.LEFT)) {
+      all.add(ON_DEMAND);
+    }
+    return List.copyOf(all);
+  }
+
+  /** A later sync may have begun to fetch another. That was not left out, if the link was free. */
+  private boolean wasLeft(AttachmentIndex.Row row) {
+    return coverage.isFollowed(row.space())
+        && (wantedBefore.contains(row.id()) || coverage.wasMeteredSince(meterings));
+  }
+
+  private Stream<AttachmentIndex.Row> wanted() {
+    return core.outbox().attachments().rows(AttachmentIndex.State.WANTED).stream();
+  }
+
+  /** Any other never arrived and was replaced since, like one that a salvage gave up. */
+  private boolean isSavedOrShown(AttachmentIndex.Row row) {
+    return core.outbox().saved().wasVouchedFor(row.space(), row.id())
+        || core.shownAttachments(row.space(), row.document()).test(row.content());
+  }
+}
