@@ -17,9 +17,11 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.Part;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.sync.AttachmentCache.Policy;
 import org.blindrelay.sync.FileReceipts;
@@ -129,6 +131,8 @@ class LastCopyStoriesTest {
   void oldReceiptsSaveNothingOnATabletThatKnowsOfTheRestore() {
     photograph(quay.anna, "deck");
     List<Frame> receipts = receiptsOfSync(quay.anna);
+    receipts.add(
+        0, Frame.newBuilder().setMapUpdate(Wire.bytes(MapCodec.encode(quay.world.map))).build());
     quay.comeBackFrom(this::restore);
     quay.upToDate(quay.ben);
     Quay.handOverWithoutReceipts(quay.anna, quay.ben, space);
