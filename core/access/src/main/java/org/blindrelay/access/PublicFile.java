@@ -1,5 +1,6 @@
 package org.blindrelay.access;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -53,6 +54,23 @@ public record PublicFile(Organization organization, Set<PublicKey> revoked, Set<
   /** Stands for all that a device signs by right of one grant or appointment. */
   public static Hash rightOf(PublicKey device, Hash authority) {
     return Credential.issueId(device, authority);
+  }
+
+  /** Whether what a device signed by right of a grant or an appointment may be a thief's. */
+  public boolean disowns(PublicKey author, Hash signed, Hash authority) {
+    return disowns(author, signed) && disowns(author, rightOf(author, authority));
+  }
+
+  /** Those who may have been thieves when they issued these certificates to a space's founder. */
+  public Set<PublicKey> disownedCertifiers(Hash space, Map<Hash, PublicKey> issuers) {
+    Set<PublicKey> disowned = new TreeSet<>();
+    issuers.forEach(
+        (certificate, issuer) -> {
+          if (disowns(issuer, certificate) && disowns(issuer, space)) {
+            disowned.add(issuer);
+          }
+        });
+    return disowned;
   }
 
   /** Whether a record, a certificate or a seal by that device may be a thief's. */

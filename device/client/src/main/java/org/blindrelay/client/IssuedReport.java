@@ -57,18 +57,12 @@ public record IssuedReport(
     Hash authority = Hash.ZERO;
     for (Map.Entry<Hash, PublicKey> signed : chain.entrySet()) {
       PublicKey author = signed.getValue();
-      if (file.disowns(author, signed.getKey())
-          && file.disowns(author, PublicFile.rightOf(author, authority))) {
+      if (file.disowns(author, signed.getKey(), authority)) {
         disowned.add(author);
       }
       authority = signed.getKey();
     }
-    certifiers.forEach(
-        (certificate, issuer) -> {
-          if (file.disowns(issuer, certificate) && file.disowns(issuer, space)) {
-            disowned.add(issuer);
-          }
-        });
+    disowned.addAll(file.disownedCertifiers(space, certifiers));
     return List.copyOf(disowned);
   }
 }

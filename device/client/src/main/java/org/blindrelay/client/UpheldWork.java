@@ -19,7 +19,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
 /**
- * Finds the grants, certificates and seals of revoked devices that count on this one. An issued
+ * Finds the grants, removals, certificates and seals of revoked devices that count on this one. An issued
  * file cannot show that it is older than a revocation, so the public file says it.
  */
 final class UpheldWork {
@@ -113,11 +113,19 @@ final class UpheldWork {
       }
     }
     for (PublicKey device : revoked) {
+      for (AccessRecord grant : access.rights().allGrants(device)) {
+        access.rights().endings(device, grant.id()).stream()
+            .filter(end -> revoked.contains(end.author()) && auth.holds.cases(access).counts(end))
+            .forEach(end -> upheld.add(end.id()));
+      }
       if (auth.trust.list().wasReinstated(device) && !auth.trust.distrusts(access, device)) {
         auth.keyring
             .approvals()
             .authorities(access, device)
             .forEach(authority -> upheld.add(PublicFile.rightOf(device, authority)));
+        access.rights().allGrants(device).stream()
+            .filter(grant -> access.rights().isLive(device, grant.id()))
+            .forEach(grant -> upheld.add(PublicFile.rightOf(device, grant.id())));
       }
     }
     return !Collections.disjoint(revoked, access.rights().everGranted());

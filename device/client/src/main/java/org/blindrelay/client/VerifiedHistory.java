@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import org.blindrelay.access.PublicFile;
 import com.google.gson.JsonObject;
 import java.io.InputStream;
 import java.util.List;
@@ -30,6 +31,14 @@ public record VerifiedHistory(
 
   /** Checks what {@link Document#exportHistory} wrote, and throws unless all of it is sound. */
   public static VerifiedHistory read(InputStream export) {
-    return new ExportReader(export).read();
+    return new ExportReader(export, null).read();
+  }
+
+  /**
+   * The same, and it throws if the history is of another organization, or a revoked device could
+   * have forged any of it.
+   */
+  public static VerifiedHistory read(InputStream export, PublicFile organization) {
+    return new ExportReader(export, organization).read();
   }
 }

@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -139,6 +140,63 @@ class UpheldWorkTest {
     publicFile();
 
     assertThat(gaps).anyMatch(gap -> gap.contains("aurora"));
+  }
+
+  // windlass-1
+  @Test
+  void aHistoryWithARevokedDevicesEditsVerifiesOnlyFromAMemberWhoKnew() {
+    office.report(rita).put("{\"fit\":false}");
+    office.carry(rita, admin);
+    Office.revoke(admin, "rita");
+    Office.finishSync(admin);
+    office.report(rita).put("{\"fit\":true}");
+    office.carry(rita, ben);
+
+    assertThatThrownBy(() -> history(rita)).hasMessageContaining("the device that exported it");
+    assertThatThrownBy(() -> history(ben)).hasMessageContaining(rita.identity().id().brief());
+    office.carry(rita, admin);
+    assertThat(history(admin)).isEqualTo("{\"fit\":false}");
+
+    reinstate("rita");
+    admin.grant(office.space, Map.of("rita", Role.WRITER));
+    assertThatThrownBy(() -> history(rita)).hasMessageContaining("the device that exported it");
+    office.carry(admin, rita);
+    office.report(rita).put("{\"fit\":1}");
+    assertThat(history(rita)).isEqualTo("{\"fit\":1}");
+  }
+
+  @Test
+  void aKeyThatAThiefLetInNeitherExportsNorWritesAHistory() {
+    Office.revoke(admin, "chief");
+    Office.finishSync(admin);
+    Core own = office.enrol(chief, "own");
+    chief.grant(office.space, Map.of("own", Role.WRITER));
+    office.carry(chief, own);
+    office.report(own).put("{}");
+    office.carry(own, ben);
+
+    for (Core exporter : List.of(own, ben)) {
+      assertThatThrownBy(() -> history(exporter)).hasMessageContaining(chief.identity().id().brief());
+    }
+  }
+
+  @Test
+  void aLeaverWhomAnotherLeaverRemovedSpoilsNoHistory() {
+    office.report(rita).put("{}");
+    office.carry(rita, chief);
+    chief.remove(office.space, "rita");
+    office.carry(chief, admin);
+    Office.revoke(admin, "rita");
+    Office.revoke(admin, "chief");
+    Office.finishSync(admin);
+
+    assertThat(history(admin)).isEqualTo("{}");
+  }
+
+  private String history(Core exporter) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    office.report(exporter).exportHistory(out);
+    return VerifiedHistory.read(new ByteArrayInputStream(out.toByteArray()), publicFile()).value().toString();
   }
 
   private void appoint(Core approver) {

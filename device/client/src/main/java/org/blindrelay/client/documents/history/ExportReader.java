@@ -1,5 +1,7 @@
 package org.blindrelay.client.documents.history;
 
+import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.access.PublicFile;
 import static org.blindrelay.format.FormatException.check;
 
 import java.io.BufferedInputStream;
@@ -44,6 +46,8 @@ import org.jspecify.annotations.Nullable;
 /** Verifies one exported history. It trusts nothing in the file but the organization it names. */
 public final class ExportReader {
   private final DataInputStream in;
+  private final @Nullable PublicFile trusted;
+  private final Set<ChangeContext> inEffect = new HashSet<>();
   private final Verifier verifier = new Verifier();
   private final Set<Hash> records = new HashSet<>();
   private final Map<Hash, DocumentKey> keys = new HashMap<>();
@@ -57,7 +61,8 @@ public final class ExportReader {
   private Hash chain = Hash.ZERO;
   private Hash chainBeforeLast = Hash.ZERO;
 
-  public ExportReader(InputStream in) {
+  public ExportReader(InputStream in, @Nullable PublicFile trusted) {
+    this.trusted = trusted;
     this.in = new DataInputStream(new BufferedInputStream(in));
   }
 
@@ -85,6 +90,9 @@ public final class ExportReader {
         "the file was changed after its exporter signed it");
     check(in.read() < 0, "there are bytes after the last entry");
     check(access.isMember(exporter), "the exporter is no member of the space");
+    if (trusted != null) {
+      checkAgainst(trusted, organization, access, exporter);
+    }
     Document document = new Document(name::equals);
     PieceMark.finished(history.inOrder()).forEach(document::apply);
     check(document.name().equals(Optional.of(name)), "the changes are not of that document");
@@ -97,6 +105,21 @@ public final class ExportReader {
         document.heads(),
         document.value(),
         document.isDeleted());
+  }
+
+  private void checkAgainst(PublicFile file, Organization named, SpaceAccess access, PublicKey exporter) {
+    if (!file.organization().toJson().equals(named.toJson())) {
+      throw new BlindrelayException("the file belongs to another organization than the public file describes");
+    }
+    Set<PublicKey> revoked = new ExportTrust(access, file).disowned(exporter, inEffect);
+    if (!revoked.isEmpty()) {
+      throw new BlindrelayException(
+          "the history is unaltered, but the organization has revoked "
+              + (revoked.contains(exporter)
+                  ? "the device that exported it"
+                  : "device " + revoked.iterator().next().brief() + ", on whose word it rests")
+              + ". Ask them for their newest public file, and a new export from a synced device");
+    }
   }
 
   private List<Revision> revisions() {
@@ -128,6 +151,9 @@ public final class ExportReader {
       Change change = lastChange.change();
       check(change.document().equals(topic), "a change is of another document");
       checkRights(change.context(), access);
+      if (!held) {
+        inEffect.add(change.context());
+      }
       history.add(decryptor, List.of(change), held);
       Instant stored = bundleTimes.get(lastChange.bundleId());
       if (stored != null) {

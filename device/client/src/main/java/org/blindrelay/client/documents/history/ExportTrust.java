@@ -1,0 +1,78 @@
+package org.blindrelay.client.documents.history;
+
+import org.blindrelay.format.ChangeContext;
+import static java.util.stream.Collectors.toList;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Action;
+import org.blindrelay.access.Credential;
+import org.blindrelay.access.PublicFile;
+import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+
+/**
+ * Finds the revoked devices on whose word an exported history rests. Which changes are held is the
+ * exporter's word. That is good only if no thief can have given it its role, and about a revoked
+ * device only if its records show that it knew the device to be out.
+ */
+final class ExportTrust {
+  private record Right(PublicKey device, Hash grant) {}
+
+  private final SpaceAccess access;
+  private final PublicFile file;
+
+  ExportTrust(SpaceAccess access, PublicFile file) {
+    this.access = access;
+    this.file = file;
+  }
+
+  /** {@code inEffect} are the contexts of the changes that are not held. */
+  Set<PublicKey> disowned(PublicKey exporter, Set<ChangeContext> inEffect) {
+    Action.Found found = (Action.Found) access.record(access.space()).action();
+    PublicKey root = file.organization().recovery().id();
+    Set<PublicKey> disowned =
+        file.disownedCertifiers(access.space(), Credential.decode(found.credential()).issuers(root));
+    disowned.addAll(
+        access.rights().allGrants(exporter).stream()
+            .filter(grant -> access.rights().isLive(exporter, grant.id()))
+            .map(grant -> doubted(exporter, grant.id()).map(Right::device).collect(toList()))
+            .min(Comparator.comparingInt(List::size))
+            .orElse(List.of(exporter)));
+    inEffect.stream()
+        .flatMap(context -> doubted(context.author(), context.grant()))
+        .filter(right -> !isKnownToBeOver(right))
+        .forEach(right -> disowned.add(right.device));
+    return disowned;
+  }
+
+  /** Of a device's right and those that it comes from, the ones that a thief may have used. */
+  private Stream<Right> doubted(PublicKey device, Hash grant) {
+    return file.disowns(device, PublicFile.rightOf(device, grant))
+        ? Stream.concat(Stream.of(new Right(device, grant)), doubtedIn(grant))
+        : doubtedIn(grant);
+  }
+
+  /** The same for the rights by which a record was made. */
+  private Stream<Right> doubtedIn(Hash last) {
+    Stream.Builder<Right> rights = Stream.builder();
+    for (AccessRecord record : access.lineOf(last)) {
+      Hash authority = record.founds() ? Hash.ZERO : record.authority();
+      if (file.disowns(record.author(), record.id(), authority)) {
+        rights.add(new Right(record.author(), authority));
+      }
+    }
+    return rights.build();
+  }
+
+  private boolean isKnownToBeOver(Right right) {
+    return access.has(right.grant)
+        && (!access.rights().stands(right.grant)
+            || access.rights().endings(right.device, right.grant).stream()
+                .anyMatch(each -> doubtedIn(each.id()).findAny().isEmpty()));
+  }
+}
