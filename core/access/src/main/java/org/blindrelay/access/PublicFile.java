@@ -56,6 +56,11 @@ public record PublicFile(Organization organization, Set<PublicKey> revoked, Set<
     return Credential.issueId(device, authority);
   }
 
+  /** Stands for a grantor's part in one seal, which counts though the grant does not. */
+  public static Hash partOf(PublicKey grantor, Hash seal) {
+    return Credential.issueId(grantor, seal);
+  }
+
   /** Whether what a device signed by right of a grant or an appointment may be a thief's. */
   public boolean disowns(PublicKey author, Hash signed, Hash authority) {
     return disowns(author, signed) && disowns(author, rightOf(author, authority));

@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import org.blindrelay.client.issue.Seal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -139,10 +140,26 @@ final class UpheldWork {
       for (DocumentChange each : page.documents()) {
         attempt(
             space,
-            () -> upheld.addAll(core.documents().sealsBy(core, space.id(), each.name(), revoked)));
+            () -> core.documents().issuableSeals(core, space.id(), each.name()).forEach(this::add));
       }
     } while (page.more());
     space.missingEdits().forEach(warning -> gaps.accept(space.name() + ": " + warning));
+  }
+
+  /** An admitted seal counts though the grants on which it rests may not. */
+  private void add(Seal seal) {
+    if (revoked.contains(seal.device())) {
+      upheld.add(seal.id());
+    }
+    core.run(
+        () -> {
+          SpaceAccess access = core.verifiedStore().access(seal.space());
+          for (AccessRecord grant : access.lineOf(seal.authority())) {
+            if (revoked.contains(grant.author()) && !access.rights().stands(grant.id())) {
+              upheld.add(PublicFile.partOf(grant.author(), seal.id()));
+            }
+          }
+        });
   }
 
   private void attempt(Space space, Runnable read) {

@@ -193,6 +193,25 @@ class UpheldWorkTest {
     assertThat(history(admin)).isEqualTo("{}");
   }
 
+  // windlass-2
+  @Test
+  void anAdmittedReportVerifiesThoughItsSignersGrantFellAndNoOtherDoes() {
+    admin.remove(office.space, "chief");
+    chief.grant(office.space, Map.of("ben", Role.ADMIN));
+    office.carry(chief, ben);
+    IssuedReport admitted = issue(ben, "report");
+    office.carry(ben, admin);
+    office.admitAll(admin);
+    IssuedReport held = issue(ben, "later");
+    office.carry(ben, admin);
+    Office.revoke(admin, "chief");
+    Office.finishSync(admin);
+
+    assertThat(admitted.disownedBy(publicFile())).isEmpty();
+    assertThat(held.disownedBy(publicFile())).containsExactly(chief.identity().id());
+    assertThat(history(admin)).isEqualTo("{}");
+  }
+
   private String history(Core exporter) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     office.report(exporter).exportHistory(out);

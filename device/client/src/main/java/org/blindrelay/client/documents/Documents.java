@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import org.blindrelay.client.issue.Seal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -126,10 +127,10 @@ public final class Documents {
         .roots(signOff);
   }
 
-  /** The seals by these devices that could be issued here. It takes the host's lock. */
-  public List<Hash> sealsBy(SyncHost host, Hash space, String document, Set<PublicKey> devices) {
+  /** The seals that could be issued here. It takes the host's lock. */
+  public List<Seal> issuableSeals(SyncHost host, Hash space, String document) {
     return new StoredSignOffs(new StoredDocument(this, host, space, document), this, host, space)
-        .sealsBy(devices);
+        .issuable();
   }
 
   /** See {@link DocumentSource#heldPiecesBefore}. */

@@ -331,15 +331,14 @@ final class StoredSignOffs implements SignOffs {
     return seal.signer().equals(name) || seal.signer().endsWith(" (" + name + ")");
   }
 
-  List<Hash> sealsBy(Set<PublicKey> devices) {
+  List<Seal> issuable() {
     if (!document.viewWhole(merged -> merged.mayBeSigned())) {
       return List.of();
     }
     return seals().all().stream()
         .filter(Seals.Entry::counts)
         .map(Seals.Entry::seal)
-        .filter(seal -> devices.contains(seal.device()) && bearsItsSignersName(seal))
-        .map(Seal::id)
+        .filter(this::bearsItsSignersName)
         .collect(toList());
   }
 
