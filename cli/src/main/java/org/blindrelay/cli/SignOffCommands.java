@@ -49,11 +49,11 @@ final class SignOffCommands {
     @Option(names = "--fetch", description = "First download its attachments that are not here.")
     boolean fetch;
 
-    void use(DocCommand parent, DocCommand.Target target, BiConsumer<SignOffs, Hash> action) {
+    void use(DocCommand parent, DocCommand.Target target, SignOffs.Layout layout, BiConsumer<SignOffs, Hash> action) {
       parent.home.run(
           device -> {
             Document document = target.in(device);
-            Hash signOff = in(document);
+            Hash signOff = in(document, layout);
             if (fetch) {
               device.fetchSigned(target.space, target.name, signOff, SyncOptions.defaults());
             }
@@ -62,7 +62,7 @@ final class SignOffCommands {
           });
     }
 
-    private Hash in(Document document) {
+    private Hash in(Document document, SignOffs.Layout layout) {
       if (document.signOffs().state() == SignOff.State.AMENDED) {
         Output.warn("it has amendments that are not signed, and are left out; see 'doc review'");
       }
@@ -74,7 +74,7 @@ final class SignOffCommands {
       }
       Hash chosen =
           id == null
-              ? document.signOffs().current().id()
+              ? document.signOffs().current(layout).id()
               : DocPastCommands.resolve(document, List.of(id)).get(0);
       if (all.stream().anyMatch(each -> each.id().equals(chosen) && each.replaced())) {
         Output.warn("a later sign-off has replaced that one; see 'doc review'");
@@ -210,9 +210,9 @@ final class SignOffCommands {
     public void run() {
       String name = attachment;
       if (name == null) {
-        choice.use(parent, target, (all, id) -> Output.print(Json.print(all.read(id).value())));
+        choice.use(parent, target, SignOffs.Layout.WHOLE, (all, id) -> Output.print(Json.print(all.read(id).value())));
       } else {
-        choice.use(parent, target, (all, id) -> all.attachment(id, name, Output.RESULTS));
+        choice.use(parent, target, SignOffs.Layout.WHOLE, (all, id) -> all.attachment(id, name, Output.RESULTS));
       }
     }
   }
@@ -227,13 +227,13 @@ final class SignOffCommands {
 
     @Option(
         names = "--first-layout",
-        description = "Draw tables as 0.4.0 did, to compare with its file.")
+        description = "Choose the sign-off and draw tables as 0.4.0 did, to compare with its file.")
     boolean firstLayout;
 
     @Override
     public void run() {
       SignOffs.Layout layout = firstLayout ? SignOffs.Layout.FIRST : SignOffs.Layout.WHOLE;
-      choice.use(parent, target, (all, id) -> all.issue(id, layout, Output.RESULTS));
+      choice.use(parent, target, layout, (all, id) -> all.issue(id, layout, Output.RESULTS));
     }
   }
 }

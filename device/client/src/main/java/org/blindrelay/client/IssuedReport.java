@@ -57,7 +57,8 @@ public record IssuedReport(
     Hash authority = Hash.ZERO;
     for (Map.Entry<Hash, PublicKey> signed : chain.entrySet()) {
       PublicKey author = signed.getValue();
-      if (file.disowns(author, signed.getKey(), authority) && file.disowns(author, PublicFile.partOf(author, seal))) {
+      if (file.disowns(author, signed.getKey(), authority)
+          && file.disowns(author, PublicFile.partOf(author, seal))) {
         disowned.add(author);
       }
       authority = signed.getKey();

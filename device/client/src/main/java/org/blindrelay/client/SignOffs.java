@@ -38,7 +38,12 @@ public interface SignOffs {
    * The one that stands, or the earliest of several. Throws if there is none, or if different
    * versions were signed apart.
    */
-  SignOff current();
+  default SignOff current() {
+    return current(Layout.WHOLE);
+  }
+
+  /** The same. For the first layout, of several that 0.4.0 made it is the one that 0.4.0 issued. */
+  SignOff current(Layout layout);
 
   /**
    * Signs the version with these {@link Document#heads}. This needs an approver or admin, and all

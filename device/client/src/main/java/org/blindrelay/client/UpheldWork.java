@@ -1,6 +1,5 @@
 package org.blindrelay.client;
 
-import org.blindrelay.client.issue.Seal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -14,14 +13,15 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Strangers;
 import org.blindrelay.client.auth.AuthContext;
+import org.blindrelay.client.issue.Seal;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
 /**
- * Finds the grants, removals, certificates and seals of revoked devices that count on this one. An issued
- * file cannot show that it is older than a revocation, so the public file says it.
+ * Finds the grants, removals, certificates and seals of revoked devices that count on this one. An
+ * issued file cannot show that it is older than a revocation, so the public file says it.
  */
 final class UpheldWork {
   private final Core core;

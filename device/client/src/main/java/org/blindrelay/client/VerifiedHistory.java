@@ -1,10 +1,10 @@
 package org.blindrelay.client;
 
-import org.blindrelay.access.PublicFile;
 import com.google.gson.JsonObject;
 import java.io.InputStream;
 import java.util.List;
 import org.blindrelay.access.Organization;
+import org.blindrelay.access.PublicFile;
 import org.blindrelay.client.documents.history.ExportReader;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;

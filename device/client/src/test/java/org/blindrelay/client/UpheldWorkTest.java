@@ -1,7 +1,7 @@
 package org.blindrelay.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -176,7 +176,8 @@ class UpheldWorkTest {
     office.carry(own, ben);
 
     for (Core exporter : List.of(own, ben)) {
-      assertThatThrownBy(() -> history(exporter)).hasMessageContaining(chief.identity().id().brief());
+      assertThatThrownBy(() -> history(exporter))
+          .hasMessageContaining(chief.identity().id().brief());
     }
   }
 
@@ -215,7 +216,9 @@ class UpheldWorkTest {
   private String history(Core exporter) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     office.report(exporter).exportHistory(out);
-    return VerifiedHistory.read(new ByteArrayInputStream(out.toByteArray()), publicFile()).value().toString();
+    return VerifiedHistory.read(new ByteArrayInputStream(out.toByteArray()), publicFile())
+        .value()
+        .toString();
   }
 
   private void appoint(Core approver) {

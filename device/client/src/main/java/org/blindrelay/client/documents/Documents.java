@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents;
 
-import org.blindrelay.client.issue.Seal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,13 +28,13 @@ import org.blindrelay.client.documents.snapshots.Preview;
 import org.blindrelay.client.documents.snapshots.PreviewFork;
 import org.blindrelay.client.documents.snapshots.Previews;
 import org.blindrelay.client.documents.snapshots.Upkeep;
+import org.blindrelay.client.issue.Seal;
 import org.blindrelay.client.storage.FolderCopy;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
-import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.merge.SnapshotException;

@@ -33,6 +33,7 @@ import org.blindrelay.client.issue.Seal;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
@@ -122,7 +123,7 @@ final class StoredSignOffs implements SignOffs {
   }
 
   @Override
-  public SignOff current() {
+  public SignOff current(Layout layout) {
     Seals seals = seals();
     List<Seals.Entry> standing = seals.standing();
     if (seals.isUndecided()) {
@@ -134,7 +135,21 @@ final class StoredSignOffs implements SignOffs {
     if (Seals.areOfDifferentVersions(standing)) {
       throw refusal("has sign-offs of different versions; name one, or sign it off again");
     }
-    return locked(() -> describe(earliest(standing), seals));
+    return locked(
+        () -> describe(layout == Layout.FIRST ? firstIssued(standing) : earliest(standing), seals));
+  }
+
+  /** 0.4.0 issued the last in the list, and could not read what later releases sign. */
+  private Seals.Entry firstIssued(List<Seals.Entry> standing) {
+    Set<Hash> earlier =
+        document
+            .withHistory()
+            .madeBefore(
+                FormatVersion.V0_5, standing.stream().map(Seals.Entry::change).collect(toList()));
+    return standing.stream()
+        .filter(each -> earlier.contains(each.change()))
+        .reduce((one, next) -> next)
+        .orElseGet(() -> earliest(standing));
   }
 
   /** So that a second signature does not change what is issued. */

@@ -13,9 +13,11 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Difference;
@@ -34,7 +36,10 @@ import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.issue.Appointment;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.merge.crdt.TextMark;
@@ -551,6 +556,47 @@ class SignOffTest {
 
       assertThat(of(ben).current()).isEqualTo(first);
       assertThat(issued(ben, second.seal()).device()).isEqualTo(second.device());
+    }
+  }
+
+  // windlass-3
+  @Test
+  void theFirstLayoutChoosesAsTheFourthReleaseDidAmongItsOwnSignatures() {
+    Core chief = office.member("chief", Role.ADMIN);
+    settle();
+    for (int mm = 0; mm < 8; mm++) {
+      String name = "survey-" + mm;
+      Function<Core, Document> survey = on -> on.documents().document(on, office.space, name);
+      Function<Core, Hash> sign =
+          survey.andThen(each -> each.signOffs().sign(each.heads(), "").id());
+      survey.apply(rita).put("{}");
+      Hash first = sign.apply(rita);
+      office.carry(rita, office.admin);
+      Hash second = sign.apply(office.admin);
+      office.carry(office.admin, chief);
+      Hash third = sign.apply(chief);
+      office.carry(chief, office.admin);
+      settle();
+      for (Item item : Office.items(ben, office.space)) {
+        if (item instanceof Bundle made) {
+          copyAsOfTheFourthRelease(made, rita, first);
+          copyAsOfTheFourthRelease(made, office.admin, second);
+        }
+      }
+
+      assertThat(survey.apply(ben).signOffs().current(SignOffs.Layout.FIRST).id())
+          .isNotEqualTo(third)
+          .isEqualTo(Collections.max(List.of(first, second)));
+      assertThat(survey.apply(rita).signOffs().current(SignOffs.Layout.FIRST).id())
+          .isEqualTo(first);
+    }
+  }
+
+  private void copyAsOfTheFourthRelease(Bundle made, Core signer, Hash signOff) {
+    if (made.changes().stream().anyMatch(change -> change.id().equals(signOff))) {
+      BundleBuilder again = new BundleBuilder(made.context(), null);
+      made.changes().forEach(change -> again.add(change, List.of(), List.of()));
+      Office.deliver(signer, List.of(again.seal(signer.signer(), FormatVersion.V0_4)), ben);
     }
   }
 

@@ -210,6 +210,20 @@ public final class DocumentSource {
     }
   }
 
+  /** Those of some changes that were made under earlier rules than these. */
+  public Set<Hash> madeBefore(FormatVersion rules, List<Hash> changes) {
+    Set<Hash> found = new HashSet<>();
+    BiConsumer<FormatVersion, List<Change>> take =
+        (version, some) -> {
+          if (version.compareTo(rules) < 0) {
+            some.stream().map(Change::id).filter(changes::contains).forEach(found::add);
+          }
+        };
+    forEachSlice(slice -> take.accept(slice.header().version(), slice.changes()));
+    take.accept(shared.backlog().version(address.space()), unsealed());
+    return found;
+  }
+
   private void forEachSlice(Consumer<Slice> action) {
     visit(
         0,

@@ -1,7 +1,5 @@
 package org.blindrelay.client.documents.history;
 
-import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.access.PublicFile;
 import static org.blindrelay.format.FormatException.check;
 
 import java.io.BufferedInputStream;
@@ -19,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.blindrelay.access.Organization;
+import org.blindrelay.access.PublicFile;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.Revision;
@@ -26,6 +25,7 @@ import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.client.documents.changes.DocumentKeys;
 import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.client.issue.Verification;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Decoder;
@@ -107,9 +107,11 @@ public final class ExportReader {
         document.isDeleted());
   }
 
-  private void checkAgainst(PublicFile file, Organization named, SpaceAccess access, PublicKey exporter) {
+  private void checkAgainst(
+      PublicFile file, Organization named, SpaceAccess access, PublicKey exporter) {
     if (!file.organization().toJson().equals(named.toJson())) {
-      throw new BlindrelayException("the file belongs to another organization than the public file describes");
+      throw new BlindrelayException(
+          "the file belongs to another organization than the public file describes");
     }
     Set<PublicKey> revoked = new ExportTrust(access, file).disowned(exporter, inEffect);
     if (!revoked.isEmpty()) {

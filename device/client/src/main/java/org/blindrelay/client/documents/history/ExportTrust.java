@@ -1,6 +1,5 @@
 package org.blindrelay.client.documents.history;
 
-import org.blindrelay.format.ChangeContext;
 import static java.util.stream.Collectors.toList;
 
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.PublicFile;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
@@ -36,7 +36,8 @@ final class ExportTrust {
     Action.Found found = (Action.Found) access.record(access.space()).action();
     PublicKey root = file.organization().recovery().id();
     Set<PublicKey> disowned =
-        file.disownedCertifiers(access.space(), Credential.decode(found.credential()).issuers(root));
+        file.disownedCertifiers(
+            access.space(), Credential.decode(found.credential()).issuers(root));
     disowned.addAll(
         access.rights().allGrants(exporter).stream()
             .filter(grant -> access.rights().isLive(exporter, grant.id()))
