@@ -81,7 +81,8 @@ final class DocPastCommands {
       name = "verify",
       description = "Check an issued report or an exported history. Needs no device.")
   static final class Verify implements Callable<Integer> {
-    private static final String UNCHECKED = "anyone can found an organization of that name; pass --org to check it";
+    private static final String UNCHECKED =
+        "anyone can found an organization of that name; pass --org to check it";
 
     @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
     @Nullable Path file;
@@ -113,13 +114,16 @@ final class DocPastCommands {
         if (input.await() == '<') {
           return show(IssuedReport.verify(input.stream()));
         }
-        history = organizationFile == null ? VerifiedHistory.read(input.stream())
- : VerifiedHistory.read(input.stream(), Input.parse(organizationFile, PublicFile::fromJson));
+        history =
+            organizationFile == null
+                ? VerifiedHistory.read(input.stream())
+                : VerifiedHistory.read(
+                    input.stream(), Input.parse(organizationFile, PublicFile::fromJson));
       }
       Organization named = history.organization();
       if (organizationFile == null) {
- Output.warn(UNCHECKED);
-}
+        Output.warn(UNCHECKED);
+      }
       List<String> lines = new ArrayList<>();
       history.revisions().forEach(revision -> lines.add(HistoryText.describe(revision)));
       lines.add(Json.print(history.value()));

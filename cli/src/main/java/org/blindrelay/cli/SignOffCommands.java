@@ -49,7 +49,11 @@ final class SignOffCommands {
     @Option(names = "--fetch", description = "First download its attachments that are not here.")
     boolean fetch;
 
-    void use(DocCommand parent, DocCommand.Target target, SignOffs.Layout layout, BiConsumer<SignOffs, Hash> action) {
+    void use(
+        DocCommand parent,
+        DocCommand.Target target,
+        SignOffs.Layout layout,
+        BiConsumer<SignOffs, Hash> action) {
       parent.home.run(
           device -> {
             Document document = target.in(device);
@@ -210,9 +214,17 @@ final class SignOffCommands {
     public void run() {
       String name = attachment;
       if (name == null) {
-        choice.use(parent, target, SignOffs.Layout.WHOLE, (all, id) -> Output.print(Json.print(all.read(id).value())));
+        choice.use(
+            parent,
+            target,
+            SignOffs.Layout.WHOLE,
+            (all, id) -> Output.print(Json.print(all.read(id).value())));
       } else {
-        choice.use(parent, target, SignOffs.Layout.WHOLE, (all, id) -> all.attachment(id, name, Output.RESULTS));
+        choice.use(
+            parent,
+            target,
+            SignOffs.Layout.WHOLE,
+            (all, id) -> all.attachment(id, name, Output.RESULTS));
       }
     }
   }

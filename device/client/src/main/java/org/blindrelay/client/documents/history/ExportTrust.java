@@ -74,6 +74,6 @@ final class ExportTrust {
     return access.has(right.grant)
         && (!access.rights().stands(right.grant)
             || access.rights().endings(right.device, right.grant).stream()
-                .anyMatch(each -> doubtedIn(each.id()).findAny().isEmpty()));
+                .anyMatch(each -> !doubtedIn(each.id()).findAny().isPresent()));
   }
 }
