@@ -71,6 +71,21 @@ class RestoredHeldWorkTest extends TwoDevices {
     assertThat(a.document.attachments().get("bow.jpg")).containsExactly(1);
   }
 
+  // shackle-1
+  @Test
+  void anUnmarkedUndoIsDisputedOnlyWhileItIsNotRedone() {
+    for (int taps = 1; taps <= 4; taps++) {
+      start("{'v':12}");
+      Hash held = make(b, "/v=9");
+      merged();
+      for (int i = 0; i <= taps; i++) {
+        make(a, i % 2 == 0 ? "/v=11" : "/v=9");
+      }
+      hold(held);
+      assertThat(a.conflicts().isEmpty()).as("taps: " + taps).isEqualTo(taps % 2 == 0);
+    }
+  }
+
   @Test
   void whoeverKnowsThatWorkIsHeldMayWriteItsValue() {
     start("{'v':12}");

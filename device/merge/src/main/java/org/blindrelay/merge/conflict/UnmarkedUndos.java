@@ -6,8 +6,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.blindrelay.format.Encoder;
@@ -94,6 +96,7 @@ final class UnmarkedUndos {
     Slot slot = new Slot();
     Twins twins = new Twins();
     Map<Hash, Integer> foundBy = new HashMap<>();
+    NavigableMap<Integer, Integer> firstUndone = new TreeMap<>();
     for (int i = 0; i < edits.size(); i++) {
       int edit = edits.get(i);
       Removed.replayOn(
@@ -103,9 +106,23 @@ final class UnmarkedUndos {
           slot, twins, target.path(), take(unapplied.subMap(edit, edit + 1), edit), history);
       int first = foundBy.getOrDefault(digestOf(slot), i);
       if (first < i && signOffs.stream().noneMatch(signOff -> history.saw(signOff, edit))) {
-        found.add(new Restoration(target, edit, new HashSet<>(edits.subList(first, i + 1))));
+        firstUndone.put(i, first);
       }
     }
+    // An undo is redone by a later one that goes back to between it and the first edit that it
+    // undid.
+    NavigableSet<Integer> goneBackTo = new TreeSet<>();
+    firstUndone
+        .descendingMap()
+        .forEach(
+            (undo, first) -> {
+              if (goneBackTo.subSet(first, false, undo, true).isEmpty()) {
+                goneBackTo.add(first);
+                found.add(
+                    new Restoration(
+                        target, edits.get(undo), new HashSet<>(edits.subList(first, undo + 1))));
+              }
+            });
   }
 
   /** Removes those in an edit's past, and returns them as they were held for its author. */
