@@ -10,7 +10,6 @@ import org.blindrelay.client.Form;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.SyncOptions;
-import org.blindrelay.client.documents.history.VersionNames;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -31,7 +30,7 @@ final class SignOffCommands {
   /** A version's heads in one word that can be typed. */
   private static String nameOf(List<Hash> heads) {
     return new Encoder()
-        .ids(VersionNames.withoutMarks(heads))
+        .ids(Document.withoutMarks(heads))
         .hash()
         .toString()
         .substring(0, VERSION_DIGITS);

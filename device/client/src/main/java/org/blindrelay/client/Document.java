@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.blindrelay.client.documents.history.VersionNames;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.ConflictedVersionException;
 import org.blindrelay.merge.Json;
@@ -198,6 +199,11 @@ public interface Document {
    * heads hold equal histories.
    */
   List<Hash> heads();
+
+  /** Those {@link #heads} without the mark that a restored device adds until it has synced. */
+  static List<Hash> withoutMarks(List<Hash> heads) {
+    return VersionNames.withoutMarks(heads);
+  }
 
   /** Every change that this device can read, each after those that it depends on. */
   List<Revision> history();
