@@ -4,18 +4,21 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.blindrelay.client.Changes;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.Document;
 import org.blindrelay.client.Erasures;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.ImportOptions;
@@ -129,6 +132,29 @@ class ErasureApiTest {
       ship.meet();
       admin.fails(409, "POST", ERASURE + "plan", old, "not at the version");
       admin.fails(409, "POST", ERASURE + "plan", judged.get(), "open conflict");
+    }
+  }
+
+  @Test
+  void aDeletionHidesNoDisputeFromAPlan(@TempDir Path dir) {
+    try (Ship ship = new Ship(dir)) {
+      Document memo = ship.theirs("memo");
+      memo.put("{\"year\": 2024}");
+      ship.meet();
+      memo.put("{\"year\": 2019}");
+      ship.ours("memo").put("{\"year\": 2026}");
+      ship.meet();
+      var deleted = List.of(memo.delete());
+      Erasures erasures = ship.shipmate.space(Ship.SPACE).erasures();
+      assertThatThrownBy(() -> erasures.plan(Map.of("memo", deleted)))
+          .hasMessageContaining("memo has an open conflict");
+      assertThat(memo.isDeleted()).isTrue();
+      assertThat(memo.heads()).isEqualTo(deleted);
+
+      memo.restore();
+      memo.resolve(memo.conflicts().get(0).id(), 0);
+      memo.delete();
+      assertThat(erasures.plan(Map.of("memo", memo.heads())).documents()).hasSize(1);
     }
   }
 

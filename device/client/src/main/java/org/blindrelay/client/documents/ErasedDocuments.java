@@ -221,6 +221,10 @@ public final class ErasedDocuments {
       return Optional.of("has edits that are held or cannot be read");
     } else if (!SpaceReader.conflicts(loaded.merged(), new StoredPast(source, false)).isEmpty()) {
       return Optional.of("has an open conflict");
+    } else if (loaded.merged().isDeleted()
+        && !SpaceReader.conflictsEvenIfDeleted(loaded.merged(), new StoredPast(source, false))
+            .isEmpty()) {
+      return Optional.of("has an open conflict, which shows once it is restored");
     }
     return Optional.empty();
   }

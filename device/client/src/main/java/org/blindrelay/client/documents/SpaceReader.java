@@ -353,7 +353,8 @@ public final class SpaceReader {
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;
     String json = value == null ? "" : Json.print(value);
     boolean isListed = value != null || (merged.isDeleted() && !merged.isOutline());
-    List<Conflict> conflicts = isListed ? conflicts(merged, past, isPreview) : List.of();
+    List<Conflict> conflicts =
+        isListed ? conflicts(() -> merged.conflicts(past), isPreview) : List.of();
     Encoder seen = new Encoder().string(json).u8(name == null ? 0 : 1).ids(merged.heads());
     seen.string(status.name())
         .string(conflicts.stream().map(Conflict::id).collect(toList()).toString());
@@ -375,13 +376,22 @@ public final class SpaceReader {
   }
 
   static List<Conflict> conflicts(Document merged, StoredPast past) {
-    return conflicts(merged, past, past.isPreview());
+    return conflicts(() -> merged.conflicts(past), past.isPreview());
+  }
+
+  static List<Conflict> conflictsEvenIfDeleted(Document merged, StoredPast past) {
+    return conflicts(
+        () ->
+            merged.findingsEvenIfDeleted(past, path -> true).stream()
+                .map(found -> found.conflict())
+                .collect(toList()),
+        past.isPreview());
   }
 
   /** A conflict that cannot be read just now still counts, as an empty one. */
-  private static List<Conflict> conflicts(Document merged, Past past, boolean isPreview) {
+  private static List<Conflict> conflicts(Supplier<List<Conflict>> find, boolean isPreview) {
     try {
-      return merged.conflicts(past);
+      return find.get();
     } catch (SnapshotException | StoredPast.Unavailable | TooLargeException e) {
       if (e instanceof SnapshotException && !isPreview) {
         throw e;
