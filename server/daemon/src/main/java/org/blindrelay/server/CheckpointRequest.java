@@ -95,6 +95,12 @@ record CheckpointRequest(NodeDirectory node) {
   void serve(RocksEngine engine) {
     if (file().toFile().exists()) {
       try {
+        if (new FsyncNote(node).isAheadOf(engine)) {
+          throw new BlindrelayException(
+              node.data()
+                  + " is older than the store that the node last had, and its backup would displace better ones;"
+                  + " mount the right disk, or let the node catch up first");
+        }
         Disk.deleteTree(checkpoint());
         Disk.createFolder(requireNonNull(checkpoint().toAbsolutePath().getParent()));
         engine.checkpoint(checkpoint());

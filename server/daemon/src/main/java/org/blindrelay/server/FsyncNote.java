@@ -53,11 +53,16 @@ final class FsyncNote {
   synchronized void runBegins(Engine engine, FsyncWatermark ofRun) {
     watermark = ofRun;
     inherited = ofRun.get();
-    Fsync noted = read("");
-    storeIsOld = noted != null && !MarkedEngine.hasMade(engine, noted);
+    storeIsOld = isAheadOf(engine);
     if (!storeIsOld) {
       forget();
     }
+  }
+
+  /** Whether it names an fsync that this store lacks. */
+  boolean isAheadOf(Engine engine) {
+    Fsync noted = read("");
+    return noted != null && !MarkedEngine.hasMade(engine, noted);
   }
 
   boolean isStoreOld() {

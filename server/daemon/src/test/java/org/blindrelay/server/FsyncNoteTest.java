@@ -1,6 +1,7 @@
 package org.blindrelay.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,6 +64,27 @@ class FsyncNoteTest {
 
     mount("own", "old");
     assertThat(run(true).isUnproven()).isEqualTo(!stopped);
+  }
+
+  @Test
+  void anOlderStoreDisplacesNoBackupUntilItHasCaughtUp() throws IOException {
+    Backups backups = new Backups(dir.resolve("backups"));
+    run(true).recovered();
+    mount("old", "own");
+    run(true).recovered();
+    mount("own", "old");
+    run(true).recovered();
+    run(false);
+    Backups.Backup good = backups.create(node, 1, 0);
+
+    mount("old", "own");
+    assertThatThrownBy(() -> backups.create(node, 1, 0)).hasMessageContaining("is older than");
+    run(true);
+    assertThatThrownBy(() -> backups.create(node, 1, 0)).hasMessageContaining("is older than");
+    assertThat(backups.list()).containsExactly(good);
+
+    run(true).recovered();
+    assertThat(backups.create(node, 1, 0).id()).isGreaterThan(good.id());
   }
 
   private void mount(String store, String putAwayAs) throws IOException {
