@@ -23,4 +23,5 @@ There twins are all the protection: a row shows twice as a conflict, and an incr
 **Tests.** `LateRetryTest`, `DeviceFolderTest.aCopyKnowsThatItIsOne`, and `TwinsTest`, whose random stories compare the sum with a model, and the state across orders, holds and snapshots.
 
 **Cost.** Each write with an id that increments keeps a hash in the document's state for good: about 34 bytes in a snapshot, and 128 in memory.
-A folder that was moved to another disk, or got a new passphrase or owner, passes for a copy until its next sync. Until then each edit writes one more row.
+A folder that was moved to another disk, or got a new owner, passes for a copy until its next sync. Until then each edit writes one more row.
+The refusal caused [cleat-1](cleat-1-no-new-report-after-a-restore.md) and [cleat-2](cleat-2-a-new-passphrase-passed-for-a-restore.md).

@@ -252,6 +252,39 @@ class DeviceFolderTest {
     }
   }
 
+  // cleat-2
+  @Test
+  void aNewLockNeitherMakesACopyNorHidesOne() throws IOException {
+    Path home = dir.resolve("home");
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    try (Device device = Device.createOrganization(home, OLD, "o", OPTIONS)) {
+      device.createSpace("aurora").document("survey").put("{}");
+    }
+    for (String file : List.of("key", "store.db")) {
+      Files.copy(home.resolve(file), copy.resolve(file));
+    }
+    List<Hash> seen = editAcrossNewLocks(home);
+    editAcrossNewLocks(copy);
+    try (Device device = Device.open(copy, NEW, OPTIONS)) {
+      Document restored = device.space("aurora").document("survey");
+      assertThatThrownBy(() -> restored.editAt(seen, "other", edit -> edit.set("/n", 2)))
+          .hasMessageContaining("restored");
+    }
+  }
+
+  private static List<Hash> editAcrossNewLocks(Path home) {
+    List<Hash> seen;
+    try (Device device = Device.open(home, OLD, OPTIONS)) {
+      seen = device.space("aurora").document("survey").heads();
+      device.changeUnlock(OLD);
+      device.changeUnlock(NEW);
+    }
+    try (Device device = Device.open(home, NEW, OPTIONS)) {
+      device.space("aurora").document("survey").editAt(seen, "id", edit -> edit.set("/n", 1));
+    }
+    return seen;
+  }
+
   @Test
   void aFolderWithOtherFilesKeepsItsModeAndTheStoreIsPrivate() throws IOException {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));

@@ -75,6 +75,8 @@ public enum PrivateRow {
   FIRST_FOLDER(config("folder"), DEVICE, NEVER, DELETE),
   /** That of the last copy of it which has read the space from the cluster. */
   CAUGHT_UP_COPY(config("copy"), SPACE, SPACE_ERASED, DELETE),
+  /** The key file's time when the device last rewrote it, and the name that the folder kept. */
+  KEPT_FOLDER_NAME(config("relocked"), DEVICE, NEVER, DELETE),
 
   // The organization's directory.
 

@@ -18,6 +18,7 @@ import org.blindrelay.client.SignOff;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.attachments.FileComparison;
 import org.blindrelay.client.documents.changes.DocumentNames;
+import org.blindrelay.client.documents.history.VersionNames;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -114,7 +115,7 @@ public final class WholeDocument implements AutoCloseable {
 
   /** Whether this device has no change to it at all. */
   public boolean isNew() {
-    return version.heads.isEmpty();
+    return VersionNames.withoutMarks(version.heads).isEmpty();
   }
 
   /** Throws {@link FormatException} if it was only fetched, and so cannot be written. */

@@ -1,5 +1,7 @@
 package org.blindrelay.client.storage;
 
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,10 +15,12 @@ import java.util.stream.Stream;
 import org.blindrelay.client.Platform;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.KeyLock;
+import org.blindrelay.store.Batch;
 import org.blindrelay.store.BufferedEngine;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.KeyOrder;
@@ -232,6 +236,23 @@ public final class DeviceHome implements AutoCloseable {
 
   /** Differs in each copy of the folder: no program can set a file's time of last change. */
   public Hash name() {
+    Hash time = keyFileTime();
+    byte[] row = engine.getUnlessDamaged(PRIVATE, PrivateRow.KEPT_FOLDER_NAME.key());
+    if (row == null) {
+      return time;
+    }
+    Decoder kept = new Decoder(row);
+    return kept.hash().equals(time) ? kept.hash() : time;
+  }
+
+  /** Follows each rewrite of the key file. Until then the folder passes for a copy. */
+  private void keepName(Hash name) {
+    byte[] row = new Encoder().id(keyFileTime()).id(name).toBytes();
+    engine.write(new Batch().put(PRIVATE, PrivateRow.KEPT_FOLDER_NAME.key(), row));
+    engine.sync();
+  }
+
+  private Hash keyFileTime() {
     try {
       return new Encoder().string(keyFile.changed().toString()).hash();
     } catch (IOException e) {
@@ -254,6 +275,7 @@ public final class DeviceHome implements AutoCloseable {
    */
   public void relock(KeyLock keyLock, Random random) {
     keyLock.requireHardToGuess();
+    Hash name = name();
     try {
       engine.sync();
       KeyOrder.require(engine);
@@ -267,6 +289,7 @@ public final class DeviceHome implements AutoCloseable {
       throw unusable(directory, e);
     }
     try {
+      keepName(name);
       dropOldKeys();
     } catch (IOException | StoreException e) {
       throw new StoreException(
@@ -280,7 +303,9 @@ public final class DeviceHome implements AutoCloseable {
   private void dropOldKeys() throws IOException {
     List<ContentKey> keys = keyFile.read();
     encrypted.moveToFirstOf(keys);
+    Hash name = name();
     keyFile.write(List.of(keys.get(0)));
+    keepName(name);
   }
 
   @Override

@@ -114,6 +114,30 @@ class LateRetryTest {
     assertThat(report.read().keySet()).containsExactlyInAnyOrder("n", "a", "f");
   }
 
+  // cleat-1
+  @Test
+  void itStartsADocumentAtOnceButNoneASecondTime() {
+    Tablet cy = Tablet.join(office, "cy");
+    cy.core.setFolder(folder("first"), true);
+    List<Hash> before = cy.report().heads();
+    Tablet restored = restoredTo(cy, "second");
+    Document report = restored.report();
+    List<Hash> seen = report.heads();
+    Document again = restoredTo(restored, "third").report();
+    try (WholeDocument absent = new WholeDocument(restored.core, office.space, "absent")) {
+      assertThat(absent.isNew()).isTrue();
+    }
+    assertThatThrownBy(() -> report.editAt(before, "a", edit -> edit.set("/a", 1)))
+        .hasMessageContaining("restored");
+
+    Hash first = report.editAt(seen, "b", edit -> edit.set("/b", 1));
+    report.editAt(List.of(first), "c", edit -> edit.set("/c", 1));
+    assertThat(report.editAt(seen, "b", edit -> edit.set("/b", 1))).isEqualTo(first);
+    assertThat(report.read().keySet()).containsExactlyInAnyOrder("b", "c");
+    assertThatThrownBy(() -> again.editAt(seen, "b", edit -> edit.set("/b", 1)))
+        .hasMessageContaining("restored");
+  }
+
   private Hash buildOnBosEdit() {
     bo.report().edit(edit -> edit.set("/n", 4));
     ada.pullFrom(bo);

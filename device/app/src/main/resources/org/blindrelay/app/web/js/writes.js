@@ -16,6 +16,7 @@ import { captionOf } from './layout.js';
 import { mayBeMade } from './outbox.js';
 import { thumbnailOf } from './thumbnail.js';
 
+const RESTORE_MARK = /^f{24}/;
 const GO_BACK_ANYWAY =
   'That version had a conflict, so its text may be a mix that nobody wrote. ' +
   'Going back writes it as your own, with nothing left to decide. Go back anyway?';
@@ -62,7 +63,19 @@ async function sendGoingBack(editor, write) {
   }
 }
 
+/**
+ * A restored device takes a new report only with its mark. That is read once, and drafted before the
+ * first try, so that a repeat after a later restore does not pass for new work.
+ */
+async function readEmptyVersion(editor, base) {
+  const { heads } = await call('GET', editor.path('state'));
+  base.seen = heads.filter((id) => RESTORE_MARK.test(id));
+  delete base.isUnread;
+  await editor.redraft();
+}
+
 async function sendEdit(editor, { edit, base, step, id, doubtful, isAside }) {
+  if (base.isUnread) await readEmptyVersion(editor, base);
   const body = { ...edit, seen: base.seen, id, repeat: doubtful };
   const { change } = await call('POST', editor.path('edits'), body);
   if (!isAside) base.seen = [change];

@@ -74,9 +74,9 @@ public final class VersionNames {
         && name.stream().map(this::stored).noneMatch(ids -> ids != null && ids.contains(mark));
   }
 
-  /** A name as it is given out now. A document that has no version has no name. */
+  /** A name as it is given out now. The empty version, which a creation edits, has one too. */
   public List<Hash> marked(List<Hash> name) {
-    if (mark != null && !name.isEmpty() && mayPrecedeRestore(name)) {
+    if (mark != null && mayPrecedeRestore(name)) {
       name.add(mark);
     }
     return name;
