@@ -16,10 +16,13 @@ they altered a number.
 **What failed.** A string that had been erased whole counted as one of several as soon as anyone typed who had seen it. `TwinsTest`
 showed that. A string now counts only with characters of its own.
 
-**Whole sentences.** `Sound. ` and `Cracked. `, typed into one empty string, still merged quietly, as running notes do. That is now a conflict too
-(`SentenceRule.addsWholeSentences`, tested by `SentenceBoundsTest.twoWhoFillOneEmptyTextAreEachOffered`). Sentences that are added to existing notes merge as before.
+**Left.** Different whole words that two people type into one gap, such as `Sound.` and `Cracked.` into an empty string, both stay
+with no conflict. That is how running notes merge, and the merge cannot tell such a field from notes. `set` and `put` do conflict.
 
-**Cost.** Two people who type letters at the same spot at once get a conflict, and so do two who begin the same notes. Old documents may gain some.
+**Cost.** Two people who type letters at the same spot at once get a conflict. Old documents may gain some.
 
 **Tests.** `TextConflictTest.stringsThatWereWrittenAtOnceAndSplicedAreEachOffered`, and four more rows of
 `changesToTheSameWordsOfferEachAuthorsVersion`.
+
+**Taken back.** A conflict for any two who fill one empty text worked. But inspectors who begin the same blank notes are the demo's own story of a quiet merge, and `DemoTest` failed.
+Nothing tells such notes from a verdict. `SentenceBoundsTest` has the case, expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `MisreadSheetsTest.aRespelledDateIsRefusedAndACorrectedOneIsNot`. The cells were typed; no spreadsheet was run.
 
 **Cost.** A new key such as `3.4.27` beside a stored `3.4` is refused, unless the file lists both.
+
+**Left.** A third tester found more: `14:30` for `14:30:15`, and `01/03/2027` for `2027-03`. The script in `known-bugs/` has those.

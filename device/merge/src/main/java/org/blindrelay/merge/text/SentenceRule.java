@@ -107,9 +107,6 @@ public final class SentenceRule {
     if (runs.stream().anyMatch(run -> isErasedStop(run, common))) {
       return false; // Each side may be bringing that sentence back, in other words.
     }
-    if (text(common).isEmpty() && transcript.runs.stream().noneMatch(run -> run.showsIn(common))) {
-      return false; // Each side filled an empty field, perhaps with a verdict.
-    }
     String previous = transcript.before(runs.get(0).from, 1, merge);
     String start = previous.isEmpty() || previous.equals("\n") ? "" : EARLIER_SENTENCE;
     return combinesWholeSentences(
