@@ -11,7 +11,11 @@ The rows go in the write that stores the erasure. Making them when a space is lo
 **Still open.** Each erased document's id and each erasure's record still take some heap, so a space with some hundred thousand erased documents should fill 128 MB. Freeing a space also holds all of its records at once.
 
 **Cost.** Beyond that limit, about 130 bytes of disk for each item and 200 for each top part, by their layout, and a search of the index for each item or part that arrives. Time was not measured.
-The tester's script, run again on an overloaded machine, was stopped after 13 minutes while three admins were still confirming 150,000 bundles each. By reading, `ErasedDocuments.forget` looks up all of its documents' bundles for each record, and the rows add a search to each of those.
+
+**A second cause: time grew with the square of an erasure.** The tester's script took 19 minutes, and timed out once the rows were added. I suspected the rows. But stack samples pointed to `ErasedDocuments.unlisted`:
+each record of 1,024 bundles names all of the erasure's documents, and had all of their bundles read, twice. A device now remembers how far each document is listed, for as long as that space's `ErasureIndex` lives.
+That costs a map entry for each document that it has erased since it was opened. Naming fewer documents in each record was not chosen: it would not help one long document, nor records that 0.4.0 signed.
+`ErasureGrowthTest` counts the reads to erase 8,192 bundles: 170,565 before, 55,722 now. Its first form compared them with a small erasure, which caches made too cheap.
 
 **Tests.** `ListingsTest` loads 300,000 bundles in a heap of 56 MB, and expects a million documents not to fit. `ManyErasuresTest` ran out of memory without the rows.
 `ErasureStoriesTest.anErasureThatIsKeptInRowsDoesTheSameAndOutlastsFreeing`. All of that class also passed in one run with the limit at zero.

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.WeakHashMap;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.client.documents.changes.Address;
@@ -42,9 +43,18 @@ import org.jspecify.annotations.Nullable;
  * comes for it afterwards is stored and passed on like any other work, but held. Needs the lock.
  */
 public final class ErasedDocuments {
+  private static final int PAGE = 16;
+
   private final Documents documents;
   private final DocumentSource.Shared shared;
   private final Engine engine;
+
+  /**
+   * The position up to which all of a document's bundles are known to be listed. Each record of a
+   * large erasure names all of its documents, and must not have them read again. An index is
+   * replaced whenever its store goes back or loses items, so this never outlives what it describes.
+   */
+  private final Map<ErasureIndex, Map<Topic, Long>> listedUpTo = new WeakHashMap<>();
 
   ErasedDocuments(Documents documents) {
     this.documents = documents;
@@ -100,7 +110,7 @@ public final class ErasedDocuments {
       if (isKnown(document)) {
         any = true;
         PrivateRow.delete(engine, space, topic);
-        if (!unlisted(document).isEmpty() || !shared.backlog().changes(document).isEmpty()) {
+        if (hasUnlisted(document) || !shared.backlog().changes(document).isEmpty()) {
           noteHeld(document);
         }
       }
@@ -126,14 +136,36 @@ public final class ErasedDocuments {
         || !shared.backlog().changes(document).isEmpty()
         || documents.previews.documents().contains(document)
         || engine.getUnlessDamaged(PRIVATE, document.key(PrivateRow.AFTER_ERASURE)) != null
-        || !unlisted(document).isEmpty();
+        || hasUnlisted(document);
+  }
+
+  private boolean hasUnlisted(Address document) {
+    SpaceStore stored = stored(document.space());
+    Topic topic = document.topic();
+    ErasureIndex erasures = shared.verifiedStore().access(document.space()).erasures();
+    Map<Topic, Long> upTo = listedUpTo.computeIfAbsent(erasures, unused -> new HashMap<>());
+    List<Long> page;
+    do {
+      page = stored.positions(topic, upTo.getOrDefault(topic, 0L), PAGE);
+      for (long position : page) {
+        if (!erasures.lists(stored.entry(position).id(), topic)) {
+          return true;
+        }
+        upTo.put(topic, position);
+      }
+    } while (page.size() == PAGE);
+    return !unlisted(document, upTo.getOrDefault(topic, 0L)).isEmpty();
   }
 
   /** The positions of a document's bundles, snapshots and attachments that no erasure lists. */
   List<Long> unlisted(Address document) {
+    return unlisted(document, 0);
+  }
+
+  private List<Long> unlisted(Address document, long bundlesAfter) {
     SpaceStore stored = stored(document.space());
     Topic topic = document.topic();
-    List<Long> positions = stored.positions(topic, 0, Integer.MAX_VALUE);
+    List<Long> positions = stored.positions(topic, bundlesAfter, Integer.MAX_VALUE);
     positions.addAll(stored.positions(SnapshotIndex.topicOf(topic), 0, Integer.MAX_VALUE));
     AttachmentIndex attachments = shared.outbox().attachments();
     attachments
