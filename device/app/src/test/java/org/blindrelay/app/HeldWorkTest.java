@@ -1,11 +1,17 @@
 package org.blindrelay.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import java.io.ByteArrayInputStream;
+import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.ImportOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +67,39 @@ class HeldWorkTest {
               (route, body) ->
                   assertThat(admin.ok("POST", "/v1/spaces/aurora/" + route, body).get("warnings"))
                       .isEqualTo(warnings));
+    }
+  }
+
+  @Test
+  void aRefusalListsTheEditsThatComeWithTheEarlierPartsOfAnImport(@TempDir Path dir) {
+    try (Ship ship = new Ship(dir)) {
+      ship.meet();
+      for (int n = 0; n < 60; n++) {
+        ship.ours("tank-" + n).put("{\"verdict\": \"sound\"}");
+      }
+      Random random = new Random(1);
+      for (String name : List.of("a", "b", "c")) {
+        JsonObject value = new JsonObject();
+        for (int n = 0; n < 90; n++) {
+          value.addProperty("f" + n, new BigInteger(40_000, random).toString(16));
+        }
+        byte[] line = ("{\"name\": \"" + name + "\", \"value\": " + value + "}").getBytes(UTF_8);
+        ship.tablet
+            .space(Ship.SPACE)
+            .importJsonLines(new ByteArrayInputStream(line), ImportOptions.defaults());
+      }
+      ship.shipmate.space(Ship.SPACE).remove("tablet-1");
+      ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
+      ship.meet();
+
+      ship.serveShipmate();
+      Caller admin = new Caller(dir.resolve("admin").resolve("app"));
+      List<String> bundles =
+          ship.shipmate.space(Ship.SPACE).document("c").held().stream()
+              .map(each -> "'" + each.bundle() + "'")
+              .toList();
+      assertThat(admin.send("POST", DOCS + "c/admit", "{'bundles': " + bundles + "}").body())
+          .contains("nothing was admitted", "tank-0:", "tank-59:");
     }
   }
 }

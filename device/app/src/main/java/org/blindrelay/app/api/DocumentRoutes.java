@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -59,8 +60,6 @@ final class DocumentRoutes {
   private record Held(Hash bundle, String author, int changes) {}
 
   private record Admitted(List<Held> admitted) {}
-
-  private static final int MAX_NAMED_EDITS = 50;
 
   private final Targets targets;
 
@@ -240,18 +239,18 @@ final class DocumentRoutes {
     List<Hash> seen = body.texts("bundles").orElseThrow().stream().map(Hash::fromHex).toList();
     List<Held> held =
         held(targets.document(call)).stream().filter(each -> seen.contains(each.bundle())).toList();
-    for (Held each : body.flag("other_documents") ? List.<Held>of() : held) {
-      List<String> edits = targets.space(call).inspect(each.bundle());
-      if (edits.size() > each.changes()) {
+    Space space = targets.space(call);
+    Set<Hash> needed = space.neededToAdmit(held.stream().map(Held::bundle).toList());
+    if (!body.flag("other_documents")) {
+      List<String> edits = needed.stream().flatMap(each -> space.inspect(each).stream()).toList();
+      if (edits.size() > held.stream().mapToInt(Held::changes).sum()) {
         throw new BlindrelayException(
-            "nothing was admitted, since edits of other documents would take effect too: "
-                + edits.stream().distinct().limit(MAX_NAMED_EDITS).toList()
+            "nothing was admitted, since other edits would take effect too: "
+                + edits.stream().distinct().toList()
                 + "; see 'space held --show', and then send \"other_documents\": true");
       }
     }
-    Space space = targets.space(call);
-    List<Hash> bundles = held.stream().map(Held::bundle).toList();
-    space.admit(body.flag("other_documents") ? space.neededToAdmit(bundles) : bundles);
+    space.admit(needed);
     return new Admitted(held);
   }
 

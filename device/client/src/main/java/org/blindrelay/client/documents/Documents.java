@@ -290,7 +290,7 @@ public final class Documents {
     }
   }
 
-  /** Whether it was fetched, and shows less again because removals have changed since. */
+  /** Whether it was fetched, and shows less again because of a removal or an upgrade since. */
   boolean hasOutdatedPreview(Address address) {
     return preview(address) == null && previews.documents().contains(address);
   }

@@ -13,7 +13,7 @@ import org.blindrelay.format.Statement;
 /** What a reader should know about where a document's value comes from. */
 final class Warnings {
   static final String OUTDATED =
-      "no longer shows, as the members have changed since; sync, or fetch it again";
+      "no longer shows, as the members or the release have changed since; sync, or fetch it again";
 
   private Warnings() {}
 

@@ -141,8 +141,8 @@ public final class Erasure {
   }
 
   private static String keptAfterRestore(SpaceState state) {
-    return "The cluster was restored since this device last synced, or has servers that are lost or"
-        + " down, so saved work in "
+    return "This device has no record of a sync since the cluster was restored, or servers are lost"
+        + " or down, so saved work in "
         + state.label()
         + " may exist only here. Have the device reinstated, and sync; 'space erase --force'"
         + " destroys it.";

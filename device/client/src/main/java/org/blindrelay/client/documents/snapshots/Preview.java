@@ -46,6 +46,12 @@ public record Preview(
     this(snapshot, parts, tail, awaited, access, null);
   }
 
+  /** Whether neither a removal nor an upgrade has outdated it. */
+  boolean isCurrent(DocumentSource source) {
+    return access.equals(source.settledAccess())
+        && (snapshot == null || SnapshotHeader.isOfThisVersion(snapshot));
+  }
+
   /** Once all that the snapshot covers is stored, so may be edits that it and the tail lack. */
   Preview withStoredEdits(DocumentSource source) {
     if (snapshot != null

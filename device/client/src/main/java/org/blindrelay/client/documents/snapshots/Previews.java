@@ -42,8 +42,8 @@ public final class Previews {
       drop(address);
       return null;
     }
-    // One that removals have outdated stays, so that its document is known to lack something.
-    return preview.access().equals(source.settledAccess()) ? preview.withStoredEdits(source) : null;
+    // One that is outdated stays, so that its document is known to lack something.
+    return preview.isCurrent(source) ? preview.withStoredEdits(source) : null;
   }
 
   public void put(Address address, Preview preview) {

@@ -1,0 +1,6 @@
+"""What the tiller scripts share. GANGWAY_PORTS=FIRST-LAST keeps them to a range of ports."""
+import sys
+sys.dont_write_bytecode = True
+sys.path[:0] = ["known-bugs/gangway", "known-bugs/stamp"]
+import gangwaylib
+from stamplib import *
