@@ -474,6 +474,19 @@ final class Follower {
         job(space, false, Pull::start, any -> true, () -> true, unused -> {}));
   }
 
+  void pullVouchedFor(Hash space, Runnable ifComplete) {
+    Predicate<Frame> counts = answer -> Replica.isSound(answer.getReplica());
+    Consumer<Boolean> done =
+        complete -> {
+          if (complete) {
+            ifComplete.run();
+          }
+        };
+    if (!stopped) {
+      replica.shard.pulls.addUrgent(job(space, false, Pull::start, counts, () -> true, done));
+    }
+  }
+
   private PullQueue.Job job(
       Hash space,
       boolean background,

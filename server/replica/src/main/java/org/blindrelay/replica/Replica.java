@@ -366,6 +366,13 @@ final class Replica implements ColdKeeper.Owner {
     }
   }
 
+  /** Runs a task if all that this peer has vouched for in a space could be fetched. */
+  void pullFrom(int node, Hash space, Runnable then) {
+    followers.stream()
+        .filter(follower -> follower.node() == node)
+        .forEach(follower -> follower.pullVouchedFor(space, then));
+  }
+
   void sendToPeer(int node, Frame.Builder frame) {
     if (!incarnations.isSuperseded()) {
       ReplicaHeader.Builder header = header().setBackground(frame.getReplica().getBackground());

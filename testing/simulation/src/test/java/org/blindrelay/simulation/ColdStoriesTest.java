@@ -1,5 +1,6 @@
 package org.blindrelay.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
 import static org.blindrelay.simulation.machine.Scheduler.SECOND;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Old photos go to two buckets, and nothing that one bucket does loses any. Times are simulated.
@@ -504,6 +506,12 @@ class ColdStoriesTest {
 
   private void shareAColdPhotoWithACopy() {
     photograph(PHOTO_BYTES);
+    nameThePhotoInACopy();
+    awaitCold();
+    quay.upToDate(quay.admin);
+  }
+
+  private void nameThePhotoInACopy() {
     Core core = Quay.core(quay.anna);
     Reader.open(quay.anna.run(), new Edits.Place(space, "copy")).edit(edit -> edit.set("/a", 1));
     AttachmentHeader first = headers().get(0);
@@ -520,8 +528,59 @@ class ColdStoriesTest {
                         first.parts()),
                     new Batch()));
     quay.upToDate(quay.anna);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplicaThatMissedACopyDeletesNoPackThatItShares(boolean hasBuckets) {
+    Server late = world.servers.get(2);
+    photograph(PHOTO_BYTES);
     awaitCold();
+    late.usesBuckets = hasBuckets;
+    rebuild(late);
+    late.kill(Long.MAX_VALUE / 2);
+    nameThePhotoInACopy();
     quay.upToDate(quay.admin);
+
+    ByteString copy = ByteString.copyFrom(headers().get(1).encoded());
+    quay.loses = (from, frame) -> carries(frame, copy);
+    late.restartNow();
+    quay.awaitVoting();
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+    quay.sync(quay.admin);
+    quay.scheduler.sleep(20 * SECOND);
+    quay.loses = (from, frame) -> false;
+    quay.scheduler.sleep(30 * SECOND);
+
+    assertThat(chunks()).allMatch(buckets::hasTwoCopies);
+    Erasures.erase(quay.admin.run(), space, List.of("copy"));
+    quay.upToDate(quay.admin);
+    await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
+  }
+
+  private static boolean carries(Frame frame, ByteString item) {
+    return frame.toByteString().toString(ISO_8859_1).contains(item.toString(ISO_8859_1));
+  }
+
+  @Test
+  void aReplicaThatStillHasASharedPhotoOnItsDiskKeepsThePackForItsPeers() {
+    shareAColdPhotoWithACopy();
+    Server hot = world.servers.get(2);
+    hot.usesBuckets = false;
+    rebuild(hot);
+    Erasures.erase(quay.admin.run(), space, List.of("hull"));
+    quay.upToDate(quay.admin);
+    quay.scheduler.sleep(5 * SECOND);
+
+    hot.kill(quay.scheduler.now() + SECOND);
+    hot.usesBuckets = true;
+    Engine engine = hot.disk().open(new Program(quay.scheduler, "bench", 1));
+    new ColdParts(new Store(engine, 0), space).condemn(headers().get(0).id()); // As a round does.
+    engine.sync();
+    quay.scheduler.sleep(15 * SECOND);
+
+    assertThat(hot.disk().bodies()).containsAll(chunks());
+    assertThat(chunks()).allMatch(buckets::hasTwoCopies);
   }
 
   @Test

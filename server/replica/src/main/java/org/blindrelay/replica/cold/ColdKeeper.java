@@ -50,7 +50,10 @@ public final class ColdKeeper {
 
     void whenDurable(Runnable task);
 
-    /** Says, on its loop, whether a quorum has all the erasures that it has of a space. */
+    /**
+     * Says, on its loop, whether a quorum has all the erasures that it has of a space, and it has
+     * all that was acked before them.
+     */
     void checkErasuresSaved(Hash space, Consumer<Boolean> areSaved);
   }
 

@@ -13,6 +13,7 @@ import org.blindrelay.format.Part;
 import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.ColdParts.PackKey;
 import org.blindrelay.store.ColdParts.Prefix;
+import org.blindrelay.store.ErasureQueue;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -77,16 +78,24 @@ final class PackDeletion {
     hasFailed |= !succeeded;
     PackKey key = left.poll();
     if (key == null) {
-      // What was kept for another item may have been erased meanwhile.
-      done.accept(!hasFailed && keptParts.stream().allMatch(this::mayBeCold));
+      done.accept(!hasFailed && (keptParts.isEmpty() || keptPartsStay()));
       return;
     }
     List<Hash> parts = contents.get(key);
+    if (parts != null && keepIfAllHeld(parts)) {
+      return;
+    }
     if (parts != null && parts.stream().noneMatch(part -> isNeeded(key, part))) {
-      delete(key);
-    } else if (parts == null || !keepIfAllNeeded(key, parts)) {
+      delete(key, parts);
+    } else {
       read(key);
     }
+  }
+
+  /** They may have been erased meanwhile, or only await the sweep. */
+  private boolean keptPartsStay() {
+    return keptParts.stream().allMatch(this::isHeld)
+        && new ErasureQueue(store).itemsWithRoots(prefix.space(), 1).isEmpty();
   }
 
   private void read(PackKey key) {
@@ -101,12 +110,12 @@ final class PackDeletion {
   private void spareAndDelete(PackKey key, Packs.Contents pack) {
     if (!pack.parts().isEmpty()) {
       contents.put(key, pack.parts());
-      if (keepIfAllNeeded(key, pack.parts())) {
+      if (keepIfAllHeld(pack.parts())) {
         return;
       }
     }
     if (pack.parts().stream().allMatch(part -> !isNeeded(key, part) || spare(part, pack.bytes()))) {
-      delete(key);
+      delete(key, pack.parts());
     } else {
       goOn(false);
     }
@@ -124,19 +133,17 @@ final class PackDeletion {
   }
 
   private boolean isNeeded(PackKey key, Hash part) {
-    return packs.areOwn() ? key.equals(cold.packOf(part)) : mayBeCold(part);
+    return packs.areOwn() ? key.equals(cold.packOf(part)) : isHeld(part);
   }
 
-  /** What a replica without buckets holds, a peer or a backup may have only in a pack. */
-  private boolean mayBeCold(Hash part) {
+  /** What this replica holds in any form, a peer or a backup may have only in a pack. */
+  private boolean isHeld(Hash part) {
     SpaceStore space = store.space(prefix.space());
-    return packs.areOwn()
-        ? cold.packOf(part) != null
-        : space.holdsPart(part) || space.isDamaged(part);
+    return space.holdsPart(part) || space.isDamaged(part);
   }
 
-  private boolean keepIfAllNeeded(PackKey key, List<Hash> parts) {
-    boolean keeps = parts.stream().allMatch(part -> isNeeded(key, part));
+  private boolean keepIfAllHeld(List<Hash> parts) {
+    boolean keeps = parts.stream().allMatch(this::isHeld);
     if (keeps) {
       keptParts.addAll(parts);
       shard.execute(() -> goOn(true));
@@ -144,7 +151,18 @@ final class PackDeletion {
     return keeps;
   }
 
-  private void delete(PackKey key) {
-    owner.whenDurable(() -> packs.delete(key, both -> shard.execute(() -> goOn(both))));
+  /** While the buckets were asked, another erasure may have come, and taken these parts. */
+  private void delete(PackKey key, List<Hash> parts) {
+    List<Hash> gone = parts.stream().filter(part -> !isHeld(part)).toList();
+    Consumer<Boolean> deleteIfSaved =
+        saved -> {
+          if (saved && gone.stream().noneMatch(this::isHeld)) {
+            owner.whenDurable(() -> packs.delete(key, both -> shard.execute(() -> goOn(both))));
+          } else {
+            goOn(false);
+          }
+        };
+    owner.checkErasuresSaved(
+        prefix.space(), saved -> shard.execute(() -> deleteIfSaved.accept(saved)));
   }
 }
