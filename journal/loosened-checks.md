@@ -59,3 +59,6 @@ The tester of the project's record listed ten. This is where each stands in 0.5.
 | `SimulationTest`, `OwnPastTest` | Each lost an excuse for a bug that is now fixed. |
 | `ListingsTest`, `RestoresTest`, `Parliament`, and the stories of erasures, moves and shipmates | Code moved into helpers or follows new messages. No demand changed. |
 | The scripts of vault-11 and ledger-25 | Only the trigger changed, to what is left of each bug. Both show it, and both controls pass. |
+| `FsyncNoteTest` | A stop and a power cut now leave the same file, so each test has one case. A missing store must be known again after a power cut too. |
+| `DiskFaults.restore` | It deletes `last-fsync`, so that the fault tests still roll back nodes that cannot tell. |
+| ledger-25's script, again | The folder goes back with its inodes, since a plain copy is now noticed. |

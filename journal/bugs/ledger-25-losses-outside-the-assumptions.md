@@ -20,10 +20,14 @@ Status: the first is fixed, the second is narrowed, and the third is open.
 
 After a reboot nothing on the two running nodes shows that a disk is old, as [K15](k15-reboot-beside-a-dead-node.md) explains. That is why the operator is asked.
 
-**Narrowed.** That holds only if the node's whole folder went back. A node now names one of its fsyncs in `last-fsync`, outside `data/`, each minute and when it stops. A store that lacks that fsync takes no vouch until it has caught up.
-The test is `FsyncNoteTest.anOlderStoreTakesNoVouchButItsOwnDoes`. The cost is one small file written each minute.
+**Narrowed.** That holds only if the node's whole folder went back. A node now names [each of its fsyncs](vault-11-putting-the-disks-back.md) in `last-fsync`, outside `data/`. A store that lacks that fsync takes no vouch until it has caught up.
+The test is `FsyncNoteTest.anOlderStoreTakesNoVouchButItsOwnDoes`.
 
-**Left.** A snapshot of the whole folder, or of the store in the last minute before a power cut, still takes a false vouch. `known-bugs/ledger/ledger-25-a-vouch-for-an-old-disk.py` now shows the first.
+**Narrowed again.** That file also names its own inode, so a folder that was put back file by file takes no vouch either. `FsyncNoteTest.aCopyOfTheWholeFolderTakesNoVouchUntilItHasCaughtUp` failed without that.
+A folder that was only moved to another disk pays for it: until it has caught up once, it needs `cluster lost` or `backup confirm` where a vouch would have done. The file's change time would catch more copies, but `chown -R` changes it too.
+
+**Left, with no fix.** A snapshot of the whole disk keeps inodes, and so may a copy. Both running nodes then have the very bytes that they would have if the power had failed at the snapshot, when the vouch is true.
+`known-bugs/ledger/ledger-25-a-vouch-for-an-old-disk.py` now shows that.
 
 ## Both buckets lost
 

@@ -22,3 +22,5 @@ If only one of a lease's two reads of that file fails, as when no file can be op
 
 The open case is macOS, and `LeaseClockTest` has it as expected to fail. Its kernel has a clock that counts sleep, but Java 17 reaches that only by native code or another process, and we had no Mac to try either on.
 Never saying "up to date" there was weighed, and costs far more than a setting back that matches a sleep to 20 ms.
+
+No change to the protocol can stand in for that clock. The sleep may fall after the last reply has reached the machine, however many are asked for. Every reading and every frame is then the same as in a run with no sleep.

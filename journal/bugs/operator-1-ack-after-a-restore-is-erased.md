@@ -1,6 +1,6 @@
 # operator-1: an edit that is acked after a restore is erased
 
-Status: fixed.
+Status: fixed, but for one case that has no fix.
 
 **Found by** the tester of the operator's tools; the steps and the cause are from that report.
 
@@ -38,7 +38,12 @@ declared lost keeps it for good.
 "up to date" without the edit. The command now also calls every retired node. A refusal brings that node's later generation, and the two are joined as for any node that starts late.
 The test is `ConfirmationTest.removedNodesThatWereConfirmedFirstBecomeOneClusterWithTheirSuccessors`. It also showed that the command crashed if it came upon such a node while searching for the cluster.
 
-**Left.** If all the first nodes are down or out of reach during the second confirmation, nothing tells of them. The manual warns of that. The writer uploads again at its next sync.
+**Left.** If all the first nodes are down or out of reach during the second confirmation, nothing tells of them. No fix is possible: each side then has the same files, and hears the same, as in a plain restore whose other nodes are gone for good.
+The manual warns of that. The writer uploads again once it is given the successors' map.
+
+**When the first nodes come back** (restores-6). We ran the script on from there. Each learnt that it had left, and logged "its directory can be deleted", though they held the servers' only copies of the edit.
+A node now notes it if the generation that has it as gone knows nothing of its confirmation. It exits with an error that says to keep the folder, and how to hand it over.
+`ConfirmationTest.aRemovedNodeThatWasConfirmedApartIsNotCalledDeletable` failed without that. Letting such a node take itself back would let any discarded key stop the cluster.
 
 **Tests.** `MoveStoriesTest.aLeaverKeepsItsCopyUntilTheReplicasHoldAllOfIt` and
 `emptyReplicasVoteOnlyOnceTheyHaveTakenInWhatAFormerReplicaWasRestoredWith`. The second failed twice for faults of its own: the emptied nodes had

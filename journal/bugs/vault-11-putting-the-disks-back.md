@@ -1,6 +1,6 @@
 # vault-11: putting the disks back does not end the wait
 
-Status: fixed, unless the machine lost power just before it started without its disk.
+Status: fixed.
 
 **Found by** the tester of the operator's tools. Two nodes started once without their disks. The status said to put a newer disk back, and that changed nothing.
 
@@ -13,7 +13,15 @@ It votes in nothing while the mark is set, so that store has all that it acked. 
 
 **Test.** `RestoredClusterTest.storesThatWereMissingAtOneStartServeAgainButOlderCopiesDoNot`.
 
-**After a reboot.** We first thought that nothing could then name the last fsync. But a node that stops in good order can, so it now writes that into `last-fsync` beside the store, and deletes it before it next writes.
+**After a reboot.** We first thought that nothing could then name the last fsync. But a node that stops in good order can, so it wrote that into `last-fsync` beside the store.
 If that file has gone back too, the store is trusted no more than after any reboot. The test is `FsyncNoteTest.aMissingStoreIsKnownAgainOnlyByItsVeryLastFsync`.
 
-**Left.** After a power cut the file names only an earlier fsync, which a snapshot may have too. Writing it before each ack would double the fsyncs. If the voters have vouched for the node, it may have acked on the empty store. Both still need `backup confirm`. The script now shows the first.
+**After a power cut** that file named only an earlier fsync, which a snapshot may have too. The node now writes it after every fsync of the store, before anything is acked.
+That also shows a store as old if it lacks only the last minute. The test is `FsyncNoteTest.aStoreThatLacksOnlyTheLastFsyncIsOld`. The earlier test's case of a power cut failed without the change.
+
+**Weighed.** Taking any store that has the minute-old fsync costs nothing, but two recent snapshots would then lose acked work in silence.
+
+**Cost.** Each round of writes waits for a second flush, of 32 bytes in place. Such a write alone took 0.4 ms, and 7 ms at p99, on a busy machine. The port sync was not timed again.
+A node whose folder hangs, or can be neither written nor cleared of that file, acks nothing.
+
+If the voters have vouched for the node meanwhile, it may have acked on the empty store. Its first disk is then an older one, and counts as such.

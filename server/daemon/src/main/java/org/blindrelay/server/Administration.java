@@ -240,7 +240,7 @@ public final class Administration {
                   ("some partitions still wait: "
                           + trouble.reason()
                           + ". Vouching needs two running")
-                      + " replicas whose stores are not restored, new, old or damaged; see 'cluster status'");
+                      + " replicas whose stores are not restored, copied, new, old or damaged; see 'cluster status'");
             }
           }
           return status.waiting() == 0

@@ -28,7 +28,9 @@ record DiskFaults(NodeDirectory node) {
     return Files.exists(backup());
   }
 
+  /** As after a snapshot of the whole machine, nothing tells the node that it has gone back. */
   void restore() {
+    new FsyncNote(node).forget();
     for (Path path : state()) {
       Disk.deleteTree(path);
       Disk.copyTree(backup().resolve(path.getFileName()), path);

@@ -1,67 +1,86 @@
 package org.blindrelay.server;
 
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.replica.FsyncWatermark.Fsync;
 import org.blindrelay.replica.MarkedEngine;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file beside the store that names one of its last run's fsyncs, and so outlives a reboot. It can
- * show that a store is old. It never proves one current, since it may have gone back too.
+ * A file beside the store that names each of its fsyncs before anything rests on that, and so
+ * outlives a power cut. It can show that a store is old. It never proves one current, since it may
+ * have gone back too. It also names its own inode, which gives away a copy of the whole folder.
  */
 final class FsyncNote {
-  private static final Duration RENEW_EVERY = Duration.ofMinutes(1);
-  private static final Pattern TEXT =
-      Pattern.compile("(Running|Stopped) at fsync (\\d{1,18}) of run ([0-9a-f]{1,16})\\.\n");
+  private record Content(long inode, Fsync fsync) {
+    private static final int BYTES = 4 * Long.BYTES;
+
+    /** Null if it is torn or has rotted. */
+    static @Nullable Content decode(byte[] bytes) {
+      ByteBuffer in = ByteBuffer.wrap(Arrays.copyOf(bytes, BYTES));
+      Content content = new Content(in.getLong(), new Fsync(in.getLong(), in.getLong()));
+      return Arrays.equals(bytes, content.encode()) ? content : null;
+    }
+
+    byte[] encode() {
+      ByteBuffer out = ByteBuffer.allocate(BYTES);
+      CRC32C checksum = new CRC32C();
+      checksum.update(out.putLong(inode).putLong(fsync.run()).putLong(fsync.count()).array());
+      return out.putLong(checksum.getValue()).array();
+    }
+  }
 
   private final Path file;
-  private FsyncWatermark watermark = FsyncWatermark.NONE;
-
-  /** What the watermark said before this run's first fsync. */
-  private @Nullable Fsync inherited;
-
   private volatile boolean storeIsOld;
-  private long dueNanos;
+  private volatile boolean isCopy;
+  private long inode;
+  private Fsync latest = Fsync.NONE;
+  private boolean hasFailed;
 
   FsyncNote(NodeDirectory node) {
     this.file = node.path().resolve("last-fsync");
   }
 
-  /** The store's very last fsync, if the node was stopped in good order. */
-  @Nullable Fsync atStop() {
-    return read("Stopped");
+  /** The last fsync that the node showed to anybody, if that is known. */
+  @Nullable Fsync last() {
+    Content noted = read();
+    return noted == null || noted.fsync.equals(Fsync.NONE) ? null : noted.fsync;
   }
 
-  private @Nullable Fsync read(String prefix) {
+  private @Nullable Content read() {
     try {
-      Matcher text = TEXT.matcher(Disk.readIfThere(file));
-      return text.matches() && text.group(1).startsWith(prefix)
-          ? new Fsync(Long.parseUnsignedLong(text.group(3), 16), Long.parseLong(text.group(2)))
-          : null;
-    } catch (BlindrelayException damaged) {
+      return Content.decode(Files.readAllBytes(file));
+    } catch (IOException absentOrDamaged) {
       return null;
     }
   }
 
-  /** Call it before a run's first fsync. The note stays for as long as the store lacks it. */
-  synchronized void runBegins(Engine engine, FsyncWatermark ofRun) {
-    watermark = ofRun;
-    inherited = ofRun.get();
+  /**
+   * Call it before a run's first fsync, and give the run the watermark that it returns. The note
+   * stays as it is for as long as the store lacks its fsync.
+   */
+  synchronized FsyncWatermark runBegins(Engine engine, FsyncWatermark memory) {
+    Content noted = read();
+    inode = noted == null ? 0 : noted.inode;
+    isCopy = noted != null && inode != presentInode();
     storeIsOld = isAheadOf(engine);
-    if (!storeIsOld) {
-      forget();
-    }
+    hasFailed = false;
+    note(Fsync.NONE); // The run's first fsync replaces the row that has the last run's.
+    return new Noting(memory);
   }
 
   /** Whether it names an fsync that this store lacks. */
   boolean isAheadOf(Engine engine) {
-    Fsync noted = read("");
+    Fsync noted = last();
     return noted != null && !MarkedEngine.hasMade(engine, noted);
   }
 
@@ -69,43 +88,96 @@ final class FsyncNote {
     return storeIsOld;
   }
 
-  synchronized void caughtUp() {
-    if (storeIsOld) {
-      forget();
-      storeIsOld = false;
+  /** Whether the folder was copied, at whatever age, and the node has not caught up since. */
+  boolean isCopy() {
+    return isCopy;
+  }
+
+  void caughtUp() {
+    if (storeIsOld || isCopy) {
+      adoptStore();
     }
   }
 
-  private void forget() {
+  private synchronized void adoptStore() {
+    storeIsOld = false;
+    isCopy = false;
+    inode = 0;
+    note(latest);
+  }
+
+  void forget() {
     Disk.delete(file);
-    dueNanos = System.nanoTime();
   }
 
-  /** Call it every few seconds. */
-  synchronized void renew() {
-    if (System.nanoTime() - dueNanos >= 0) {
-      write("Running");
-    }
-  }
-
-  /** Call it once the run can show nothing more to anybody. */
-  synchronized void runEnded() {
-    write("Stopped");
-    watermark = FsyncWatermark.NONE;
-  }
-
-  private void write(String state) {
-    Fsync last = watermark.get();
-    if (storeIsOld || last == null || last.equals(inherited)) {
+  private synchronized void note(Fsync fsync) {
+    latest = fsync;
+    if (storeIsOld || hasFailed) {
       return;
     }
-    dueNanos = System.nanoTime() + RENEW_EVERY.toNanos();
     try {
-      Disk.write(
-          file,
-          state + " at fsync " + last.count() + " of run " + Long.toHexString(last.run()) + ".\n");
+      write();
+    } catch (IOException | BlindrelayException e) {
+      giveUp(e);
+    }
+  }
+
+  /** In place, so that it costs the file system no metadata and no room. */
+  private void write() throws IOException {
+    if (inode == 0) {
+      Disk.write(file, "");
+      inode = presentInode();
+    }
+    try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rwd")) {
+      out.write(new Content(inode, latest).encode());
+    }
+  }
+
+  /** The node can do without a note, but not with one that lags. */
+  private void giveUp(Exception cause) {
+    try {
+      forget();
     } catch (BlindrelayException e) {
-      Log.warn(String.valueOf(e.getMessage()));
+      throw new StoreException(String.valueOf(e.getMessage()), cause);
+    }
+    hasFailed = true;
+    Log.warn("cannot write " + file + " (" + cause.getMessage() + "); check its disk");
+  }
+
+  private long presentInode() {
+    try {
+      return (Long) Disk.attempt("look at", file, () -> Files.getAttribute(file, "unix:ino"));
+    } catch (UnsupportedOperationException noInodes) {
+      return -1;
+    }
+  }
+
+  private final class Noting implements FsyncWatermark {
+    private final FsyncWatermark memory;
+
+    Noting(FsyncWatermark memory) {
+      this.memory = memory;
+    }
+
+    @Override
+    public @Nullable Fsync get() {
+      return memory.get();
+    }
+
+    @Override
+    public void set(Fsync fsync) {
+      note(fsync);
+      memory.set(fsync);
+    }
+
+    @Override
+    public void leased(long millis) {
+      memory.leased(millis);
+    }
+
+    @Override
+    public long leaseMillisLeft() {
+      return memory.leaseMillisLeft();
     }
   }
 }

@@ -118,6 +118,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   }
 
   private void keep(ClusterConfig clusterConfig) {
+    mark.noteIfStranded(configStore.clusterConfig(), clusterConfig, config.self());
     CharterFile.write(directory.path(), clusterConfig);
     Log.line("learnt version " + clusterConfig.version() + " of the map");
     restore.learn(clusterConfig);

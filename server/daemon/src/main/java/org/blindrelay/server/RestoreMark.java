@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.replica.FsyncWatermark.Fsync;
 import org.blindrelay.replica.MarkedEngine;
 import org.blindrelay.store.rocksdb.RocksEngine;
@@ -82,7 +83,7 @@ record RestoreMark(NodeDirectory node) {
   void beforeStart(@Nullable Fsync remembered) {
     Fsync last =
         remembered == null || remembered.equals(Fsync.NONE)
-            ? new FsyncNote(node).atStop()
+            ? new FsyncNote(node).last()
             : remembered;
     boolean wentMissing = isDue() && !isUnproven() && !new Founding(node).isUnexplained();
     setIfDue();
@@ -127,6 +128,28 @@ record RestoreMark(NodeDirectory node) {
     if (!Files.exists(node.started())) {
       Disk.write(node.started(), number + "\n");
     }
+  }
+
+  /**
+   * Call it before the later charter is kept. If that has the node as gone, and knows nothing of
+   * its confirmation, there were two clusters, and nobody has read what this one acked.
+   */
+  void noteIfStranded(ClusterConfig own, ClusterConfig later, int self) {
+    Long name = own.confirmed().stores().get(self);
+    if (name != null
+        && later.map().isGone(self)
+        && later.map().generation() > own.map().generation()
+        && !name.equals(later.confirmed().stores().get(self))) {
+      Disk.write(stranded(), "This store may have acked changes that the cluster lacks.\n");
+    }
+  }
+
+  boolean isStranded() {
+    return Files.exists(stranded());
+  }
+
+  private Path stranded() {
+    return node.path().resolve("stranded");
   }
 
   boolean isNovice() {

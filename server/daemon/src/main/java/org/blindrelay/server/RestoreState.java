@@ -25,6 +25,7 @@ final class RestoreState {
   private volatile boolean unproven;
   private volatile boolean idle;
   private volatile boolean unexplained;
+  private volatile boolean lostRows;
   private volatile long vouchedUntilNanos = System.nanoTime();
 
   private volatile Origin origin;
@@ -39,6 +40,7 @@ final class RestoreState {
     this.votesFromVersion = mark.isSet() ? Long.MAX_VALUE : 0;
     this.unproven = mark.isUnproven();
     this.unexplained = new Founding(node).isUnexplained();
+    this.lostRows = Files.exists(node.lostRows());
     this.origin = mark.origin();
     this.idle = Files.exists(node.lastRun()) && lastRun().isBefore(Instant.now().minus(IDLE_AFTER));
   }
@@ -103,12 +105,13 @@ final class RestoreState {
 
   /** The store has found that it lacks rows which it had fsynced. */
   void lostRows() {
+    lostRows = true;
     Disk.write(node.lostRows(), "");
   }
 
   /** Takes the operator's word for the disk, unless the node knows better. */
   boolean trustDisk() {
-    if (unproven || unexplained || hasGoneBack()) {
+    if (!takesVouch()) {
       return false;
     }
     Log.line("the operator has vouched for this node's disk");
@@ -121,8 +124,12 @@ final class RestoreState {
     return System.nanoTime() - vouchedUntilNanos < 0 && !hasGoneBack();
   }
 
-  private boolean hasGoneBack() {
-    return fsyncNote.isStoreOld() || Files.exists(node.lostRows());
+  boolean takesVouch() {
+    return !unproven && !unexplained && !hasGoneBack() && !fsyncNote.isCopy();
+  }
+
+  boolean hasGoneBack() {
+    return fsyncNote.isStoreOld() || lostRows;
   }
 
   boolean isConfirmed() {
@@ -155,6 +162,7 @@ final class RestoreState {
     explainEmptiness();
     fsyncNote.caughtUp();
     unproven = false;
+    lostRows = false;
     idle = false;
     origin = origin.toBuilder().setBlank(false).build();
     Disk.attempt("delete", node.lostRows(), () -> Files.deleteIfExists(node.lostRows()));
@@ -164,7 +172,6 @@ final class RestoreState {
    * Call it every few seconds. A store that still counts as idle must do so after a restart too.
    */
   synchronized void noteRun() {
-    fsyncNote.renew();
     Instant now = Instant.now();
     if (!idle && Duration.between(notedRun, now).abs().compareTo(NOTE_RUN_EVERY) > 0) {
       notedRun = now;

@@ -72,6 +72,11 @@ public final class ServerMain {
         again = run(directory, clusterConfig, config);
       } else if (new RestoreMark(directory).isSet()) {
         requireRecall(directory, clusterConfig, config);
+      } else if (new RestoreMark(directory).isStranded()) {
+        throw new BlindrelayException(
+            ("node " + config.self() + " has left the cluster, but was confirmed apart from it,")
+                + " and may have acked changes that no other node has. Keep this folder: run 'backup"
+                + " create' on it, and restore that into a new node's folder before its first start");
       } else {
         Log.line("node " + config.self() + " has left the cluster; its directory can be deleted");
         return;

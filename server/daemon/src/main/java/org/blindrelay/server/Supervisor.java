@@ -178,6 +178,16 @@ final class Supervisor implements Runnable, NodeEvents {
   }
 
   @Override
+  public boolean hasGoneBack() {
+    return restore.hasGoneBack();
+  }
+
+  @Override
+  public boolean takesVouch() {
+    return restore.takesVouch();
+  }
+
+  @Override
   public boolean wasLostSafely(int number) {
     return restore.wasLostSafely(number);
   }
@@ -247,7 +257,7 @@ final class Supervisor implements Runnable, NodeEvents {
       hadStore = true;
       restore.storeOpened(config.self());
       reportLoss(engine.lostRows());
-      restore.fsyncNote.runBegins(engine, fsyncWatermark);
+      FsyncWatermark noting = restore.fsyncNote.runBegins(engine, fsyncWatermark);
       NodeRun run =
           new NodeRun(
               config,
@@ -255,7 +265,7 @@ final class Supervisor implements Runnable, NodeEvents {
                   Boolean.getBoolean(SlowDisk.PROPERTY)
                       ? SlowDisk.around(engine, directory)
                       : engine),
-              fsyncWatermark,
+              noting,
               dialer,
               reactor,
               this,
@@ -273,7 +283,6 @@ final class Supervisor implements Runnable, NodeEvents {
       } finally {
         current = null;
         run.stop();
-        restore.fsyncNote.runEnded();
       }
     } catch (RuntimeException e) {
       return e;

@@ -11,8 +11,11 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.MapEdit;
 import org.blindrelay.format.Signer;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.Generation;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which stores a confirmation covers, and which nodes it waits for. */
 @Tag("slow")
@@ -66,6 +69,40 @@ class ConfirmationTest extends WithRestorableCluster {
 
   @Test
   void removedNodesThatWereConfirmedFirstBecomeOneClusterWithTheirSuccessors() {
+    NodeDirectory successor = successorOfTheFounders();
+    confirm();
+    cluster.start(0);
+    await(dir, now -> now.node(0).answers());
+
+    new Confirmation(successor).give(dir.resolve(ClusterLayout.OPERATOR_KEY_FILE));
+
+    assertThat(CharterFile.read(successor.path()).map().nodes())
+        .hasSize(6)
+        .noneMatch(node -> node.state().isGone());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRemovedNodeThatWasConfirmedApartIsNotCalledDeletable(boolean apart) {
+    NodeDirectory successor = successorOfTheFounders();
+    if (apart) {
+      confirm();
+    }
+    Generation later =
+        new Generation(CharterFile.read(successor.path()), 3, Instant.now().plusSeconds(60));
+    later.endorse(Operator.readKey(dir.resolve(ClusterLayout.OPERATOR_KEY_FILE)));
+    cluster.start(0);
+    await(dir, now -> now.node(0).answers());
+
+    CharterFile.writeConfirmed(node(0).path(), later.build());
+
+    assertThat(Polling.until(PATIENCE, () -> new NodeProcess(node(0)).running().isEmpty()))
+        .isTrue();
+    assertThat(Disk.read(node(0).log()).contains("can be deleted")).isEqualTo(!apart);
+    assertThat(Disk.read(node(0).log()).contains("Keep this folder")).isEqualTo(apart);
+  }
+
+  private NodeDirectory successorOfTheFounders() {
     cluster.down();
     ClusterMap founded = cluster.map();
     MapEdit edit = founded.edit();
@@ -91,15 +128,7 @@ class ConfirmationTest extends WithRestorableCluster {
             List.of());
     NodeDirectory successor = ClusterLayout.node(elsewhere, 3);
     CharterFile.publish(successor.path(), new ClusterConfig(moved, successors, 9, 0, List.of()));
-    confirm();
-    cluster.start(0);
-    await(dir, now -> now.node(0).answers());
-
-    new Confirmation(successor).give(dir.resolve(ClusterLayout.OPERATOR_KEY_FILE));
-
-    assertThat(CharterFile.read(successor.path()).map().nodes())
-        .hasSize(6)
-        .noneMatch(node -> node.state().isGone());
+    return successor;
   }
 
   private void confirm() {

@@ -12,10 +12,8 @@ import org.blindrelay.store.rocksdb.RocksEngine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** The machine reboots before each run. */
+/** Each run ends in a power cut. */
 class FsyncNoteTest {
   @TempDir Path dir;
   private NodeDirectory node;
@@ -25,66 +23,106 @@ class FsyncNoteTest {
   void runOnceAndCopyTheStore() {
     ClusterLayout.create(dir.resolve("c"), BackupsTest.HOSTS, LocalClusterTest.ORGANIZATION);
     node = ClusterLayout.node(dir.resolve("c"), 0);
-    run(true);
+    run();
     Disk.copyTree(node.data(), dir.resolve("old"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anOlderStoreTakesNoVouchButItsOwnDoes(boolean stopped) throws IOException {
-    assertThat(run(stopped).trustDisk()).isTrue();
+  @Test
+  void anOlderStoreTakesNoVouchButItsOwnDoes() throws IOException {
+    assertThat(run().trustDisk()).isTrue();
 
     mount("old", "own");
-    assertThat(run(stopped).trustDisk()).isFalse();
-    assertThat(run(stopped).trustDisk()).isFalse();
+    assertThat(run().trustDisk()).isFalse();
+    assertThat(run().trustDisk()).isFalse();
 
     mount("own", "old");
-    assertThat(run(stopped).trustDisk()).isTrue();
-    assertThat(run(stopped).trustDisk()).isTrue();
+    assertThat(run().trustDisk()).isTrue();
+    assertThat(run().trustDisk()).isTrue();
   }
 
   @Test
   void anOlderStoreThatHasCaughtUpIsItsOwn() throws IOException {
-    run(true);
+    run();
     mount("old", "own");
-    run(false).recovered();
+    run().recovered();
 
-    assertThat(run(true).trustDisk()).isTrue();
+    assertThat(run().trustDisk()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aMissingStoreIsKnownAgainOnlyByItsVeryLastFsync(boolean stopped) throws IOException {
-    run(stopped);
+  @Test
+  void aMissingStoreIsKnownAgainOnlyByItsVeryLastFsync() throws IOException {
+    run();
     Files.move(node.data(), dir.resolve("own"));
-    run(true);
+    run();
 
     mount("old", "bare");
-    assertThat(run(true).isUnproven()).isTrue();
+    assertThat(run().isUnproven()).isTrue();
 
     mount("own", "old");
-    assertThat(run(true).isUnproven()).isEqualTo(!stopped);
+    assertThat(run().isUnproven()).isFalse();
   }
 
   @Test
   void anOlderStoreDisplacesNoBackupUntilItHasCaughtUp() throws IOException {
     Backups backups = new Backups(dir.resolve("backups"));
-    run(true).recovered();
+    run().recovered();
     mount("old", "own");
-    run(true).recovered();
+    run().recovered();
     mount("own", "old");
-    run(true).recovered();
-    run(false);
+    run().recovered();
+    run();
     Backups.Backup good = backups.create(node, 1, 0);
 
     mount("old", "own");
     assertThatThrownBy(() -> backups.create(node, 1, 0)).hasMessageContaining("is older than");
-    run(true);
+    run();
     assertThatThrownBy(() -> backups.create(node, 1, 0)).hasMessageContaining("is older than");
     assertThat(backups.list()).containsExactly(good);
 
-    run(true).recovered();
+    run().recovered();
     assertThat(backups.create(node, 1, 0).id()).isGreaterThan(good.id());
+  }
+
+  @Test
+  void aCopyOfTheWholeFolderTakesNoVouchUntilItHasCaughtUp() throws IOException {
+    Disk.copyTree(node.path(), dir.resolve("copy"));
+    Files.move(node.path(), dir.resolve("original"));
+    Files.move(dir.resolve("copy"), node.path());
+
+    assertThat(run().trustDisk()).isFalse();
+    assertThat(run().hasGoneBack()).as("it may only have been moved").isFalse();
+    assertThat(run().trustDisk()).isFalse();
+    run().recovered();
+    assertThat(run().trustDisk()).isTrue();
+  }
+
+  @Test
+  void aStoreThatLacksOnlyTheLastFsyncIsOld() throws IOException {
+    try (RocksEngine engine = RocksEngine.open(node.data())) {
+      MarkedEngine marked =
+          new MarkedEngine(engine, new FsyncNote(node).runBegins(engine, new Memory()), ++runs);
+      marked.sync();
+      engine.checkpoint(dir.resolve("snapshot"));
+      marked.sync();
+    }
+
+    mount("snapshot", "own");
+    assertThat(run().hasGoneBack()).isTrue();
+    mount("own", "snapshot");
+    assertThat(run().hasGoneBack()).isFalse();
+  }
+
+  @Test
+  void aNoteThatHasRottedSaysNothing() throws IOException {
+    Path file = node.path().resolve("last-fsync");
+    byte[] sound = Files.readAllBytes(file);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] rotten = sound.clone();
+      rotten[at] ^= 1;
+      Files.write(file, rotten);
+      assertThat(new FsyncNote(node).last()).isNull();
+    }
+    assertThat(run().trustDisk()).isTrue();
   }
 
   private void mount(String store, String putAwayAs) throws IOException {
@@ -92,19 +130,13 @@ class FsyncNoteTest {
     Files.move(dir.resolve(store), node.data());
   }
 
-  private RestoreState run(boolean stops) {
+  private RestoreState run() {
     Memory memory = new Memory();
     new RestoreMark(node).beforeStart(memory.get());
     RestoreState state = new RestoreState(node, CharterFile.read(node.path()));
     try (RocksEngine engine = RocksEngine.open(node.data())) {
       state.storeOpened(0);
-      state.fsyncNote.runBegins(engine, memory);
-      state.noteRun();
-      new MarkedEngine(engine, memory, ++runs).sync();
-      state.noteRun();
-      if (stops) {
-        state.fsyncNote.runEnded();
-      }
+      new MarkedEngine(engine, state.fsyncNote.runBegins(engine, memory), ++runs).sync();
     }
     return state;
   }

@@ -142,6 +142,7 @@ class RestoredClusterTest extends WithRestorableCluster {
     ClusterStatus status = await(dir, now -> now.serving() == 3 && now.waiting() > 0);
 
     assertThat(status.troubles()).allMatch(each -> each.remedy().contains("administrator"));
+    assertThat(status.troubles()).allMatch(each -> each.reason().contains("or lost two replicas"));
   }
 
   @Test

@@ -101,6 +101,7 @@ public final class Gateway {
             known,
             verifier,
             (node, frame) -> nodes.send(node, nodes.stamp(frame).build()),
+            nodes::isCaughtUp,
             this::dismissRevoked);
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes and hands out entries of the revocation list, on the gateway's loop. */
 public final class RevocationService implements RevocationSync.Holder {
   private static final String AWAITS_ADMINISTRATOR =
-      "the cluster was restored, and serves nobody until the administrator whom its operator names has synced";
+      "the cluster was restored or lost two replicas, and serves nobody until the administrator whom its operator names has synced";
   private static final int MAX_FSYNC_MILLIS = 5000;
   private static final int MAX_AWAITING_MILLIS = 2000;
 
@@ -52,6 +53,7 @@ public final class RevocationService implements RevocationSync.Holder {
       KnownRevocations known,
       Verifier verifier,
       BiPredicate<Integer, Frame.Builder> send,
+      BooleanSupplier isCaughtUp,
       Runnable changed) {
     this.loop = environment.gateway();
     this.events = environment.events();
@@ -60,7 +62,7 @@ public final class RevocationService implements RevocationSync.Holder {
     this.changed = changed;
     this.gossip = new RevocationGossip(self, loop, maps, this, send);
     this.lease = new RevocationLease(self, loop, maps, known, gossip, this::leaseJudged);
-    this.census = new StoreCensus(self, loop, maps, events, gossip);
+    this.census = new StoreCensus(self, loop, maps, events, gossip, isCaughtUp);
   }
 
   private void leaseJudged() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.Maps;
@@ -28,18 +29,27 @@ final class StoreCensus {
   private final Maps maps;
   private final NodeEvents events;
   private final RevocationGossip gossip;
+  private final BooleanSupplier isCaughtUp;
   private @Nullable Count current;
 
-  StoreCensus(int self, Loop loop, Maps maps, NodeEvents events, RevocationGossip gossip) {
+  StoreCensus(
+      int self,
+      Loop loop,
+      Maps maps,
+      NodeEvents events,
+      RevocationGossip gossip,
+      BooleanSupplier isCaughtUp) {
     this.self = self;
     this.loop = loop;
     this.maps = maps;
     this.events = events;
     this.gossip = gossip;
+    this.isCaughtUp = isCaughtUp;
   }
 
+  /** Until the node has caught up, its disk may be an older copy that nothing gives away. */
   boolean isOwnStoreWhole() {
-    return !events.isRestoringIn(maps.current().generation());
+    return isCaughtUp.getAsBoolean() && !events.isRestoringIn(maps.current().generation());
   }
 
   /** Adds what it finds to a refusal, and passes that on. */

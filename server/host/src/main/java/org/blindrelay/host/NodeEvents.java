@@ -27,6 +27,13 @@ public interface NodeEvents {
     return false;
   }
 
+  /**
+   * Whether the store is known to lack what it once fsynced, and has not voted everywhere since.
+   */
+  default boolean hasGoneBack() {
+    return false;
+  }
+
   /** The generation of the map from which the operator has confirmed this store, if any. */
   default long confirmedGeneration() {
     return Long.MAX_VALUE;
@@ -41,7 +48,7 @@ public interface NodeEvents {
 
   /** Whether the store may have lost acked items, and this generation does not show that yet. */
   default boolean isRestoringIn(long generation) {
-    return (cameFromBackup() || isEmptinessUnexplained() || wasIdle())
+    return (cameFromBackup() || hasGoneBack() || isEmptinessUnexplained() || wasIdle())
         && generation < confirmedGeneration();
   }
 
@@ -53,6 +60,11 @@ public interface NodeEvents {
   /** Whether no node had run from this store for a day, and it has not voted everywhere since. */
   default boolean wasIdle() {
     return false;
+  }
+
+  /** Whether the node would take the operator's word for its disk. */
+  default boolean takesVouch() {
+    return !hasGoneBack();
   }
 
   /** Whether the operator has just vouched that the store has all that it ever fsynced. */

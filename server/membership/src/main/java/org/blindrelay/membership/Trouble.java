@@ -35,7 +35,7 @@ public record Trouble(
     return new Trouble(
         true,
         IntStream.range(0, map.partitions().size()).boxed().toList(),
-        "the cluster was restored, and cannot know which devices were revoked since its backups",
+        "the cluster was restored or lost two replicas, and cannot know which devices were revoked",
         "name the administrator who last revoked a device, unless you have, with 'blindrelay backup confirm --dir D --administrator ID' on a node's host, and have that device sync. ID is the device_id in its 'status --json'",
         "");
   }
@@ -182,7 +182,7 @@ public record Trouble(
       if (!unconfirmed.isEmpty()) {
         return of(
             name(unconfirmed)
-                + " may lack acked changes, since two replicas came from backups or lost their stores, or all three were off for a day by their clocks",
+                + " may lack acked changes, since two replicas came from backups, went back or lost their stores, or all three were off for a day by their clocks",
             "start every node. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back any newer disk, and if they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D' on the host of node "
                 + Collections.min(unconfirmed)
                 + ". Never do so if the cluster lives on elsewhere",

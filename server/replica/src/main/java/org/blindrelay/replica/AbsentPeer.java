@@ -132,7 +132,8 @@ final class AbsentPeer {
     int absent = absentSlot();
     boolean votersAreLate = copiedInSync && now() - copiedAt > REGISTRATION_MILLIS;
     boolean stuck = absent >= 0 && (!isWaived(absent) || votersAreLate);
-    if (awaitsOperator != (stuck && !replica.isUnproven())) {
+    if (awaitsOperator
+        != (stuck && !replica.isUnproven() && replica.shard.host.events().takesVouch())) {
       awaitsOperator = !awaitsOperator;
       replica.report();
     }

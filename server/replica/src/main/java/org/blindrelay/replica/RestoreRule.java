@@ -14,9 +14,10 @@ import org.blindrelay.wire.ReplicaHeader.History;
 /**
  * Decides whether a starting replica needs the operator's confirmation before it votes.
  *
- * <p>An acked item is on two replicas of three. So one that is restored or empty gets it back from
- * its peers, but two may have lost it for good, and neither may vote unasked. Only a new partition
- * begins with several empty stores, and only the operator can say that it is new.
+ * <p>An acked item is on two replicas of three. So one that is restored, known to be old or empty
+ * gets it back from its peers, but two may have lost it for good, and neither may vote unasked.
+ * Only a new partition begins with several empty stores, and only the operator can say that it is
+ * new.
  *
  * <p>Three stores that were all idle for a day wait too. They may be the old disks of nodes that
  * were replaced, and no frame tells that from a long power cut.
@@ -63,7 +64,8 @@ final class RestoreRule {
       return History.INTACT;
     }
     if (stored == History.NEW
-        && (events.isEmptinessUnexplained() || replica.quorums().epoch() > 1)) {
+        ? events.isEmptinessUnexplained() || replica.quorums().epoch() > 1
+        : events.hasGoneBack()) {
       return History.RESTORED;
     }
     return stored == History.INTACT && events.wasIdle() ? History.IDLE : stored;

@@ -56,6 +56,7 @@ final class Server implements Durability.Replica {
   private boolean neverHadList;
   private boolean dead;
   private boolean restored;
+  private @Nullable Disk knownOld;
   private boolean hasVoted;
   private @Nullable Disk confirmed;
   private final Set<Program> vouchedFor = new HashSet<>();
@@ -299,6 +300,12 @@ final class Server implements Durability.Replica {
     replaceDisk(backup, restartAt);
     erasures = kept;
     restored = true;
+  }
+
+  /** Restarts on an older copy of its store, and knows that it is one. */
+  void goBack(Disk copy) {
+    replaceDisk(copy, world.scheduler.now());
+    knownOld = copy;
   }
 
   /** The operator accepts its present disk, whatever that lacks. */
@@ -556,6 +563,11 @@ final class Server implements Durability.Replica {
     @Override
     public ErasureCopies erasureCopies() {
       return erasures;
+    }
+
+    @Override
+    public boolean hasGoneBack() {
+      return disk().equals(knownOld);
     }
 
     @Override

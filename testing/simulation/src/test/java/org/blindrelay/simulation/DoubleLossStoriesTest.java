@@ -71,6 +71,39 @@ class DoubleLossStoriesTest {
     assertThat(quay.upToDate(quay.ben).changesReceived()).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aStoreThatIsKnownToBeOldCountsAsRestored(boolean bothAre) {
+    sail(3);
+    replicas.get(0).goBack(backups.get(0));
+    if (bothAre) {
+      replicas.get(1).goBack(backups.get(1));
+    } else {
+      lose(1, true);
+    }
+    replicas.get(2).restartNow();
+    assertWaiting(0, 1);
+
+    replicas.forEach(Server::confirm);
+    quay.awaitVoting();
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isOne();
+  }
+
+  @Test
+  void aStoreThatIsKnownToBeOldAsksForNoVouchAndCatchesUpByItself() {
+    sail(3);
+    replicas.get(1).kill(Long.MAX_VALUE / 2);
+    replicas.get(0).goBack(backups.get(0));
+    replicas.get(2).restartNow();
+    quay.scheduler.sleep(20 * SECOND);
+    assertThat(phaseOf(0)).isEqualTo(Phase.ANNOUNCING);
+
+    replicas.get(1).restartNow();
+    quay.awaitVoting();
+    assertThat(quay.upToDate(quay.ben).changesReceived()).isOne();
+  }
+
   @Test
   void oneThatIsStillCopyingWaitsIfItsSourceIsRestored() {
     sail(5);
@@ -101,12 +134,16 @@ class DoubleLossStoriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3,restored", "12,restored", "12,down", "3,lost", "12,lost"})
+  @CsvSource({"3,restored", "12,restored", "12,down", "3,lost", "12,lost", "12,stale"})
   void aRevokedTabletKeepsWhatOnlyTheTwoHadAcked(int nodes, String fate) {
     sail(nodes);
     revokeAnna();
     switch (fate) {
       case "restored" -> List.of(0, 1).forEach(slot -> lose(slot, true));
+      case "stale" -> {
+        replicas.get(1).kill(Long.MAX_VALUE / 2);
+        replicas.get(0).replaceDisk(backups.get(0), quay.scheduler.now());
+      }
       default -> replicas.subList(0, 2).forEach(one -> one.kill(Long.MAX_VALUE / 2));
     }
     replicas.get(2).restartNow();

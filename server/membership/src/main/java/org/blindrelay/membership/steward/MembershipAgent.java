@@ -169,7 +169,7 @@ public final class MembershipAgent implements Callee.Service {
         controllerLoop.voter().trustPledge();
       }
       return Calls.failure(
-          "node " + self + " knows that its store is restored, new, old or damaged");
+          "node " + self + " knows that its store is restored, copied, new, old or damaged");
     }
     if (controllerLoop != null) {
       controllerLoop.voter().trustDisk();
