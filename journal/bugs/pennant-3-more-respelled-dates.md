@@ -12,4 +12,14 @@
 
 **Cost.** A new key such as `3.4.27` beside a stored `3.4` is refused, unless the file lists both.
 
-**Left.** A third tester found more: `14:30` for `14:30:15`, and `01/03/2027` for `2027-03`. The script in `known-bugs/` has those.
+## Times and months
+
+A third tester found more: `14:30` for `14:30:15`, `2027-03-04 9:30` for `2027-03-04 09:30:15`, and `01/03/2027` for `2027-03`.
+
+**Cause.** A time alone had no reading, lost seconds were found by comparing text, and nothing knew that a month gains its first day.
+
+**Fix.** A time needs no day. If the day is spelled alike and the minute is the same, only other seconds make a correction. The first of a month may also stand for that month.
+
+**Tests.** Ten new cases of the test above failed without it, and so did all five kinds of the seeded `aRandomTimeIsRefusedInAnotherSpellingButAnotherTimeIsNot`. That one also showed `2015-02-10 00:00:00` for `2015-02-10`.
+
+**Cost.** An import cannot change the text `2027-03` to `2027-03-01`, or drop a time's seconds.

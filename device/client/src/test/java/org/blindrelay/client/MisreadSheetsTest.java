@@ -11,6 +11,8 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -69,6 +71,17 @@ class MisreadSheetsTest {
     "1.10,01. Okt,02. Okt",
     "1-2,01-févr.,Tank 1",
     "2027-03-04 10:15:42,2027-03-04 10:15,2027-03-04 10:15:43",
+    "2027-03-04 09:30:15,2027-03-04 9:30,2027-03-04 9:31",
+    "2027-03-04 09:30,2027-03-04 09:30:00,2027-03-04 09:30:20",
+    "14:30:15,14:30,14:30:16",
+    "14:30:15.250,14:30:15,14:30:15.5",
+    "09:30,9:30,9:30 PM",
+    "14:30,2:30:00 PM,14:30:15",
+    "2027-03,01/03/2027,02/03/2027",
+    "2027-03,2027-03-01,2027-01-03",
+    "March 1998,1-Mar-98,3-Jan-98",
+    "03/2027,3/1/27,04/2027",
+    "2.30,Feb-30,1.2.30",
     "2027-01-05 22:30,1/5/2027 10:30 PM,1/5/2027 10:31 PM"
   })
   void aRespelledDateIsRefusedAndACorrectedOneIsNot(
@@ -77,6 +90,40 @@ class MisreadSheetsTest {
     String file = "ref,serial\n%1$s,x\nBow,%1$s";
     assertThat(table(file.formatted(respelled), BY_REF).refused()).isEqualTo(2);
     assertThat(table(file.formatted(corrected), BY_REF).refused()).isZero();
+  }
+
+  // pennant-3
+  @ParameterizedTest
+  @CsvSource({
+    "HH:mm:ss|H:mm:ss|h:mm:ss a, HH:mm:ss|H:mm:ss|HH:mm|H:mm|h:mm a|hh:mm:ss a",
+    "HH:mm|H:mm|h:mm a|h:mma, HH:mm|H:mm|HH:mm:00|h:mm a|h:mm:00 a",
+    "yyyy-MM|MM/yyyy|MMMM yyyy, 01/MM/yyyy|M/1/yyyy|01.MM.yy|yyyy-MM-01|MMM-yy|1-MMM-yy",
+    "yyyy-MM-dd, M/d/yyyy|dd/MM/yy|dd.MM.yyyy|d-MMM-yy|yyyy/M/d|yyyy-MM-dd 00:00:00",
+    "yyyy-MM-dd HH:mm:ss, yyyy-MM-dd H:mm|M/d/yyyy H:mm|dd.MM.yy HH:mm|yyyy-MM-dd h:mm:ss a"
+  })
+  void aRandomTimeIsRefusedInAnotherSpellingButAnotherTimeIsNot(String typed, String written) {
+    Random random = new Random(1);
+    for (int i = 0; i < 100; i++) {
+      LocalDateTime time =
+          LocalDateTime.of(1990, 1, 1, 0, 0).plusSeconds(random.nextInt(1_500_000_000));
+      DateTimeFormatter own = anyOf(typed, random);
+      String stored = own.format(time);
+      String cell = anyOf(written, random).format(time);
+      String other = own.format(time.plusYears(40).plusMinutes(1));
+      rows("{'ref':'%s'},{'ref':'Bow','serial':'%s'}".formatted(stored, stored));
+      String file = "ref,serial\n%1$s,x\nBow,%1$s";
+      assertThat(table(file.formatted(cell), BY_REF).refused())
+          .as("%s for %s", cell, stored)
+          .isEqualTo(cell.equals(stored) ? 0 : 2);
+      assertThat(table(file.formatted(other), BY_REF).refused())
+          .as("%s for %s", other, stored)
+          .isZero();
+    }
+  }
+
+  private static DateTimeFormatter anyOf(String patterns, Random random) {
+    String[] all = patterns.split("\\|", -1);
+    return DateTimeFormatter.ofPattern(all[random.nextInt(all.length)], Locale.US);
   }
 
   @Test
