@@ -12,6 +12,9 @@ import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.AttachmentPolicy;
 import org.blindrelay.client.AttachmentProgress;
@@ -240,6 +243,82 @@ class PhotoStoriesTest {
     quay.meet(quay.anna, quay.ben);
     quay.upToDate(quay.ben);
     assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  // wharf-1
+  @ParameterizedTest
+  @ValueSource(strings = {"detached", "deleted", "signed again"})
+  void aReportIsNotSavedWithoutThePhotosThatWereSigned(String fate) {
+    Document hull = report(quay.admin, "hull");
+    hull.attach("bow", new byte[MEGABYTE]);
+    SignOffClaims.sign(quay.admin.run(), hull);
+    if (fate.equals("deleted")) {
+      hull.delete();
+    } else {
+      hull.edit(edit -> edit.detach("bow"));
+    }
+    if (fate.equals("signed again")) {
+      SignOffClaims.sign(quay.admin.run(), hull);
+    }
+
+    benSavesOnlyTheAdminsText();
+    assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+
+    List.of(quay.admin, quay.ben).forEach(quay::upToDate);
+    assertThat(report(quay.ben, "hull").status()).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void randomReportsWaitForJustThePhotosThatTheyShowOrThatWereSigned(int seed) {
+    Random random = new Random(seed);
+    Map<String, DocumentStatus> expected = new TreeMap<>();
+    for (int i = 0; i < 30; i++) {
+      Document report = report(quay.admin, "report" + i);
+      report.put("{}");
+      boolean hasSignedAPhoto = false;
+      for (int step = 0; step < 6; step++) {
+        int kind = random.nextInt(4);
+        if (kind == 0) {
+          report.attach("bow", new byte[2000]);
+        } else if (kind == 1) {
+          SignOffClaims.sign(quay.admin.run(), report);
+          hasSignedAPhoto |= !report.attachments().isEmpty();
+        } else {
+          report.attachments().forEach(name -> report.edit(edit -> edit.detach(name)));
+        }
+      }
+      boolean waits = hasSignedAPhoto || !report.attachments().isEmpty();
+      expected.put(report.name(), waits ? DocumentStatus.TEXT_SAVED : DocumentStatus.SAVED);
+    }
+
+    benSavesOnlyTheAdminsText();
+
+    expected.forEach(
+        (name, status) -> assertThat(report(quay.ben, name).status()).as(name).isEqualTo(status));
+  }
+
+  private void benSavesOnlyTheAdminsText() {
+    quay.loses = (from, frame) -> !frame.getGet().getParts().isEmpty();
+    quay.meet(quay.admin, quay.ben);
+    quay.loses = (from, frame) -> false;
+    quay.upToDate(quay.ben);
+  }
+
+  // screen-25
+  @Test
+  void aRemovedPhotoIsToSendUntilAShipmateCanGoBackToIt() {
+    photograph("hull", 1, MEGABYTE);
+    List<Hash> withPhoto = report(quay.anna, "hull").heads();
+    report(quay.anna, "hull").edit(edit -> edit.detach("0"));
+    assertThat(progress(quay.anna).toSend()).isOne();
+
+    List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+    report(quay.ben, "hull").edit(report(quay.ben, "hull").backTo(withPhoto));
+    quay.upToDate(quay.ben);
+
+    assertThat(progress(quay.anna).toSend()).isZero();
+    assertThat(here(quay.ben, "hull")).containsExactly("0");
   }
 
   @Test

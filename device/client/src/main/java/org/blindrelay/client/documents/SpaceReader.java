@@ -347,7 +347,8 @@ public final class SpaceReader {
       AttachmentStatuses statuses,
       boolean isPreview,
       boolean isForked) {
-    DocumentStatus status = statuses.of(merged);
+    DocumentStatus status =
+        statuses.of(merged, () -> SignedFiles.areSaved(past, seals, statuses::isKnownSaved));
     String name = merged.name().orElse(null);
     boolean exists = name != null && merged.exists() && !merged.isDeleted();
     JsonObject value = exists && !merged.isOutline() ? merged.value() : null;

@@ -310,7 +310,14 @@ final class StoredDocument implements Document {
             throw missing();
           }
           SpaceReader reader = new SpaceReader(documents, space);
-          DocumentStatus status = view(reader.statuses(address().topic(), reader.view())::of);
+          AttachmentStatuses files = reader.statuses(address().topic(), reader.view());
+          StoredPast past = past();
+          DocumentStatus status =
+              view(
+                  merged ->
+                      files.of(
+                          merged,
+                          () -> SignedFiles.areSaved(past, past::seals, files::isKnownSaved)));
           documents.reads.get().status(address(), status);
           return status;
         });

@@ -3,6 +3,7 @@ package org.blindrelay.client.documents.attachments;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.documents.changes.LogView;
@@ -48,21 +49,26 @@ public final class AttachmentStatuses {
     }
   }
 
-  public DocumentStatus of(Document merged) {
+  /** {@code signedAreSaved} reads the history, so it is asked only if all else is saved. */
+  public DocumentStatus of(Document merged, BooleanSupplier signedAreSaved) {
     if (ofText != DocumentStatus.SAVED) {
       return holdsUnsaved ? DocumentStatus.ON_DEVICE : ofText;
     }
     boolean areSaved =
-        merged.isDeleted()
-            || merged.attachments().values().stream()
-                .map(Attachment::decodeOrNull)
-                .allMatch(file -> isSaved(file) && !mayBeLost(file));
-    return areSaved && !holdsUnsaved ? DocumentStatus.SAVED : DocumentStatus.TEXT_SAVED;
+        merged.isDeleted() || merged.attachments().values().stream().allMatch(this::isKnownSaved);
+    return areSaved && !holdsUnsaved && (!merged.mayBeSigned() || signedAreSaved.getAsBoolean())
+        ? DocumentStatus.SAVED
+        : DocumentStatus.TEXT_SAVED;
   }
 
   /** For a document that is too large to tell which attachments it has. */
   public DocumentStatus ofUnread() {
-    return of(new Document());
+    return of(new Document(), () -> true);
+  }
+
+  public boolean isKnownSaved(byte[] reference) {
+    Attachment file = Attachment.decodeOrNull(reference);
+    return isSaved(file) && !mayBeLost(file);
   }
 
   public AttachmentInfo.Status of(@Nullable Attachment file, boolean isDownloaded) {

@@ -14,6 +14,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.Past;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.crdt.StrandedPieces;
 import org.blindrelay.merge.edit.Document;
@@ -41,6 +42,12 @@ public final class History {
   public static History of(List<Change> changes) {
     History history = new History();
     history.add(changes);
+    return history;
+  }
+
+  public static History of(Past past) {
+    History history = new History();
+    past.forEach(change -> history.add(List.of(change)));
     return history;
   }
 
