@@ -4,7 +4,7 @@
 
 **Cause.** The JDK's server takes the end of the stream for the end of the headers, and a missing length counted as an empty body.
 
-**Fix.** A write that reads its body needs a length, or chunks. The server gives no way to see the cut itself, so a call that takes no body, such as a `DELETE`, still does what its first line asks.
+**Fix.** A write that reads its body needs a length, or chunks. The server gives no way to see the cut itself, so a call that takes no body, such as a `DELETE`, still did what its first line asked, until [wharf-3](wharf-3-a-cut-off-delete-ran.md).
 
 **Test.** `GuardTest`.
 

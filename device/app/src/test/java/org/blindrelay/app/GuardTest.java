@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,6 +21,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who is let in, and what a browser may do with the answers. */
 class GuardTest {
@@ -147,6 +154,32 @@ class GuardTest {
     assertThat(ask("POST /v1/spaces/aurora/query", host, caller.header)).contains(" 200 ");
     assertThat(ask("POST " + SURVEY + "/undo", host, caller.header, "Content-Length: 0"))
         .contains(" 200 ");
+  }
+
+  // wharf-3
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesOneThatTakesNoBodyRunWhereverItIsCut(boolean byPort) throws IOException {
+    SocketAddress address =
+        byPort
+            ? new InetSocketAddress(caller.url.getHost(), caller.url.getPort())
+            : UnixDomainSocketAddress.of(ship.app.folder().socket());
+    for (String line : List.of("DELETE " + SURVEY, "POST " + SURVEY + "/restore")) {
+      var heads = ship.ours("survey").heads();
+      String head =
+          String.join("\r\n", line + " HTTP/1.1", host, caller.header, "Connection: close\r\n");
+      for (int length = 0; length <= head.length(); length++) {
+        try (SocketChannel link = SocketChannel.open(address)) {
+          link.write(UTF_8.encode(head.substring(0, length)));
+          Channels.newInputStream(link.shutdownOutput()).readAllBytes();
+        }
+        assertThat(ship.ours("survey").heads()).as("cut at %d", length).isEqualTo(heads);
+      }
+      try (SocketChannel link = SocketChannel.open(address)) {
+        link.write(UTF_8.encode(head + "\r\n"));
+        assertThat(Channels.newInputStream(link)).asString(UTF_8).contains(" 200 ");
+      }
+    }
   }
 
   /** Sends exactly these headers and no body, and returns the whole response. */

@@ -82,7 +82,7 @@ public final class Call {
   }
 
   /** The JDK's server takes a request that is cut off among its headers for one without a body. */
-  private void requireLength() {
+  void requireLength() {
     if (!mayOmitLength
         && declaredLength().isEmpty()
         && !exchange.getRequestHeaders().containsKey("Transfer-Encoding")) {

@@ -7,16 +7,23 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.blindrelay.app.http.HttpError.Code;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.store.UnknownOutcomeException;
 
-/** Serves pages and an API on 127.0.0.1. No route is reached except through the {@link Guard}. */
+/**
+ * Serves pages and an API on 127.0.0.1. No route is reached except through the {@link Guard}.
+ * Callers come through a {@link Door}, behind which the JDK's server has a port of its own.
+ */
 public final class LocalServer implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
   static final int MAX_CONNECTIONS = 256;
@@ -39,6 +46,9 @@ public final class LocalServer implements AutoCloseable {
 
   private record Failure(Code error, String message) {}
 
+  private final ServerSocketChannel listener;
+  private final Door door;
+  private final Map<SocketAddress, AtomicBoolean> ends = new ConcurrentHashMap<>();
   private final HttpServer server;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Credentials credentials;
@@ -51,14 +61,20 @@ public final class LocalServer implements AutoCloseable {
    */
   public LocalServer(int port, String key) {
     try {
-      server =
-          HttpServer.create(
-              new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), port),
-              MAX_CONNECTIONS);
+      InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+      listener = ServerSocketChannel.open();
+      try {
+        listener.bind(new InetSocketAddress(loopback, port), MAX_CONNECTIONS);
+        server = HttpServer.create(new InetSocketAddress(loopback, 0), MAX_CONNECTIONS);
+      } catch (IOException e) {
+        listener.close();
+        throw e;
+      }
     } catch (IOException e) {
       throw new BlindrelayException(
           "cannot listen on port " + port + " (" + e.getMessage() + "); choose another", e);
     }
+    door = behind(listener);
     credentials = new Credentials(key, port());
     guard = new Guard(LOOPBACK + ":" + port(), credentials);
   }
@@ -70,7 +86,7 @@ public final class LocalServer implements AutoCloseable {
   }
 
   public int port() {
-    return server.getAddress().getPort();
+    return listener.socket().getLocalPort();
   }
 
   /** The origin, with no slash after it. */
@@ -82,8 +98,8 @@ public final class LocalServer implements AutoCloseable {
     return "http://" + LOOPBACK + ":" + port;
   }
 
-  InetSocketAddress address() {
-    return server.getAddress();
+  Door behind(ServerSocketChannel entrance) {
+    return new Door(entrance, server.getAddress(), ends);
   }
 
   public String token() {
@@ -98,6 +114,7 @@ public final class LocalServer implements AutoCloseable {
   /** Cuts every connection. A call that is running goes on to its end. */
   @Override
   public void close() {
+    door.close();
     server.stop(0);
     threads.shutdown();
   }
@@ -150,7 +167,8 @@ public final class LocalServer implements AutoCloseable {
       Replies.sendJson(exchange, 200, Map.of("key", credentials.key));
       return;
     }
-    routes.dispatch(exchange, path);
+    AtomicBoolean end = ends.get(exchange.getRemoteAddress());
+    routes.dispatch(exchange, path, end == null || end.get());
   }
 
   private static Failure describe(Throwable e, boolean isRead) {

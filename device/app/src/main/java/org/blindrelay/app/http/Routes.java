@@ -31,6 +31,10 @@ public final class Routes {
   }
 
   private record Route(String method, List<String> pattern, Load load, Action action) {
+    boolean onlyReads() {
+      return method.equals("GET") || load == Load.QUERY;
+    }
+
     Optional<Map<String, String>> match(List<String> path) {
       Map<String, String> names = new HashMap<>();
       boolean same = path.size() == pattern.size();
@@ -88,13 +92,17 @@ public final class Routes {
     routes.add(new Route(method, parts(path), load, action));
   }
 
-  void dispatch(HttpExchange exchange, String path) throws IOException {
+  void dispatch(HttpExchange exchange, String path, boolean mayBeCutOff) throws IOException {
     List<String> parts = parts(path);
     List<String> allowed = new ArrayList<>();
     for (Route route : routes) {
       Optional<Map<String, String>> names = route.match(parts);
       if (names.isPresent() && route.method.equals(exchange.getRequestMethod())) {
-        run(route, exchange, new Call(exchange, names.get()));
+        Call call = new Call(exchange, names.get());
+        if (mayBeCutOff && !route.onlyReads()) {
+          call.requireLength();
+        }
+        run(route, exchange, call);
         return;
       }
       names.ifPresent(unused -> allowed.add(route.method));
@@ -118,7 +126,7 @@ public final class Routes {
           call.mayOmitLength().fields(); // None of them takes a body.
         }
         // Only a call that reads may be run again, or still be told that it is busy.
-        boolean reads = route.method.equals("GET") || route.load == Load.QUERY;
+        boolean reads = route.onlyReads();
         if (reads) {
           call.mayOmitLength();
         }
