@@ -9,6 +9,6 @@ The empty version got no mark, and the page created a report with `seen: []`.
 An import tells a new document by its heads without the mark.
 Taking every write of the empty version was shorter, but a creation that is sent again would then double its rows.
 
-**Test.** `LateRetryTest.itStartsADocumentAtOnceButNoneASecondTime`. The page's part was checked with the tester's script, in a browser.
+**Test.** `LateRetryTest.itStartsADocumentAtOnceButNoneASecondTime`. `RestoredPageTest` has the page's part, in a browser, and fails if the page does not read the mark.
 
 **Cost.** One more local request for each new report. Until a copy has synced, a document that does not exist has one id in `heads`.

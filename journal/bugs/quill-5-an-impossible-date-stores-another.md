@@ -13,4 +13,4 @@
 **The rest.** A pause of four seconds still stored a date on the way. A pause now stores only a date whose eight digits were all typed. Any other waits, as *Not stored yet*, until the field is left.
 The test above has that pause, and failed without the change. Four tests that typed part of a date and waited now press Enter or type all of it.
 
-**A lead.** Any eight digits count, also if an arrow key went back between them. A tester saw that store a date on the way, once.
+**A lead.** Any eight digits count, also if an arrow key went back between them. That became [wharf-2](wharf-2-any-eight-digits-were-a-date.md).

@@ -10,6 +10,11 @@
 | The banner for a removed finding stayed after it was brought back. | Only *OK* cleared it. A choice on a card now does too. | None |
 | A new approver had no *Sign off* until the report was opened afresh. | No event told of it. The status now has `may_sign`. | `SmallFaultsTest.aNewApproverMaySignTheReportThatIsOpen` |
 | A form with a misspelt `required` key published, and its reports could never be signed. | It is refused. | `FormsTest.anUnsoundFormIsRefused` |
+| *See what was signed* had no pictures. | It now reads each from the signed version, as it comes into view. | `SmallFaultsTest.whatWasSignedHasThePicturesThatWereSigned` |
+| Printed tables broke words and numbers. | One long cell squeezed the other columns. Each now gets room for its longest word, up to its share of the sheet. | `SmallFaultsTest.aPrintedTableBreaksNoWordForTheSakeOfALongCell` |
 
-**Left, or not looked at again.** A long cell is cut off on the screen, now with an ellipsis. A table that two tablets import offline doubles. Previews flag no value that breaks the form. An optional
-rating cannot be cleared. *See what was signed* has no pictures. Printed tables break words. Going back can raise a needless card. Some messages have internal names.
+**A table that two tablets import apart still doubles,** with a conflict on each copy. No import can prevent it: neither tablet knows of the other, and two insertions are two list items.
+Showing equal rows once would change the value of stored documents, signed ones too. It takes a new operation that inserts by key, which has not been tried.
+
+**Also left.** A long cell is cut off on the screen, with an ellipsis. Previews flag no value that breaks the form. An optional
+rating can be cleared only by an undo. Going back can raise a needless card. Some messages have internal names.

@@ -10,6 +10,10 @@
 | "This device has no this report". | It is reworded. | None |
 | *Download* fetched while working offline. | The page now asks first, and says why it does not. | `SmallFaultsTest.nothingIsDownloadedWhileWorkingOffline` |
 | The notice that a space is gone stayed once it was back. | Only *OK* cleared it. | `DeadEndsTest.anErasedSpaceIsToldOfAndWorksWhenItReturns` |
+| The badge said "On this device only" for as long as photos went up. | No event told of the saved text, and the page asked again only after the sync. It now also asks during one that has no text left to send. | `AppStatusTest.theBadgeSaysThatTheTextIsSavedWhileThePhotosGoUp`, which failed without the fix |
+| "See /v1/status", and "no replica sent a good copy of" an id. | The page rewords them. | None |
 
-**Left, or not looked at again.** The badge lags while photos upload. A held report that
-was made at sea opens empty. A photo that was removed unsent counts as "to send". Some messages are not in the page's words.
+**A photo that was removed unsent counts as "to send".** That count is right. The sync does send the photo, since an undo, going back and a [signed version](wharf-1-saved-without-a-signed-photo.md) need it.
+The script demanded 0 while those bytes were on one tablet only. It is replaced by `PhotoStoriesTest.aRemovedPhotoIsToSendUntilAShipmateCanGoBackToIt`, and the *Sync* sheet now says why such photos count.
+
+**Left.** A held report that was made at sea is listed by its name and opens with only the notice of its held edits. `space held` lists them.

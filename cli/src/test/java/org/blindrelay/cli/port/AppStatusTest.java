@@ -16,6 +16,7 @@ import org.blindrelay.app.Browser;
 import org.blindrelay.app.Caller;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.net.DeviceNetwork;
@@ -135,6 +136,33 @@ class AppStatusTest {
       assertThat(state.upToDateAsOf()).isNull();
       assertThat(state.currentAsOf()).isBetween(start, Instant.now().minusMillis(3700));
       assertThat(tablet.space("bloated").documents()).containsExactly("orders");
+    }
+  }
+
+  // screen-25
+  @Test
+  void theBadgeSaysThatTheTextIsSavedWhileThePhotosGoUp(@TempDir Path dir) {
+    Device ashore = port.writer("laden");
+    List<String> nodes =
+        Internals.core(ashore).map().nodes().stream().map(ClusterMap.Node::address).toList();
+    DeviceNetwork slow =
+        new DeviceNetwork(new Traffic(nodes), new Line(new Workload.Link(1, 1, 50, false)));
+    ashore.close();
+    Device tablet = port.open(ashore.name(), options -> options.withSocketFactory(slow));
+    Document survey = tablet.space("laden").document("survey");
+    survey.put("{\"title\": \"Annual survey\"}");
+    survey.attach("weld.raw", new byte[30_000_000]);
+
+    try (App app = new App(tablet, dir.resolve("app"), new App.Options(null, false, List.of()));
+        Browser browser = new Browser(dir)) {
+      browser.resize(1180, 820);
+      browser.driver.get(app.folder().openingPage().toUri().toString());
+      browser.press("Annual survey");
+      browser.awaitText(".state", "On this device only");
+      app.sync().setOnline(true);
+      Browser.eventually(() -> assertThat(survey.status()).isEqualTo(DocumentStatus.TEXT_SAVED));
+      browser.awaitText(".state", "Text saved");
+      browser.awaitText(".row", "Text saved");
     }
   }
 

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 
 @Tag("slow")
@@ -155,6 +156,28 @@ class OwnFormsTest extends OpenSurvey {
     assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05");
     assertThat(stored("/date")).isEqualTo("2027-01-05");
     assertThat(ship.ours(SURVEY).history()).hasSize(2);
+  }
+
+  // wharf-2
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eightDigitsAreNoWholeDateIfTheCaretWentBackBetweenThem(boolean byKey) {
+    holdTimers();
+    WebElement date = browser.field("/date");
+    date.sendKeys("0506");
+    Actions back = new Actions(browser.driver);
+    if (byKey) {
+      back.sendKeys(Keys.LEFT, Keys.LEFT);
+    } else {
+      back.moveToElement(date, 20 - date.getSize().width / 2, 0).click();
+    }
+    back.sendKeys("0403").perform();
+    assertThat(value(date)).isEqualTo("2027-04-03");
+    rest();
+    browser.awaitText(".state", "Not stored yet");
+    assertThat(stored("/date")).isEqualTo("2027-01-05");
+    leaveField();
+    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-04-03"));
   }
 
   @Test

@@ -1,12 +1,16 @@
 package org.blindrelay.app;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
@@ -86,6 +90,19 @@ final class Ship implements AutoCloseable {
   void stop() {
     app.close();
     tablet.close();
+    tablet = Device.open(home, UNLOCK, DeviceOptions.defaults());
+  }
+
+  /** The same, but from a copy of its folder, as after a restore. */
+  void restore() throws IOException {
+    app.close();
+    tablet.close();
+    Path backup = Files.move(home, Files.createTempDirectory(home.getParent(), "").resolve("old"));
+    try (Stream<Path> all = Files.walk(backup)) {
+      for (Path each : all.filter(path -> !path.endsWith("socket")).toList()) {
+        Files.copy(each, home.resolve(backup.relativize(each)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
     tablet = Device.open(home, UNLOCK, DeviceOptions.defaults());
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import javax.imageio.ImageIO;
+import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -70,11 +71,47 @@ class SmallFaultsTest extends OpenSurvey {
   @Test
   void aPhotoThatIsOpenedBeforeItHasLoadedShows() throws IOException {
     browser.driver.executeScript("IntersectionObserver.prototype.observe = () => {}");
-    ByteArrayOutputStream png = new ByteArrayOutputStream();
-    ImageIO.write(new BufferedImage(40, 30, BufferedImage.TYPE_INT_RGB), "png", png);
-    ship.ours(SURVEY).attach("bow.png", png.toByteArray());
+    ship.ours(SURVEY).attach("bow.png", picture(40));
     browser.tap(".photo");
     browser.find("dialog img");
+  }
+
+  @Test
+  void whatWasSignedHasThePicturesThatWereSigned() throws IOException {
+    Document theirs = ship.theirs(SURVEY);
+    theirs.attach("bow.png", picture(40));
+    theirs.signOffs().sign(theirs.heads(), "");
+    theirs.attach("bow.png", picture(50));
+    ship.meet();
+    browser.press("See what was signed");
+    browser.driver.executeScript(
+        "arguments[0].scrollIntoView(false)", browser.find("dialog .form"));
+    assertThat(browser.find("dialog img").getDomProperty("naturalWidth")).isEqualTo("40");
+  }
+
+  @Test
+  void aPrintedTableBreaksNoWordForTheSakeOfALongCell() {
+    useTable("{\"mm\": 12.345678, \"note\": \"%s\"}".formatted("Pitted all over. ".repeat(60)));
+    browser.field("/rows/0/mm");
+    browser.driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", "print"));
+    try {
+      assertThat(
+              browser.driver.executeScript(
+                  """
+                  dispatchEvent(new Event('beforeprint'));
+                  const word = new Range();
+                  word.selectNodeContents(document.querySelector('.printout td'));
+                  return word.getClientRects().length"""))
+          .isEqualTo(1L);
+    } finally {
+      browser.driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of());
+    }
+  }
+
+  private static byte[] picture(int width) throws IOException {
+    ByteArrayOutputStream png = new ByteArrayOutputStream();
+    ImageIO.write(new BufferedImage(width, 30, BufferedImage.TYPE_INT_RGB), "png", png);
+    return png.toByteArray();
   }
 
   @Test
@@ -108,7 +145,8 @@ class SmallFaultsTest extends OpenSurvey {
         Form.parse(
             """
             {"$id": "log", "type": "object", "properties": {"rows": {"type": "array", "items": {
-              "type": "object", "required": ["mm"], "properties": {"mm": {"type": "number"}}}}}}""");
+              "type": "object", "required": ["mm"],
+              "properties": {"mm": {"type": "number"}, "note": {"type": "string"}}}}}}""");
     ship.shipmate.space(Ship.SPACE).forms().publish(form);
     ship.theirs(SURVEY).put("{\"$form\": \"%s\", \"rows\": [%s]}".formatted(form.id(), rows));
     ship.meet();

@@ -5,6 +5,7 @@ import static org.blindrelay.app.Browser.eventually;
 
 import org.blindrelay.client.Document;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
@@ -36,5 +37,24 @@ class WithheldVersionTest extends OpenSurvey {
                     dispatchEvent(new Event('beforeprint'));
                     return document.querySelector('.printout .state').textContent"""))
         .contains("Not up to date");
+  }
+
+  // wharf-4
+  @Test
+  void aSignOffShowsDuringAHalfTypedDateButDoesNotVouchForTheScreen() {
+    browser.field("/date").sendKeys(Keys.BACK_SPACE);
+    Document theirs = ship.theirs(SURVEY);
+    theirs.edit(edit -> edit.set("/notes", "Bow cracked."));
+    theirs.signOffs().sign(theirs.heads(), "");
+    ship.meet();
+
+    browser.awaitText(".sign-off", "Signed by admin");
+    assertThat(browser.find(".sign-off").getText())
+        .contains("may not be what was signed", "See what was signed");
+    assertThat(value(browser.field("/notes"))).startsWith("Bow sound.");
+
+    leaveField();
+    eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo("Bow cracked."));
+    assertThat(browser.find(".sign-off").getText()).doesNotContain("what was signed");
   }
 }

@@ -15,6 +15,7 @@ const ADVICE = 'Type a real day, with four digits for the year.';
 export function dateInput(editor, place, label) {
   let isTyping = false;
   let hasChanged = false;
+  /** How many were typed in a row. Any others may have gone twice into one part. */
   let digits = 0;
   let timer;
   const isWhole = () => /^([1-9]\d{3}-|$)/.test(input.value) && !input.validity.badInput;
@@ -60,6 +61,7 @@ export function dateInput(editor, place, label) {
       else finish();
     },
     onkeydown: ({ key, ctrlKey, metaKey }) => {
+      if (key.length > 1 && key !== 'Shift') digits = 0;
       if (key === 'Enter' || ctrlKey || metaKey) {
         finishIfWhole();
       } else if (/^(\d|Backspace|Delete)$/.test(key)) {
@@ -68,7 +70,10 @@ export function dateInput(editor, place, label) {
         wait();
       }
     },
-    onpointerdown: () => (isTyping = false),
+    onpointerdown: () => {
+      isTyping = false;
+      digits = 0;
+    },
     onfocus: () => departures.forEach((type) => addEventListener(type, finishIfWhole, true)),
     onblur: () => {
       departures.forEach((type) => removeEventListener(type, finishIfWhole, true));

@@ -122,9 +122,9 @@ export function showHistory(editor, mayEdit) {
 }
 
 /** A form that shows an earlier version, and cannot be edited. */
-export function pastForm({ space, name }, { value, attachments }) {
+export function pastForm({ space, name }, { value, attachments }, pictureOf = () => null) {
   const past = Object.assign(new Editor(space, name), { value, isPast: true });
-  const form = reportForm(past, { below: [photoNames(attachments)] });
+  const form = reportForm(past, { below: [photoNames(attachments, pictureOf)] });
   form.element.disabled = true;
   return form;
 }
@@ -135,8 +135,8 @@ function first(most, all) {
     : [...all.slice(0, most - 1), `and ${all.length - most + 1} more`];
 }
 
-function photoNames(names) {
-  const captions = names.map((name) => h('p', {}, captionOf(name)));
+function photoNames(names, pictureOf) {
+  const captions = names.flatMap((name) => [h('p', {}, captionOf(name)), pictureOf(name)]);
   const element = h(
     'section.card',
     { hidden: names.length === 0 },

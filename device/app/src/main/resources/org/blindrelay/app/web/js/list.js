@@ -6,7 +6,7 @@ import { button, count, h, icon, keyed, redraw, saveAs, sentence } from './dom.j
 import { asText, openFindings, titleOf } from './layout.js';
 import { openManagement } from './manage.js';
 import { exportFound, search as find } from './search.js';
-import { badge, isUnsaved } from './status.js';
+import { badge } from './status.js';
 import { inOwnWords, withTab } from './warnings.js';
 
 const PAGE = 50;
@@ -179,8 +179,8 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
     draw();
   }
 
-  const showsUnsaved = () => rows.some(({ status }) => isUnsaved(status));
-  return { element, select, refresh, searchesEverywhere, showsUnsaved, isLoading: () => loading };
+  const showsAny = (isSought) => rows.some(({ status }) => isSought(status));
+  return { element, select, refresh, searchesEverywhere, showsAny, isLoading: () => loading };
 }
 
 /** The held or the deleted reports of these spaces. */

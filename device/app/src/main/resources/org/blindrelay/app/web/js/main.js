@@ -171,11 +171,17 @@ function showStatus(latest) {
   update();
 }
 
-/** A status that changes and changes back makes no event, but the page may have read it between. */
+/**
+ * A status that changes and changes back makes no event, but the page may have read it between. Nor
+ * does one come for text that is saved while its sync still sends photos.
+ */
 function recheck() {
-  if (!['up_to_date', 'slow_link'].includes(status?.sync.phase) || document.hidden) return;
-  if (isUnsaved(view?.editor.status)) view.editor.refresh();
-  if (list.showsUnsaved()) list.refresh();
+  if (status === null || document.hidden) return;
+  const isSynced = ['up_to_date', 'slow_link'].includes(status.sync.phase);
+  const isTextSaved = status.sync.phase === 'syncing' && status.unacked_changes === 0;
+  const isDoubtful = (shown) => (isSynced ? isUnsaved(shown) : isTextSaved && shown === 'on_device');
+  if (isDoubtful(view?.editor.status)) view.editor.refresh();
+  if (list.showsAny(isDoubtful)) list.refresh();
 }
 
 function refresh(documents) {

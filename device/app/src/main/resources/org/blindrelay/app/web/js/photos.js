@@ -8,6 +8,7 @@ import { photoProgress } from './status.js';
 
 const MAX_FILE_BYTES = 1_000_000_000;
 const OFFLINE = 'It is not on this device, which is set to work offline';
+const NO_COPY = 'The servers sent no good copy of it. Sync a device that has it';
 const PICTURE = /\.(jpe?g|png|webp|gif|avif|bmp)$/i;
 
 /** The images beside items that hold an address. */
@@ -117,6 +118,21 @@ export function preview(editor, name) {
   return image;
 }
 
+/** The picture at a path of the API, which is read once it comes into view. */
+export function pictureAt(target) {
+  if (!PICTURE.test(target)) return null;
+  const fail = () => fill(element, h('small', {}, 'It is not on this device, or cannot be shown.'));
+  const image = h('img.full', { alt: '', hidden: true, onload: () => (image.hidden = false), onerror: fail });
+  const element = h('div', {}, image);
+  const watcher = new IntersectionObserver((entries) => {
+    if (!entries.at(-1).isIntersecting) return;
+    watcher.disconnect();
+    download(target).then((bytes) => showWhileInPage(image, bytes), fail);
+  });
+  watcher.observe(element);
+  return element;
+}
+
 /** The printed copy of an image needs its address, so that lasts as long as the image. */
 function showWhileInPage(image, bytes) {
   if (!image.isConnected) return;
@@ -134,7 +150,9 @@ function releasePreviews() {
 async function fromCluster(target) {
   const { sync } = await call('GET', '/v1/status');
   if (sync.phase === 'offline') throw new Error(OFFLINE);
-  await call('POST', `${target}/fetch`);
+  await call('POST', `${target}/fetch`).catch((error) => {
+    throw error.message.includes('no replica sent a good copy') ? new Error(NO_COPY) : error;
+  });
   return download(target);
 }
 

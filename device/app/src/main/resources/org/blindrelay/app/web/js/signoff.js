@@ -4,10 +4,12 @@ import { button, fill, h, icon, moment, redraw, reportSheet, saveAs, sentence } 
 import { pastForm } from './history.js';
 import { captionOf, fieldAt, labelOf, rowLabel, titleOf, wordsOf } from './layout.js';
 import { parentOf } from './patch.js';
+import { pictureAt } from './photos.js';
 
 const LISTED = 200;
 const UNREAD_REPORT = 'The report has just changed. Read it as it shows now, and then sign.';
 const UNREAD_FIELD = 'A shipmate changed the field that you were in. Read it as it shows now, and then sign.';
+const BEHIND = 'What shows below may not be what was signed, until you leave the field that you are in.';
 const TITLES = {
   signed: 'Signed off',
   split: 'Different versions were signed off',
@@ -33,7 +35,7 @@ export function signOffSection(editor, canWrite) {
   const item = (signOff) => {
     const isOther = stands(signOff) && !isOfShown(editor, signOff);
     const actions = [
-      !isOfShown(editor, signOff) &&
+      (!isOfShown(editor, signOff) || editor.isBehind) &&
         button('plain', 'See what was signed', () => showSigned(editor, signOff)),
       stands(signOff) && button('plain', 'Issue', () => issue(editor, signOff), 'printer'),
     ];
@@ -45,13 +47,15 @@ export function signOffSection(editor, canWrite) {
     const { signOffs, signedAsShown, isSigned } = editor;
     const isSplit = signOffs.filter(stands).some((each) => !isOfShown(editor, each));
     const state = editor.signOff === 'signed' && isSplit ? 'split' : editor.signOff;
+    const isBehind = editor.isBehind && editor.signOff === 'signed';
     element.hidden = !isShown || state === 'unsigned';
     element.dataset.state = state;
     signer.hidden = !isShown || !editor.maySign || state === 'signed';
-    redraw(element, [state, signOffs, signedAsShown, isSigned, canWrite()], () => [
+    redraw(element, [state, signOffs, signedAsShown, isSigned, isBehind, canWrite()], () => [
       h('h2', {}, icon(state === 'signed' ? 'lock' : 'alert'), TITLES[state]),
       state === 'amended' && h('p', {}, 'What shows below includes edits that nobody has signed.'),
       state === 'split' && h('p', {}, 'Each stands until the report is signed off again.'),
+      isBehind && h('p', {}, BEHIND),
       ...signOffs.toReversed().map(item),
       isSigned && canWrite() && h('div.actions', {}, button('plain', 'Amend report', amend)),
     ]);
@@ -121,7 +125,8 @@ async function showSigned(editor, signOff) {
   const body = h('div', {}, h('p.muted', {}, 'Reading the signed version…'));
   reportSheet('The signed version', body);
   try {
-    const form = pastForm(editor, await call('GET', editor.path('sign-offs', signOff.id)));
+    const path = (...rest) => editor.path('sign-offs', signOff.id, ...rest);
+    const form = pastForm(editor, await call('GET', path()), (name) => pictureAt(path('attachments', name)));
     fill(body, h('p', {}, describe(signOff)), await amendmentsOf(editor, signOff), form.element);
     form.update();
   } catch (error) {

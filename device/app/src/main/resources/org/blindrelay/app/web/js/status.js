@@ -56,6 +56,7 @@ export function syncStatus() {
       h('h3', {}, title),
       h('p', {}, detail),
       left > 0 && h('progress', { max, value: max - left, 'aria-label': 'Photos sent' }),
+      left > 0 && h('p.muted', {}, 'Photos that were removed are sent too, since earlier versions have them.'),
       last && h('p.muted', {}, `Last up to date: ${new Date(last).toLocaleString()}`),
       current !== last &&
         h('p.muted', {}, `Has everything saved before ${new Date(current).toLocaleString()}`),

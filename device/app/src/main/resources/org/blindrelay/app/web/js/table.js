@@ -10,6 +10,8 @@ import { rowViews } from './rows.js';
 const ROW_REMS = 3.125;
 const SPARE_ROWS = 6;
 const LISTED_PROBLEMS = 3;
+/** The width between the margins of an A5 sheet. */
+const PAPER_MM = 116;
 
 export function tableSection(editor, list, pointer) {
   const noun = list.row_title.toLowerCase();
@@ -124,5 +126,12 @@ function plainTable({ fields }, rows) {
   const body = h('tbody');
   rows.forEach((row) => body.append(h('tr', {}, cells(row))));
   const headings = fields.map((field) => h('th', {}, headingOf(field)));
+  // Words may break anywhere so that nothing is cut off, but a column first gets up to its share.
+  headings.forEach((heading, i) => {
+    const column = [heading, ...[...body.rows].map((row) => row.cells[i])];
+    const words = column.flatMap((each) => each?.textContent.split(/\s+/) ?? []);
+    const longest = words.reduce((most, word) => Math.max(most, word.length), 0);
+    heading.style.minWidth = `min(${longest + 2}ch, ${PAPER_MM / fields.length}mm)`;
+  });
   return h('table', {}, h('thead', {}, h('tr', {}, headings)), body);
 }

@@ -38,5 +38,6 @@ export function withTab(warning) {
 /** A message about one report, which the page has named already. */
 export function aboutReport(name, message) {
   const named = `document '${name}'`;
-  return sentence(message.replace(`no ${named}`, 'no such report').replaceAll(named, 'this report'));
+  const plain = message.replace('; see /v1/status, or sync', '');
+  return sentence(plain.replace(`no ${named}`, 'no such report').replaceAll(named, 'this report'));
 }
