@@ -195,7 +195,7 @@ final class RosterCommand implements Callable<Integer> {
     roles.forEach(
         (name, members) -> {
           try {
-            requireNonNull(spaces.get(name)).add(members);
+            requireNonNull(spaces.get(name)).addMissing(members);
           } catch (BlindrelayException e) {
             Row first =
                 rows.stream().filter(row -> row.space().equals(name)).findFirst().orElseThrow();

@@ -188,6 +188,31 @@ public final class Rights {
     return live;
   }
 
+  /**
+   * The device's other grants that give the same role as this one, after the same removals of it
+   * and the same grants of other roles. Whatever ends or lowers one of them does so to all.
+   */
+  public List<AccessRecord> grantsLike(PublicKey device, AccessRecord grant) {
+    List<AccessRecord> alike = new ArrayList<>();
+    List<AccessRecord> changes = new ArrayList<>(removalsOf(device));
+    for (AccessRecord other : allGrants(device)) {
+      (other.roleOf(device) == grant.roleOf(device) ? alike : changes).add(other);
+    }
+    for (AccessRecord change : changes) {
+      boolean isPast = graph.follows(grant.id(), change.id());
+      alike.removeIf(other -> graph.follows(other.id(), change.id()) != isPast);
+    }
+    alike.removeIf(other -> other.id().equals(grant.id()));
+    return alike;
+  }
+
+  /** Those of them that stand, and that the device may have had when it got this one. */
+  public List<AccessRecord> standIns(PublicKey device, AccessRecord grant) {
+    List<AccessRecord> others = grantsLike(device, grant);
+    others.removeIf(other -> !stands(other.id()) || graph.follows(other.id(), grant.id()));
+    return others;
+  }
+
   /** The records that ever gave the device a role, in order of arrival. */
   public List<AccessRecord> allGrants(PublicKey device) {
     return Collections.unmodifiableList(grantsOf.getOrDefault(device, List.of()));

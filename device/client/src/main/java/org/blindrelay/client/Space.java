@@ -220,6 +220,14 @@ public final class Space implements Searchable {
   }
 
   /**
+   * The same for a list that several admins apply. It records nothing for a device that has its
+   * role already, which therefore goes on depending on the admin who gave it.
+   */
+  public void addMissing(Map<String, Role> roles) {
+    core.run(() -> membership().addMissing(roles));
+  }
+
+  /**
    * Removes a device and starts a key epoch that it cannot read. Sync first: those of its edits
    * that this device has not seen become {@linkplain #held held}.
    */

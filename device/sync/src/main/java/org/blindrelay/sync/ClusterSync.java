@@ -308,9 +308,12 @@ public final class ClusterSync {
     @Override
     public void completed() {
       enter(Stage.CACHES);
-      boolean checks = checksFreed && !options.accessOnly();
-      new FreedCheck(rounds.next(), acks, ClusterSync.this::sendCaches)
-          .start(checks ? host.following().coverage().spacesBehind() : List.of());
+      Round round = rounds.next();
+      if (checksFreed && !options.accessOnly()) {
+        new FreedCheck(round, acks, ClusterSync.this::sendCaches).start();
+      } else {
+        sendCaches();
+      }
     }
 
     @Override

@@ -21,8 +21,8 @@ import org.blindrelay.wire.Put;
 
 /**
  * Asks whether the host still has what the device has freed, and the attachments that it lacks in
- * spaces that it does not follow, since no cursor covers those. It asks one replica, and the others
- * only if that one does not have them all.
+ * spaces that it does not follow or was removed from, since no cursor covers those. It asks one
+ * replica, and the others only if that one does not have them all.
  */
 final class FreedCheck {
   private static final int PATIENCE_MILLIS = 2000;
@@ -41,18 +41,20 @@ final class FreedCheck {
     this.done = done;
   }
 
-  void start(List<Hash> spaces) {
-    for (Hash space : spaces) {
+  void start() {
+    for (Hash space : round.host.following().coverage().spacesBehind()) {
       if (round.host.following().isMember(space)) {
         add(
             space,
             round.host.following().coverage().freedHeads(space),
             lost -> lost.forEach(id -> acks.lostAfterFreeing(space, id)));
-        add(
-            space,
-            savedWithoutParts(space),
-            lost -> acks.unlistedWithoutParts(space, positions(space, lost)));
       }
+    }
+    for (Hash space : acks.spacesUnread()) {
+      add(
+          space,
+          savedWithoutParts(space),
+          lost -> acks.unlistedWithoutParts(space, positions(space, lost)));
     }
     if (open.isEmpty()) {
       done.run();
@@ -73,14 +75,12 @@ final class FreedCheck {
   /** The attachments that {@link Heads#keepOffering} cannot offer. */
   private List<Hash> savedWithoutParts(Hash space) {
     List<Hash> headers = new ArrayList<>();
-    if (!round.host.following().coverage().isFollowed(space)) {
-      AttachmentIndex index = round.host.outbox().attachments();
-      PositionSet vouched = round.host.outbox().saved().vouched(space);
-      for (State state : EnumSet.complementOf(EnumSet.of(State.HELD))) {
-        index.rows(state, space).stream()
-            .filter(row -> vouched.contains(index.position(row)))
-            .forEach(row -> headers.add(row.id()));
-      }
+    AttachmentIndex index = round.host.outbox().attachments();
+    PositionSet vouched = round.host.outbox().saved().vouched(space);
+    for (State state : EnumSet.complementOf(EnumSet.of(State.HELD))) {
+      index.rows(state, space).stream()
+          .filter(row -> vouched.contains(index.position(row)))
+          .forEach(row -> headers.add(row.id()));
     }
     return headers;
   }

@@ -175,6 +175,23 @@ class LastCopyStoriesTest {
     assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.SAVED);
   }
 
+  @Test
+  void theLossOfAnEvictedPhotoIsReportedToARemovedTablet() {
+    quay.upToDate(quay.ben);
+    setBudget(quay.anna, 0);
+    removeAnna();
+    assertThat(quay.upToDate(quay.anna).warnings()).noneMatch(one -> one.contains("lost"));
+    assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.SAVED);
+    restore();
+
+    assertThat(quay.upToDate(quay.anna).warnings())
+        .anyMatch(one -> one.contains("lost an attachment"));
+
+    assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+    assertThat(quay.upToDate(quay.anna).warnings()).noneMatch(one -> one.contains("lost"));
+    assertThat(report(quay.anna, "hull").status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+  }
+
   private void annaFollows(boolean follows) {
     core(quay.anna).run(() -> core(quay.anna).keyring().setFollowed(space, follows));
   }

@@ -108,7 +108,7 @@ public final class Administration {
     }
     List<Hash> spaces = administeredSpaces();
     auth.membership(auth.organization.directory()).grant(List.of(entry.as(Role.ADMIN)));
-    spaces.forEach(space -> auth.membership(space).grant(List.of(entry.as(Role.ADMIN))));
+    spaces.forEach(space -> auth.membership(space).grantOwn(entry.as(Role.ADMIN)));
     return spaces.size();
   }
 

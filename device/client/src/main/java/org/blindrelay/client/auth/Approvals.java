@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Chunks;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.EpochKeys;
@@ -45,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Approvals {
   private static final int MAX_CACHED = 256;
+  private static final int MAX_LISTED = 16;
 
   /** Whether a sign-off counts, from the worst answer to the best. */
   public enum Standing {
@@ -76,8 +78,9 @@ public final class Approvals {
   }
 
   /**
-   * Appoints a member, or withdraws that. Only this admin's own record saves another, since anyone
-   * else's may yet fall with its author.
+   * Appoints a member, or withdraws that. Only this admin's own appointment saves another, since
+   * anyone else's may yet fall with its author. Nothing saves a withdrawal, which must also end the
+   * appointments that have yet to arrive.
    */
   public static void set(AuthContext auth, Hash space, String name, boolean appointed) {
     SpaceAccess access = auth.verifiedStore.access(space);
@@ -89,14 +92,9 @@ public final class Approvals {
     }
     Approvals approvals = keyring.approvals();
     Predicate<Noted> isOwn = note -> access.record(note.id).author().equals(context.author());
-    boolean isSo =
-        appointed
-            ? approvals.usable(access, device).stream()
-                .anyMatch(isOwn.and(note -> isNamedAsNow(keyring, space, note)))
-            : approvals
-                .unwithdrawn(access, device, isOwn.and(note -> approvals.counts(access, note)))
-                .isEmpty();
-    if (isSo) {
+    if (appointed
+        && approvals.usable(access, device).stream()
+            .anyMatch(isOwn.and(note -> isNamedAsNow(keyring, space, note)))) {
       return;
     }
     String behind = appointed ? null : keyring.whyBehind(space);
@@ -198,6 +196,13 @@ public final class Approvals {
         .orElse(null);
   }
 
+  /** What a new seal lists beside the appointment that it cites, in case that one falls. */
+  public List<Hash> otherAppointments(Hash space, PublicKey device, Hash cited) {
+    List<Hash> all = new ArrayList<>();
+    usable(verifiedStore.access(space), device).forEach(note -> all.add(note.id));
+    return all.remove(cited) ? Chunks.last(all, MAX_LISTED) : List.of();
+  }
+
   /** Every grant and appointment by right of which a device may sign now. */
   public List<Hash> authorities(SpaceAccess access, PublicKey device) {
     List<Hash> records = new ArrayList<>();
@@ -224,6 +229,10 @@ public final class Approvals {
     if (!access.has(context.grant())) {
       return rights;
     }
+    open(access).stream()
+        .filter(note -> note.appointment.device().equals(context.author()))
+        .filter(note -> !note.appointment.withdrawn())
+        .forEach(note -> rights.put(note.id, Standing.WITHDRAWN));
     List<Noted> notes = counting(access, context.author());
     for (Noted note : notes) {
       if (!note.appointment.withdrawn() && holdsUnder(access, note, context.grant())) {

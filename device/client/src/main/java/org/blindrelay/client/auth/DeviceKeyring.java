@@ -108,7 +108,7 @@ public final class DeviceKeyring implements Keyring {
             "That space was freed, and this device's earlier edits are not back yet. Sync, then"
                 + " edit.");
       }
-      Hash grant = recorder.authority(access, Role.WRITER);
+      Hash grant = grantToCite(access, Role.WRITER);
       Hash epoch = currentEpoch(access);
       ChangeContext context =
           ChangeContext.of(space, self, grant, epoch == null ? recorder.rotate(space) : epoch);
@@ -120,8 +120,16 @@ public final class DeviceKeyring implements Keyring {
 
   @Override
   public ChangeContext writeContext(Hash space, Role role) {
-    Hash grant = recorder.authority(verifiedStore.access(space), role);
+    Hash grant = grantToCite(verifiedStore.access(space), role);
     return ChangeContext.of(space, self, grant, writeContext(space).epoch());
+  }
+
+  /** Of grants that are alike it is the newest, since each of the others can stand in for that. */
+  private Hash grantToCite(SpaceAccess access, Role role) {
+    AccessRecord first = access.record(recorder.authority(access, role));
+    List<AccessRecord> later = access.rights().grantsLike(self, first);
+    later.retainAll(access.rights().currentGrants(self));
+    return (later.isEmpty() ? first : later.get(later.size() - 1)).id();
   }
 
   @Override

@@ -80,8 +80,35 @@ public final class Membership {
     return members;
   }
 
-  /** Gives each named device exactly that role. */
+  /**
+   * Gives each named device exactly that role. Only this admin's own grant saves another, since
+   * anyone else's may yet fall with its author.
+   */
   public void add(Map<String, Role> roles) {
+    grantUnless(named(roles), this::hasOwnGrant);
+  }
+
+  /** The same for a list that many admins apply: anyone's grant will do. */
+  public void addMissing(Map<String, Role> roles) {
+    grant(named(roles));
+  }
+
+  /** Whether the device would have that role on this admin's word alone. */
+  private boolean hasOwnGrant(Grantee grantee) {
+    SpaceAccess access = access();
+    PublicKey device = grantee.keys().id();
+    PublicKey self = auth.identity.id();
+    List<AccessRecord> own = access.rights().currentGrants(device);
+    own.removeIf(grant -> !grant.author().equals(self) || grant.roleOf(device) != grantee.role());
+    for (AccessRecord other : access.rights().allGrants(device)) {
+      if (other.roleOf(device) != grantee.role()) {
+        own.removeIf(grant -> !access.follows(grant.id(), other.id()));
+      }
+    }
+    return !own.isEmpty() || device.equals(self) || isRecoveryKey(device);
+  }
+
+  private List<Grantee> named(Map<String, Role> roles) {
     auth.recorder.authority(access(), Role.ADMIN);
     List<Grantee> grantees = new ArrayList<>();
     new TreeMap<>(roles).forEach((name, role) -> grantees.add(resolve(name, role)));
@@ -92,11 +119,21 @@ public final class Membership {
             "The roster has dropped " + each.name() + ". List it there again; see 'people plan'.");
       }
     }
-    grant(grantees);
+    return grantees;
   }
 
   /** A lower role is closed later, by {@link #closeDemotions}. A stranger is one no more. */
   void grant(List<Grantee> wanted) {
+    grantUnless(wanted, each -> true);
+  }
+
+  /** The same, as this admin's own word. */
+  void grantOwn(Grantee wanted) {
+    grantUnless(List.of(wanted), this::hasOwnGrant);
+  }
+
+  /** It passes over those that have their role, if they pass the test. */
+  private void grantUnless(List<Grantee> wanted, Predicate<Grantee> isSure) {
     SpaceAccess access = access();
     List<Grantee> grantees = Grantee.sorted(wanted);
     Set<PublicKey> inQuestion = new HashSet<>(auth.trust.strangers(access));
@@ -104,7 +141,8 @@ public final class Membership {
     grantees.removeIf(
         each ->
             access.rights().role(each.keys().id()) == each.role()
-                && !inQuestion.contains(each.keys().id()));
+                && !inQuestion.contains(each.keys().id())
+                && isSure.test(each));
     List<PublicKey> demoted = new ArrayList<>();
     for (Grantee grantee : grantees) {
       Role now = access.rights().role(grantee.keys().id());
@@ -113,6 +151,12 @@ public final class Membership {
       }
     }
     requireRemovable(demoted);
+    // To repeat an open demotion makes another, which must keep what was seen too.
+    grantees.stream()
+        .filter(each -> access.rights().role(each.keys().id()) == each.role())
+        .map(each -> each.keys().id())
+        .filter(device -> !access.rights().openDemotions(device).isEmpty())
+        .forEach(demoted::add);
     grantees.forEach(each -> Demotions.carryOver(auth, access, each.keys().id()));
     recordGrants(grantees);
     auth.staffing.name(space, grantees.stream().map(each -> each.keys().id()).collect(toList()));

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -267,8 +266,8 @@ final class StoredSignOffs implements SignOffs {
     }
     Address address = document.withHistory().address;
     PublicKey self = host.signer().publicKey();
-    Appointment appointment =
-        documents.shared.keyring().approvals().appointmentIn(space, authority());
+    Approvals approvals = documents.shared.keyring().approvals();
+    Appointment appointment = approvals.appointmentIn(space, authority());
     List<Hash> heads = document.viewWhole(merged -> merged.heads());
     Set<Hash> held = documents.cache.with(address, loaded -> Set.copyOf(loaded.held()));
     Seal seal =
@@ -285,7 +284,9 @@ final class StoredSignOffs implements SignOffs {
             version,
             content,
             replaces);
-    String text = Base64.getEncoder().encodeToString(seal.sign(host.signer()));
+    String text =
+        Seals.text(
+            seal.sign(host.signer()), approvals.otherAppointments(space, self, seal.authority()));
     return documents.committer.commitAs(
         signingRole(), address, edit -> TextMark.SIGN_OFF.add(edit, text));
   }

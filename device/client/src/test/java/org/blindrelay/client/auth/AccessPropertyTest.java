@@ -90,7 +90,8 @@ class AccessPropertyTest {
     } else if (able && role == Role.ADMIN && !device.equals(other)) {
       device.caughtUp(office.space);
       switch (random.nextInt(5)) {
-        case 0, 1 -> device.run(() -> membership.grant(List.of(grantee)));
+        case 0 -> device.run(() -> membership.grant(List.of(grantee)));
+        case 1 -> device.run(() -> membership.grantOwn(grantee));
         case 2, 3 ->
             device.run(() -> membership.removeDevices(List.of(grantee.keys().id()), false));
         default -> office.admitAll(device);

@@ -460,6 +460,46 @@ class SignOffTest {
     assertThat(of(office.admin).state()).isEqualTo(appointed ? SIGNED : WITHDRAWN);
   }
 
+  // logline-5
+  @ParameterizedTest
+  @ValueSource(strings = {"chief", "mate", "chief mate"})
+  void aSignOffCountsWhileAnyAppointmentThatItsSignerHadStands(String removed) {
+    Core chief = office.member("chief", Role.ADMIN);
+    Core mate = office.member("mate", Role.ADMIN);
+    for (Core admin : List.of(chief, mate)) {
+      appoint(admin, "ben", true);
+      office.carry(admin, ben);
+    }
+    SignOff made = sign(ben, "");
+    List<String> names = List.of(removed.split(" "));
+    names.forEach(name -> office.admin.remove(office.space, name));
+    appoint(office.admin, "ben", true); // This one came too late for that sign-off.
+    settle();
+
+    assertThat(of(rita).state()).isEqualTo(names.size() == 1 ? SIGNED : WITHDRAWN);
+    if (names.size() == 1) {
+      ByteArrayOutputStream file = new ByteArrayOutputStream();
+      of(rita).issue(made.id(), file);
+      assertThat(IssuedReport.verify(new ByteArrayInputStream(file.toByteArray())).signer())
+          .isEqualTo("ben");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWithdrawalEndsAnAppointmentThatItsAdminHasNotHeardOf(boolean withdrewBefore) {
+    if (withdrewBefore) {
+      appoint(office.admin, "ben", true);
+      appoint(office.admin, "ben", false);
+    }
+    Core chief = office.member("chief", Role.ADMIN);
+    appoint(chief, "ben", true);
+    appoint(office.admin, "ben", false);
+    office.settle(chief, office.admin, ben);
+
+    assertThat(of(ben).maySign()).isFalse();
+  }
+
   @Test
   void aWithdrawalKeepsASignOffWhereItsApproversLaterWorkHasNotCome() {
     sign(rita, "");

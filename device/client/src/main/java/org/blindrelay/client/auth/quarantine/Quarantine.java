@@ -30,6 +30,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.LruMap;
@@ -152,12 +153,20 @@ public final class Quarantine {
     List<AccessRecord> endings = rights.endings(context.author(), context.grant());
     Predicate<Verdict> holds =
         verdict -> endings.isEmpty() ? verdict.mayBeLate(bundle) : verdict.isLate(bundle);
-    return (!rights.stands(context.grant()) && !outlivesItsGrant(access, bundle, context.grant()))
+    return (!hasGrant(access, rights, header) && !outlivesItsGrant(access, bundle, context.grant()))
         || endings.stream().anyMatch(removal -> holds(access, view, removal.id(), bundle))
         || view.cases.of(context.author()).stream()
             .anyMatch(
                 open ->
                     concerns(access, open, bundle, header) && holds.test(view.cases.verdict(open)));
+  }
+
+  /** Earlier releases took no other grant for the cited one, and what they held stays held. */
+  private static boolean hasGrant(SpaceAccess access, Rights rights, BundleHeader header) {
+    ChangeContext context = header.context();
+    return rights.stands(context.grant())
+        || (header.version().compareTo(FormatVersion.V0_5) >= 0
+            && !rights.standIns(context.author(), access.record(context.grant())).isEmpty());
   }
 
   /** Whether its grant only looks late after a restore, and a writer of 0.3.0 spoke for it. */
@@ -421,6 +430,12 @@ public final class Quarantine {
         inEffect.add(record.id());
         admitted.addAll(admit.bundles());
       }
+    }
+    for (PublicKey device : rights.regranted()) {
+      rights.allGrants(device).stream()
+          .filter(grant -> !rights.stands(grant.id()))
+          .flatMap(grant -> rights.standIns(device, grant).stream())
+          .forEach(other -> inEffect.add(other.id()));
     }
     if (verifiedStore.isAccessDamaged(access.space())) {
       access.records().forEach(record -> inEffect.add(record.id()));

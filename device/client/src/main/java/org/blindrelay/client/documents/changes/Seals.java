@@ -51,11 +51,32 @@ public final class Seals {
     }
   }
 
+  /** A seal as its change carries it, with the signer's appointments that it does not cite. */
+  public static String text(byte[] signed, List<Hash> otherAppointments) {
+    StringBuilder text = new StringBuilder(Base64.getEncoder().encodeToString(signed));
+    otherAppointments.forEach(id -> text.append(' ').append(id));
+    return text.toString();
+  }
+
+  /** The best that the cited record or a listed one gives. An issued file proves the cited one. */
+  private static Standing standingOf(Seal seal, String listed, Map<Hash, Standing> rights) {
+    return rights.entrySet().stream()
+        .filter(
+            right ->
+                right.getKey().equals(seal.authority())
+                    || (rights.containsKey(seal.authority())
+                        && listed.contains(" " + right.getKey())))
+        .map(Map.Entry::getValue)
+        .max(Comparator.naturalOrder())
+        .orElse(Standing.WITHDRAWN);
+  }
+
   private void add(Change change, String text, Map<Hash, Standing> rights) {
+    int end = text.contains(" ") ? text.indexOf(' ') : text.length();
     byte[] signed;
     Seal seal;
     try {
-      signed = Base64.getDecoder().decode(text);
+      signed = Base64.getDecoder().decode(text.substring(0, end));
       seal = Seal.verify(signed);
     } catch (FormatException | IllegalArgumentException e) {
       return; // Like any malformed change, it has no effect.
@@ -71,11 +92,7 @@ public final class Seals {
       // A restored device can bundle a change again. It counts if any copy does.
       Entry entry =
           new Entry(
-              change.id(),
-              seal,
-              signed,
-              depth,
-              rights.getOrDefault(seal.authority(), Standing.WITHDRAWN));
+              change.id(), seal, signed, depth, standingOf(seal, text.substring(end), rights));
       entries.merge(
           change.id(), entry, BinaryOperator.maxBy(Comparator.comparing(Entry::standing)));
       if (entry.counts()) {
