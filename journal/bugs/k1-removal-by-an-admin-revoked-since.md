@@ -21,3 +21,8 @@ Her device's notice reached nobody who could act on it. So `org revoke` now tell
 
 A review proposed that such removals only withhold new keys and ask the admins, as late revocations do. That too was argued, and not built. A member with no new key reads nothing new and is never up to date, so it is the same lock-out.
 A late revocation needs a shipmate to carry it, while this would be open to every thief with a link. It would also undo the promise that a revoked device can do nothing at a server.
+
+## K1 and K6 exclude each other
+
+In both scripts a revoked admin signs the removal of a writer, and no other device sees it before the revocation. This one wants the writer out, and [K6](k6-revoked-edits-through-a-shipmate.md)'s wants it in.
+They differ only in when it was signed, which nothing shows, and in the way it travels, which a thief can choose.

@@ -30,3 +30,8 @@ Ignoring removals by default [let a stolen tablet back in](rights-1-honest-remov
 
 No rule over the records can choose, but the remover may know. `space remove --hostile` closes the history at the first removal, by the mark that a second one uses, so every release that has the rule agrees.
 `RemovalTest.anAdminThatIsRemovedAsHostile…` shows it. It cannot be the default, for the reason above, so the bug stays open.
+
+## An attempt
+
+A later fixer ignored every failed removal that its author's remover had not seen. This bug's script held. But the control of K1, which gives the same commands, failed: the stolen tablet read a new report.
+So did `RemovedDevicesPropertyTest.noRemovedDeviceGetsALaterKey`, at its first seed. It was thrown away.

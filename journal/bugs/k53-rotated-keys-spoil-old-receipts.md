@@ -19,3 +19,6 @@ The script has a device learn of two new keys, and then read receipts under the 
 A receipt that was signed before the rotation and one that a holder of the old key signs after it are the same bytes: no clock in them can be trusted. Old keys are in every old backup, and
 couriers are not trusted, so to count them would let anyone with two old backups make a tablet say "saved". The refusal loses nothing: the work stays unsaved, and the message now names both
 ways on, a sync or a second delivery of the same file.
+
+A later fixer counted receipts under a retired key of a node that is still in the cluster. The script held. But [ledger-22](ledger-22-old-records-forge-dates.md)'s script gets such receipts from old copies of the nodes,
+for work that the real cluster never had, so this would trade a refusal for a false "saved". It was thrown away.

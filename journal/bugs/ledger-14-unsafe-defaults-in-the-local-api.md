@@ -1,6 +1,6 @@
 # Unsafe defaults in the local API
 
-Status: fixed, but for `Space.remove`.
+Status: fixed.
 
 Found by an outside review of the record, by reading. Each of these let a caller confirm what it had not seen.
 
@@ -13,7 +13,18 @@ Found by an outside review of the record, by reading. Each of these let a caller
 
 Cost: programs must send those fields.
 
-`Space.remove` and `People.apply` still do not sync, like every call of the library that does not say so. What they hold is kept, and can be admitted.
-Refusing them without a sync was argued, and not built: removals are promised to work offline. Left to try: date a removal at the replicas, as a demotion is, and admit what was saved before it.
-That was worked through on paper, and not built. Admitting later changes what a shipmate may have signed meanwhile, and takes in whatever the removed device saved between the decision and the admin's next sync.
-Syncing inside `Space.remove` would make a local call wait for the network. `known-bugs/run ledger-14` shows what is left.
+## The library
+
+`Space.remove`, `withdrawApprover` and `People.apply` did not sync, so in port they held saved work or voided saved sign-offs. So did the local API's withdrawal.
+They now try to sync for 10 s first, and `withoutSync()` leaves that out. The commands use it, since they sync by their own options.
+
+With no link they go ahead, as `space remove` does, and what they hold is reported and can be admitted.
+
+| Not built | Why |
+| --- | --- |
+| Refuse without a sync | Removals are promised to work offline. |
+| Date the removal at the replicas, and admit what was saved before it | It takes in all that a stolen tablet saved until its remover reached port, and changes what a shipmate may have signed. |
+
+**Tests.** `SavedWorkTest.aRemovalKeepsAnAckedEdit…` and `aWithdrawalKeepsAnAckedSignOff…` failed without the fix. Existing tests that remove without a sync now say so.
+
+**Cost.** Each such call uses the network, and waits up to 10 s where there is none.

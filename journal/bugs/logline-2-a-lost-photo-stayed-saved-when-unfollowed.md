@@ -9,3 +9,6 @@
 **Cost.** 32 bytes for each such attachment on every new connection. One that another device puts back shows as saved only once the space is followed again.
 
 **Test.** `LastCopyStoriesTest.theLossOfAnEvictedPhotoIsReportedInASpaceThatIsNotFollowed`.
+
+**The same on a removed device.** The check passed over spaces that the device had left. It now covers every space that no cursor does, at the same cost.
+`LastCopyStoriesTest.theLossOfAnEvictedPhotoIsReportedToARemovedTablet` failed without that.

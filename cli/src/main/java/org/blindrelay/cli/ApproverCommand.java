@@ -41,7 +41,7 @@ final class ApproverCommand {
             throw new BlindrelayException(
                 "could not sync, so saved sign-offs might stop counting; try again, or pass --offline");
           }
-          device.space(space).withdrawApprover(name);
+          device.space(space).withoutSync().withdrawApprover(name);
           String next = first.syncAgain(device);
           if (device.space(space).members().stream()
               .anyMatch(each -> each.name().equals(name) && each.role() == Role.ADMIN)) {

@@ -92,7 +92,7 @@ final class PeopleCommand {
       }
       requests.checkEnrolled(device);
       InviteFolder folder = requests.openFolder(invites);
-      People.Applied applied = device.organization().people().apply(roster, code);
+      People.Applied applied = device.organization().people().withoutSync().apply(roster, code);
       requests.write(applied.invites(), folder);
       applied.plan().warnings().forEach(Output::warn);
       Output.note("Made " + summary(applied.plan()) + "." + sync.syncAgain(device));

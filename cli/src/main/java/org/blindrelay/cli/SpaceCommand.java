@@ -100,9 +100,9 @@ final class SpaceCommand {
                   .with(parts -> parts.membership(space.id()).pinned(member, removal.erase)));
       removal.syncFirst(device);
       if (hostile) {
-        space.removeHostile(meant, removal.erase);
+        space.withoutSync().removeHostile(meant, removal.erase);
       } else {
-        space.remove(meant, removal.erase);
+        space.withoutSync().remove(meant, removal.erase);
       }
     }
     Output.note("Removed " + String.join(", ", members) + " from " + name.space + "." + SYNC_NEXT);

@@ -80,7 +80,7 @@ class AccessCasesTest {
     }
     space.add(crowd); // Enough members for the wraps to lie in parts of their own.
     sync(admin, dying);
-    dying.space("dying").remove("dying-leaver");
+    dying.space("dying").withoutSync().remove("dying-leaver");
     dying.space("dying").document("report").put("{\"under\":\"new key\"}");
     SyncListener diesAtFirstAckedEdit =
         new SyncListener() {
@@ -102,7 +102,7 @@ class AccessCasesTest {
     Space space = admin.createSpace("at-sea");
     Device leaver = member(space, "leaver", Role.WRITER);
     Device mate = member(space, "mate", Role.WRITER);
-    space.remove("leaver");
+    space.withoutSync().remove("leaver");
     sync(admin);
     leaver.space("at-sea").document("report").put("{\"leaver\":1}");
     try (PeerServer server =
@@ -138,7 +138,7 @@ class AccessCasesTest {
     for (String name : List.of("first", "second", "third")) {
       space.document(name).put("{\"by\":\"" + name + "\"}");
       member(space, name, Role.READER);
-      space.remove(name);
+      space.withoutSync().remove(name);
     }
     sync(admin, late);
     assertThat(late.spaces()).extracting(Space::name).containsExactly("other");
@@ -154,11 +154,11 @@ class AccessCasesTest {
     Device thief = member(space, "thief", Role.ADMIN);
     Device victim = member(space, "victim", Role.WRITER);
     sync(thief);
-    thief.space("stolen").remove("victim");
+    thief.space("stolen").withoutSync().remove("victim");
     sync(thief);
     victim.sync(SYNC);
     assertThat(victim.space("stolen").role()).isNull();
-    space.remove("thief");
+    space.withoutSync().remove("thief");
     space.document("report").put("{\"safe\":true}");
     sync(admin);
     assertThat(admin.status().notices())

@@ -187,7 +187,7 @@ class SnapshotsTest extends WithPort {
     tablet.fetch(space, NAME, SYNC);
     assertThat(document(tablet, space).json()).contains("sail");
 
-    port.admin.space(space).remove(leaver.name());
+    port.admin.space(space).withoutSync().remove(leaver.name());
     Port.sync(port.admin);
     tablet.sync(SYNC.withAccessOnly(true));
     assertThat(document(tablet, space).json()).isEqualTo("{}");
@@ -399,7 +399,7 @@ class SnapshotsTest extends WithPort {
     String kept = document(leaver, space).json();
     Port.sync(port.admin);
     write(leaver, space, 5);
-    port.admin.space(space).remove(leaver.name());
+    port.admin.space(space).withoutSync().remove(leaver.name());
     Port.sync(leaver);
     Port.sync(port.admin);
 

@@ -54,7 +54,7 @@ class AppStatusTest {
     Port.meet(tablet, leaver, port.admin);
     leaver.space("ship").document("survey").edit(edit -> edit.set("/notes", "Unseen"));
     Port.sync(leaver);
-    port.admin.space("ship").remove(leaver.name());
+    port.admin.space("ship").withoutSync().remove(leaver.name());
     Port.sync(port.admin);
 
     try (Browser browser = new Browser(dir);

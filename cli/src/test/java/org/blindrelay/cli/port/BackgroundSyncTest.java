@@ -152,7 +152,7 @@ class BackgroundSyncTest extends WithPort {
     Internals.core(port.admin)
         .run(
             () -> {
-              port.admin.space("leaving").remove(leaver.name());
+              port.admin.space("leaving").withoutSync().remove(leaver.name());
               assertThat(watched.sync.state().phase()).isEqualTo(Phase.SYNCING);
             });
     watched.until(

@@ -60,7 +60,7 @@ class RelayedKeysTest {
     }
     port.admin.space("liner").add(crowd);
     Port.sync(port.admin);
-    port.admin.space("liner").remove("guest-0");
+    port.admin.space("liner").withoutSync().remove("guest-0");
 
     meetAtSea(port.admin, mate);
     mate.space("liner").document("log").put("{\"key\": \"new\"}");

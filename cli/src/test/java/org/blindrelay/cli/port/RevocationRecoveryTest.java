@@ -108,7 +108,7 @@ class RevocationRecoveryTest {
     Device writer = port.writer("aurora");
     Device deputy = promoted();
     port.admin.createSpace("borealis").add(writer.name(), Role.WRITER);
-    port.admin.space("borealis").remove(deputy.name());
+    port.admin.space("borealis").withoutSync().remove(deputy.name());
     meet(port.admin, writer);
     deputy.organization().revoke("admin", false);
     meet(deputy, writer);
@@ -194,7 +194,7 @@ class RevocationRecoveryTest {
     port.admin.organization().revoke(thief.name(), false);
     put(port.admin, "aurora", "report");
     sync(port.admin);
-    thief.space("aurora").remove("admin");
+    thief.space("aurora").withoutSync().remove("admin");
     peers(thief, mate);
     sync(mate);
 

@@ -97,9 +97,9 @@ class RevocationTest {
     Device removed = port.writer("stranded");
     Device revoked = port.writer("stranded");
     meet(port.admin, chief);
-    chief.space("stranded").remove(earlier.name());
+    chief.space("stranded").withoutSync().remove(earlier.name());
     sync(chief);
-    chief.space("stranded").remove(removed.name());
+    chief.space("stranded").withoutSync().remove(removed.name());
     chief.organization().revoke(revoked.name(), false);
     revoke(chief);
 

@@ -17,6 +17,7 @@ import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Query;
+import org.blindrelay.client.SignOff;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.format.Item;
@@ -28,6 +29,36 @@ class SavedWorkTest extends WithPort {
   private static final String SOUND = "{\"weld\":\"sound\"}";
   private static final String CRACKED = "{\"weld\":\"CRACKED\"}";
   private static final String REPAIRED = "{\"weld\":\"repaired\"}";
+
+  // ledger-14
+  @Test
+  void aRemovalKeepsAnAckedEditThatTheAdministratorHadNotSeen() {
+    String space = "unseen";
+    Device writer = port.writer(space);
+    save(writer, space, CRACKED);
+
+    port.admin.space(space).remove(writer.name());
+
+    sync(port.admin);
+    assertThat(port.admin.space(space).held()).isEmpty();
+    assertThat(report(port.admin, space).json()).isEqualTo(CRACKED);
+  }
+
+  @Test
+  void aWithdrawalKeepsAnAckedSignOffThatTheAdministratorHadNotSeen() {
+    String space = "signed";
+    Device writer = port.writer(space);
+    port.admin.space(space).appointApprover(writer.name());
+    sync(port.admin);
+    save(writer, space, CRACKED);
+    report(writer, space).signOffs().sign(report(writer, space).heads(), "");
+    sync(writer);
+
+    port.admin.space(space).withdrawApprover(writer.name());
+
+    sync(port.admin);
+    assertThat(report(port.admin, space).signOffs().state()).isEqualTo(SignOff.State.SIGNED);
+  }
 
   @Test
   void anAckedEditStaysWhenTheRemoversUploadBreaksOff() {
@@ -41,7 +72,7 @@ class SavedWorkTest extends WithPort {
         author.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
       port.admin.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
     }
-    port.admin.space(space).remove(author.name());
+    port.admin.space(space).withoutSync().remove(author.name());
     syncUntilAnAccessRecordIsAcked(port.admin);
 
     sync(member);
@@ -58,7 +89,7 @@ class SavedWorkTest extends WithPort {
     sync(member);
     save(author, space, REPAIRED);
     sync(port.admin);
-    port.admin.space(space).remove(author.name());
+    port.admin.space(space).withoutSync().remove(author.name());
     sync(port.admin);
 
     assertThat(member.sync(SYNC.withAccessOnly(true)).problems()).isEmpty();
@@ -116,7 +147,7 @@ class SavedWorkTest extends WithPort {
     report(inspector, oldShip).attach("photo.jpg", new byte[200_000]);
     sync(port.admin);
     Space office = port.admin.space(oldShip);
-    office.remove(inspector.name());
+    office.withoutSync().remove(inspector.name());
     port.admin.space("new-ship").add(inspector.name(), Role.WRITER);
     sync(port.admin);
 
@@ -147,7 +178,7 @@ class SavedWorkTest extends WithPort {
     Space office = port.admin.space(space);
     for (Device leaver : leavers) {
       report(leaver, space).put(CRACKED);
-      office.remove(leaver.name());
+      office.withoutSync().remove(leaver.name());
     }
     sync(port.admin);
     sync(leavers[0]);
@@ -168,7 +199,7 @@ class SavedWorkTest extends WithPort {
     Device leaver = port.writer(space);
     report(leaver, space).put(CRACKED);
     Space office = port.admin.space(space);
-    office.remove(leaver.name());
+    office.withoutSync().remove(leaver.name());
     sync(port.admin);
     sync(leaver);
     sync(port.admin);
@@ -192,7 +223,7 @@ class SavedWorkTest extends WithPort {
     report(leaver, space).put(CRACKED);
     leaver.space(space).document("new").put("{\"frame\":\"bent\"}");
     Space office = port.admin.space(space);
-    office.remove(leaver.name());
+    office.withoutSync().remove(leaver.name());
     Port.meet(port.admin, leaver, mate);
     assertThatThrownBy(() -> mate.space(space).document("new").read()).hasMessageContaining("held");
     mate.space(space).document("new").put("{\"deck\":\"dry\"}");

@@ -102,7 +102,7 @@ class StatusTest extends WithPort {
     reader.space("held").listen(changes -> heard.addAll(changes.documents()));
 
     Space space = port.admin.space("held");
-    space.remove(leaver.name());
+    space.withoutSync().remove(leaver.name());
     Port.meet(port.admin, reader);
     assertThat(heard.poll(1, TimeUnit.MINUTES))
         .isEqualTo(new DocumentChange("report", false, HELD));

@@ -226,9 +226,10 @@ class StorageControlTest extends WithPort {
     Space space = port.admin.space("crew");
     space.freeStorage();
     space.follow();
-    assertThatThrownBy(() -> space.remove(leaver.name())).hasMessageContaining("sync first");
+    assertThatThrownBy(() -> space.withoutSync().remove(leaver.name()))
+        .hasMessageContaining("sync first");
     sync(port.admin);
-    space.remove(leaver.name());
+    space.withoutSync().remove(leaver.name());
     assertThat(space.held()).isEmpty();
     assertThat(space.document("log").json()).isEqualTo("{\"n\":1}");
   }

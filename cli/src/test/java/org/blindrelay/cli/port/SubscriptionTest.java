@@ -100,7 +100,7 @@ class SubscriptionTest extends WithPort {
     Device removed = port.writer("closing");
     removed.subscribe(listener);
     sync(removed);
-    port.admin.space("closing").remove(removed.name());
+    port.admin.space("closing").withoutSync().remove(removed.name());
     sync(port.admin);
     sync(author);
     author.space("closing").document("log").put("{\"after\": true}");

@@ -462,7 +462,7 @@ class SyncFilesTest extends WithPort {
   void aRemovedDevicesFileIsTakenAndItsWorkIsHeld() {
     Device removed = port.writer("gone");
     removed.space("gone").document("log").put("{\"n\": 1}");
-    port.admin.space("gone").remove(removed.name());
+    port.admin.space("gone").withoutSync().remove(removed.name());
     sync(port.admin);
     Path receipts = next();
     assertThat(deliver(written(removed), receipts).problems()).isEmpty();

@@ -44,7 +44,7 @@ class UndoneRemovalsTest extends WithPort {
   @Test
   void removingItAgainEndsTheNotice() {
     undoARemoval("borealis");
-    office.remove(stolen.name());
+    office.withoutSync().remove(stolen.name());
     meet(port.admin, mate);
     meet(stolen, port.admin);
     assertThat(office.held()).singleElement().extracting(HeldEdits::author).isEqualTo("borealis-2");
@@ -77,9 +77,9 @@ class UndoneRemovalsTest extends WithPort {
     stolen.space(space).document("before").put("{}");
     meet(stolen, chief, mate, port.admin);
 
-    chief.space(space).remove(stolen.name());
+    chief.space(space).withoutSync().remove(stolen.name());
     meetAtSea(mate, chief);
-    office.remove(chief.name());
+    office.withoutSync().remove(chief.name());
     meet(port.admin, mate);
     mate.space(space).document("after").put("{}");
     meet(mate, port.admin);

@@ -39,7 +39,7 @@ class ConflictsPageTest extends OpenSurvey {
   @Test
   void aReportWhoseEveryEditIsHeldIsListedAndOpens() {
     ship.ours("keel-check").put("{}");
-    ship.shipmate.space(Ship.SPACE).remove("tablet-1");
+    ship.shipmate.space(Ship.SPACE).withoutSync().remove("tablet-1");
     ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
     ship.meet();
     browser.driver.findElement(By.xpath("//label[span='Held']/input")).click();
@@ -204,7 +204,7 @@ class ConflictsPageTest extends OpenSurvey {
   @Test
   void heldEditsAreNamedToEveryoneAndAnAdministratorRestoresThem() {
     ship.ours(SURVEY).edit(edit -> edit.set("/vessel", "MV Borealis"));
-    ship.shipmate.space(Ship.SPACE).remove("tablet-1");
+    ship.shipmate.space(Ship.SPACE).withoutSync().remove("tablet-1");
     ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
     ship.meet();
     browser.awaitText(".held-work", "Held, and not shown: 1 edit by tablet-1.");

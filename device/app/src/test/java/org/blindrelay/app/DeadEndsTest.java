@@ -40,7 +40,7 @@ class DeadEndsTest extends OpenSurvey {
 
   @Test
   void anErasedSpaceIsToldOfAndWorksWhenItReturns() {
-    ship.shipmate.space(Ship.SPACE).remove(List.of("tablet-1"), false);
+    ship.shipmate.space(Ship.SPACE).withoutSync().remove(List.of("tablet-1"), false);
     ship.meet();
     ship.tablet.space(Ship.SPACE).erase(true);
     browser.awaitText(".unsent-warning", "“aurora” is no longer on this device");

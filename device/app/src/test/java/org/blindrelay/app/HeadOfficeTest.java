@@ -49,7 +49,7 @@ class HeadOfficeTest {
         .asString()
         .contains("\"space\":\"borealis\"", "cracks", "\"name\":\"admin\"");
 
-    borealis.remove("tablet-1");
+    borealis.withoutSync().remove("tablet-1");
     ship.meet(ship.shipmate, ship.tablet);
     ship.meet();
     ship.tablet.space("borealis").erase(true);

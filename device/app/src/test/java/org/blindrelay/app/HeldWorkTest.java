@@ -25,7 +25,7 @@ class HeldWorkTest {
       ship.meet();
       ship.ours("survey").put("{\"weld\": \"CRACKED\"}");
       ship.ours("new").put("{}");
-      ship.shipmate.space(Ship.SPACE).remove("tablet-1");
+      ship.shipmate.space(Ship.SPACE).withoutSync().remove("tablet-1");
       ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
       ship.meet();
 

@@ -57,7 +57,7 @@ class HiddenEditsTest {
   @Test
   void aReportWhoseEveryEditIsHeldIsNamed() {
     ship.ours("new").put("{}");
-    space.remove("tablet-1");
+    space.withoutSync().remove("tablet-1");
     space.add("tablet-1", Role.WRITER);
     ship.meet();
     assertThat(space.documents()).containsExactly("survey");
@@ -164,7 +164,7 @@ class HiddenEditsTest {
     Document document = third.space(Ship.SPACE).document(name);
     ship.meet(third, ship.tablet);
     document.attach("bow", new byte[1]);
-    space.remove("tablet-1");
+    space.withoutSync().remove("tablet-1");
     ship.meet(third, ship.shipmate);
     return document;
   }

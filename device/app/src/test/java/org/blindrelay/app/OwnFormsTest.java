@@ -67,7 +67,7 @@ class OwnFormsTest extends OpenSurvey {
     browser.screenshot("signed-phone");
 
     assertThat(found("signed")).isEqualTo(1);
-    office().withdrawApprover("tablet-1");
+    office().withoutSync().withdrawApprover("tablet-1");
     ship.meet();
     browser.awaitText(".sign-off", "right was withdrawn");
     assertThat(found("signed")).isZero();

@@ -113,7 +113,7 @@ class UnsentWorkTest extends OpenSurvey {
   void editsThatARemovalRefusedAreStoredOnceTheDeviceIsBack() {
     ship.stop();
     browser.rate("Shell plating", "defect");
-    ship.shipmate.space(Ship.SPACE).remove("tablet-1");
+    ship.shipmate.space(Ship.SPACE).withoutSync().remove("tablet-1");
     ship.meet();
     ship.serve();
     browser.awaitText(".unsent-warning", "Try again");

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.access.PublicFile;
 import org.blindrelay.client.auth.RecoveryFile;
+import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.coverage.Attachments;
 import org.blindrelay.client.names.Names;
@@ -230,7 +231,7 @@ public final class Device implements AutoCloseable {
 
   /** The organization's name, fingerprint and directory. */
   public OrganizationView organization() {
-    return new OrganizationView(core);
+    return new OrganizationView(core, presence::trySync);
   }
 
   /** The organization's public file, as its host needs it. */
@@ -245,7 +246,7 @@ public final class Device implements AutoCloseable {
    * @param gaps is told of each space or document whose seals it may lack
    */
   public PublicFile publicFile(Consumer<String> gaps) {
-    return new UpheldWork(core, gaps).in(spaces());
+    return new UpheldWork(core, gaps).in(organization(), spaces());
   }
 
   /** Pins the cluster that this file describes. Later invites carry it. */
@@ -255,12 +256,12 @@ public final class Device implements AutoCloseable {
 
   /** As an administrator of the organization, founds a space. */
   public Space createSpace(String name) {
-    return new Space(core, queries, core.with(parts -> parts.spaces().create(name)));
+    return core.with(parts -> handleOf(parts.spaces().create(name)));
   }
 
   /** The space with that name. Throws if this device has none. */
   public Space space(String name) {
-    return new Space(core, queries, core.with(parts -> parts.spaces().find(name)));
+    return core.with(parts -> handleOf(parts.spaces().find(name)));
   }
 
   /** Whether this device has a space with that name. */
@@ -273,9 +274,12 @@ public final class Device implements AutoCloseable {
    * device's grant is left out. One whose key is missing is listed, and throws when it is read.
    */
   public List<Space> spaces() {
-    return core.with(parts -> parts.spaces().list()).stream()
-        .map(state -> new Space(core, queries, state))
-        .collect(toList());
+    return core.with(parts -> parts.spaces().list().stream().map(this::handleOf).collect(toList()));
+  }
+
+  private Space handleOf(SpaceState state) {
+    Supplier<String> name = core.workspace().spaces().watchLabel(state);
+    return new Space(core, queries, state.id(), name, presence::trySync);
   }
 
   /** One set of indexes, and one feed, over the documents of all those spaces. */

@@ -16,8 +16,10 @@ import org.blindrelay.format.Hash;
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
 public final class OrganizationView {
   private final Core core;
+  private final Runnable syncFirst;
 
-  OrganizationView(Core core) {
+  OrganizationView(Core core, Runnable syncFirst) {
+    this.syncFirst = syncFirst;
     this.core = core;
   }
 
@@ -72,7 +74,7 @@ public final class OrganizationView {
 
   /** Its people and teams. */
   public People people() {
-    return new People(core);
+    return new People(core, syncFirst);
   }
 
   /** The enrolled device with that name. Throws if there is none, or if it is revoked. */

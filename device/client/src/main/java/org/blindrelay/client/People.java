@@ -22,9 +22,16 @@ import org.blindrelay.client.runtime.Core;
  */
 public final class People {
   private final Core core;
+  private final Runnable syncFirst;
 
-  People(Core core) {
+  People(Core core, Runnable syncFirst) {
     this.core = core;
+    this.syncFirst = syncFirst;
+  }
+
+  /** The same view, whose {@link #apply} does not sync first. */
+  public People withoutSync() {
+    return new People(core, () -> {});
   }
 
   /**
@@ -62,12 +69,12 @@ public final class People {
   }
 
   /**
-   * Applies all of a roster or nothing. Sync first: a removed device's edits that this device has
-   * not seen become {@linkplain Space#held held}.
+   * Applies all of a roster or nothing. It first tries to sync, as {@link Space#remove} does.
    *
    * @param code that of the plan which was confirmed. If the steps now differ, it throws.
    */
   public Applied apply(Roster roster, String code) {
+    syncFirst.run();
     return core.with(parts -> parts.staffing().apply(roster, code));
   }
 

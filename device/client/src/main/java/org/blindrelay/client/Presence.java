@@ -1,5 +1,6 @@
 package org.blindrelay.client;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * at most one of each: a new one ends the last. Thread-safe.
  */
 final class Presence implements AutoCloseable {
+  private static final Duration FIRST_SYNC = Duration.ofSeconds(10);
+
   private final AtomicReference<@Nullable Online> online = new AtomicReference<>();
   private final AtomicReference<@Nullable BackgroundSync> background = new AtomicReference<>();
   private final Core core;
@@ -37,6 +40,18 @@ final class Presence implements AutoCloseable {
   /** Syncs over the standing connection if it is open, and otherwise over one of its own. */
   SyncResult sync(SyncOptions options) {
     return syncWhile(options, () -> true);
+  }
+
+  /** Syncs briefly before a decision that keeps only what is here, unless it is set offline. */
+  void trySync() {
+    BackgroundSync running = background.get();
+    if (running == null || running.state().phase() != SyncState.Phase.OFFLINE) {
+      try {
+        sync(SyncOptions.defaults().withTimeout(FIRST_SYNC));
+      } catch (BlindrelayException e) {
+        // It has no cluster, or may not sync on this thread. The decision must work offline.
+      }
+    }
   }
 
   private SyncResult syncWhile(SyncOptions options, BooleanSupplier wanted) {

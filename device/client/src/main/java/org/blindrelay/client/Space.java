@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.auth.Membership;
@@ -38,13 +39,15 @@ public final class Space implements Searchable {
   private final Core core;
   private final Queries queries;
   private final Hash id;
-  private final String name;
+  private final Supplier<String> name;
+  private final Runnable syncFirst;
 
-  Space(Core core, Queries queries, SpaceState state) {
+  Space(Core core, Queries queries, Hash id, Supplier<String> name, Runnable syncFirst) {
     this.core = core;
     this.queries = queries;
-    this.id = state.id();
-    this.name = state.label();
+    this.id = id;
+    this.name = name;
+    this.syncFirst = syncFirst;
   }
 
   /** The same on every device and, unlike the name, known to the host. */
@@ -54,7 +57,7 @@ public final class Space implements Searchable {
 
   /** Unique on this device: a second space of the same name is called {@code name~id} here. */
   public String name() {
-    return name;
+    return name.get();
   }
 
   /** This device's role, or null if it was removed. */
@@ -228,11 +231,12 @@ public final class Space implements Searchable {
   }
 
   /**
-   * Removes a device and starts a key epoch that it cannot read. Sync first: those of its edits
-   * that this device has not seen become {@linkplain #held held}.
+   * Removes a device and starts a key epoch that it cannot read. Those of its edits that this
+   * device has not seen become {@linkplain #held held}, so it first tries to sync, for up to 10 s.
+   * It goes ahead if that fails.
    */
   public void remove(String deviceName) {
-    core.remove(id, deviceName);
+    remove(List.of(deviceName), false);
   }
 
   /**
@@ -241,12 +245,27 @@ public final class Space implements Searchable {
    * @param erase whether to ask them to erase the space when they learn of it
    */
   public void remove(Collection<String> deviceNames, boolean erase) {
-    core.run(() -> membership().remove(deviceNames, erase));
+    List<String> meant = pinAndSync(deviceNames, erase);
+    core.run(() -> membership().remove(meant, erase));
   }
 
   /** The same for admins who may backdate removals. Those that they made at sea are ignored too. */
   public void removeHostile(Collection<String> deviceNames, boolean erase) {
-    core.run(() -> membership().remove(deviceNames, erase, true));
+    List<String> meant = pinAndSync(deviceNames, erase);
+    core.run(() -> membership().remove(meant, erase, true));
+  }
+
+  /** The same space, whose removals and withdrawals do not sync first. */
+  public Space withoutSync() {
+    return new Space(core, queries, id, name, () -> {});
+  }
+
+  /** Returns names that go on meaning the same devices, whatever the sync has brought. */
+  private List<String> pinAndSync(Collection<String> deviceNames, boolean erase) {
+    List<String> meant = new ArrayList<>(deviceNames);
+    core.run(() -> meant.replaceAll(each -> membership().pinned(each, erase)));
+    syncFirst.run();
+    return meant;
   }
 
   /** Lets a writer {@linkplain SignOffs sign reports off}, as admins may. The host is not told. */
@@ -254,8 +273,12 @@ public final class Space implements Searchable {
     core.run(() -> Approvals.set(core.workspace(), id, deviceName, true));
   }
 
-  /** Ends that. Sync first: its sign-offs that this device has not seen stop counting. */
+  /**
+   * Ends that, after a sync like that of {@link #remove}. Its sign-offs that this device has not
+   * seen stop counting.
+   */
   public void withdrawApprover(String deviceName) {
+    syncFirst.run();
     core.run(() -> Approvals.set(core.workspace(), id, deviceName, false));
   }
 

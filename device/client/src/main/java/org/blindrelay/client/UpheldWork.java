@@ -35,9 +35,8 @@ final class UpheldWork {
     this.revoked = core.with(parts -> parts.revocations.list().everRevoked());
   }
 
-  PublicFile in(List<Space> spaces) {
+  PublicFile in(OrganizationView organization, List<Space> spaces) {
     if (!revoked.isEmpty()) {
-      OrganizationView organization = new OrganizationView(core);
       if (organization.isAdministrator()) {
         organization.spacesOutOfReach().forEach(gaps);
         List<EnrolledDevice> enrolled = organization.devices();

@@ -259,9 +259,12 @@ class UpheldWorkTest {
     try (Queries queries = new Queries(admin)) {
       List<Space> spaces =
           admin.with(parts -> parts.spaces().list()).stream()
-              .map(state -> new Space(admin, queries, state))
+              .map(state -> new Space(admin, queries, state.id(), state::label, () -> {}))
               .toList();
-      return PublicFile.fromJson(new UpheldWork(admin, gaps::add).in(spaces).toJson());
+      return PublicFile.fromJson(
+          new UpheldWork(admin, gaps::add)
+              .in(new OrganizationView(admin, () -> {}), spaces)
+              .toJson());
     }
   }
 }

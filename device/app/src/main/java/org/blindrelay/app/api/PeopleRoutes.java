@@ -70,7 +70,7 @@ final class PeopleRoutes {
           "this device could not sync first, so a removal might hold saved work; nothing was"
               + " changed. Try again, or send \"offline\": true");
     }
-    return people.apply(roster, code);
+    return people.withoutSync().apply(roster, code);
   }
 
   private static Roster roster(Fields body) {

@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.Role;
@@ -45,6 +48,7 @@ public final class Spaces {
 
   private final AuthContext auth;
   private final Engine engine;
+  private final Map<Hash, String> watchedLabels = new ConcurrentHashMap<>();
 
   public Spaces(AuthContext auth) {
     this.auth = auth;
@@ -112,6 +116,12 @@ public final class Spaces {
     List<SpaceState> states = all();
     states.removeIf(state -> !isListed(state));
     return states;
+  }
+
+  /** Tells a space's label as that changes. The result needs no lock, and outlives the store. */
+  public Supplier<String> watchLabel(SpaceState state) {
+    watchedLabels.put(state.id(), state.label());
+    return () -> requireNonNull(watchedLabels.get(state.id()));
   }
 
   /** Whether {@link #list} has it. */
@@ -248,6 +258,7 @@ public final class Spaces {
             role == Role.ADMIN && Demotions.mayBeDue(auth, access),
             role != null && Upgrades.isDue(access));
     engine.write(batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(space), state.encode()));
+    watchedLabels.replace(space, state.label());
     return state;
   }
 
@@ -279,6 +290,7 @@ public final class Spaces {
     batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(renamed.id()), renamed.encode());
     batch.put(PRIVATE, nameKey(renamed.name()), renamed.id().toBytes());
     batch.put(PRIVATE, nameKey(plain), space.toBytes()).delete(PRIVATE, nameKey(name));
+    watchedLabels.replace(renamed.id(), renamed.label());
     return plain;
   }
 

@@ -136,7 +136,7 @@ final class Office {
     } else if (role != null) {
       space.add(seat.device, role);
     } else {
-      space.remove(seat.device);
+      space.withoutSync().remove(seat.device);
     }
     recordAccess(at, seat, role);
   }
@@ -158,7 +158,8 @@ final class Office {
     Roster roster = new Roster(rows);
     People people = admin.device().organization().people();
     List<String> wrong = new ArrayList<>();
-    for (RosterPlan.Step step : people.apply(roster, people.plan(roster).code()).plan().steps()) {
+    for (RosterPlan.Step step :
+        people.withoutSync().apply(roster, people.plan(roster).code()).plan().steps()) {
       if (Set.of(RosterPlan.Kind.GRANT, RosterPlan.Kind.REMOVE).contains(step.kind())
           && !new Seat(step.space(), step.device()).equals(changed)) {
         wrong.add("it did " + step);

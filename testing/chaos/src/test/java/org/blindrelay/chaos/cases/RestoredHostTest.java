@@ -88,7 +88,7 @@ class RestoredHostTest {
     sync(writer);
     Harbour.NODES.forEach(vessel.cluster::backup);
     vessel.cluster.up();
-    vessel.space.remove(stolen.name());
+    vessel.space.withoutSync().remove(stolen.name());
     vessel.board("newcomer");
     sync(shipmate);
     Harbour.NODES.forEach(vessel.cluster::restore);

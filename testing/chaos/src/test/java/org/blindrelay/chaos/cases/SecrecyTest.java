@@ -157,7 +157,7 @@ class SecrecyTest {
     report.attach(
         marker("attachment-name"), marker("attachment-content").repeat(9000).getBytes(UTF_8));
     sync(writer);
-    space.remove(devices.get(2).name());
+    space.withoutSync().remove(devices.get(2).name());
     devices.forEach(Vessel::sync);
     String later = marker("value-under-a-new-key");
     report.edit(tx -> tx.set("/later", later));

@@ -32,7 +32,7 @@ class AccessHistoryTest {
               () -> space.add("ann", Role.WRITER),
               () -> space.add("bob", Role.WRITER),
               () -> space.add("ann", Role.READER),
-              () -> space.remove("ann"),
+              () -> space.withoutSync().remove("ann"),
               () -> space.add("ann", Role.READER));
       AccessHistory history = new AccessHistory();
       long seen = 0;

@@ -100,7 +100,7 @@ public final class MembersBench {
     long idleBytes = worstOfSample(MembersBench::sync);
 
     progress.accept("Removing one");
-    long removeMs = millis(() -> space.remove(name(members - 1)));
+    long removeMs = millis(() -> space.withoutSync().remove(name(members - 1)));
     long removeSyncMs = millis(() -> sync(admin));
     long afterBytes = worstOfSample(MembersBench::sync);
     space.document("after").put("{\"readable\":true}");
