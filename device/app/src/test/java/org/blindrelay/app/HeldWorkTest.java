@@ -88,7 +88,7 @@ class HeldWorkTest {
             .space(Ship.SPACE)
             .importJsonLines(new ByteArrayInputStream(line), ImportOptions.defaults());
       }
-      ship.shipmate.space(Ship.SPACE).remove("tablet-1");
+      ship.shipmate.space(Ship.SPACE).withoutSync().remove("tablet-1");
       ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
       ship.meet();
 
