@@ -16,7 +16,8 @@ import org.blindrelay.format.PublicKey;
  * @param revoked with those that were reinstated, which a thief may have had meanwhile
  * @param upheld the access records, certificates and seals of revoked devices that still count, the
  *     spaces that count though a revoked device certified their founder, and the present
- *     {@linkplain #rightOf rights} of reinstated devices
+ *     {@linkplain #rightOf rights} of reinstated devices; and the removals of revoked devices, with
+ *     the {@linkplain #endOf ends} that they make
  */
 public record PublicFile(Organization organization, Set<PublicKey> revoked, Set<Hash> upheld) {
   public static PublicFile fromJson(String json) {
@@ -54,6 +55,11 @@ public record PublicFile(Organization organization, Set<PublicKey> revoked, Set<
   /** Stands for all that a device signs by right of one grant or appointment. */
   public static Hash rightOf(PublicKey device, Hash authority) {
     return Credential.issueId(device, authority);
+  }
+
+  /** Stands for the end of a device's grant by just these removals, so that none can be lacking. */
+  public static Hash endOf(PublicKey device, Hash grant, Set<Hash> removals) {
+    return Credential.issueId(device, new Encoder().id(grant).ids(new TreeSet<>(removals)).hash());
   }
 
   /** Stands for a grantor's part in one seal, which counts though the grant does not. */

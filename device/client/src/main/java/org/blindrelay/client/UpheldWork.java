@@ -10,9 +10,11 @@ import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.PublicFile;
 import org.blindrelay.access.RevocationList;
+import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.access.Strangers;
 import org.blindrelay.client.auth.AuthContext;
+import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
@@ -20,7 +22,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
 /**
- * Finds the grants, removals, certificates and seals of revoked devices that count on this one. An
+ * Finds the access records, certificates and seals of revoked devices that count on this one. An
  * issued file cannot show that it is older than a revocation, so the public file says it.
  */
 final class UpheldWork {
@@ -91,10 +93,7 @@ final class UpheldWork {
     return all.stream().anyMatch(list::wasReinstated) ? all : Strangers.ever(access, list);
   }
 
-  /**
-   * Takes every note, so as not to tell which are appointments. Returns whether the space can have
-   * seals to uphold.
-   */
+  /** Returns whether the space can have seals to uphold. */
   private boolean addRecords(AuthContext auth, Hash space) {
     if (auth.trust.doubts(space)) {
       return false;
@@ -102,7 +101,7 @@ final class UpheldWork {
     SpaceAccess access = auth.verifiedStore.access(space);
     for (AccessRecord record : access.records()) {
       if (revoked.contains(record.author())
-          && (!record.grants().isEmpty() || record.action() instanceof Action.Note)
+          && record.action().requires() == Role.ADMIN
           && (record.founds() || auth.holds.cases(access).counts(record))) {
         upheld.add(record.id());
       }
@@ -113,10 +112,11 @@ final class UpheldWork {
       }
     }
     for (PublicKey device : revoked) {
-      for (AccessRecord grant : access.rights().allGrants(device)) {
-        access.rights().endings(device, grant.id()).stream()
-            .filter(end -> revoked.contains(end.author()) && auth.holds.cases(access).counts(end))
-            .forEach(end -> upheld.add(end.id()));
+      if (!auth.holds.cases(access).all().contains(OpenCase.revoked(device))) {
+        access
+            .rights()
+            .allGrants(device)
+            .forEach(grant -> addEnd(auth, access, device, grant.id()));
       }
       if (auth.trust.list().wasReinstated(device) && !auth.trust.distrusts(access, device)) {
         auth.keyring
@@ -129,6 +129,17 @@ final class UpheldWork {
       }
     }
     return !Collections.disjoint(revoked, access.rights().everGranted());
+  }
+
+  private void addEnd(AuthContext auth, SpaceAccess access, PublicKey device, Hash grant) {
+    Set<Hash> removals = new TreeSet<>();
+    access.rights().endings(device, grant).stream()
+        .filter(end -> !revoked.contains(end.author()) || auth.holds.cases(access).counts(end))
+        .forEach(end -> removals.add(end.id()));
+    if (!removals.isEmpty()) {
+      upheld.addAll(removals);
+      upheld.add(PublicFile.endOf(device, grant, removals));
+    }
   }
 
   /** It reads the feed, which has the deleted documents too. */

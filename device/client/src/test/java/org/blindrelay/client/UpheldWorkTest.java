@@ -194,6 +194,79 @@ class UpheldWorkTest {
     assertThat(history(admin)).isEqualTo("{}");
   }
 
+  // hawser-7
+  @Test
+  void aHistoryWithAThiefsAdmissionVerifiesOnlyFromAMemberWhoKnew() {
+    writeAfterRemoval();
+    Office.revoke(admin, "chief");
+    Office.finishSync(admin);
+    office.admitAll(chief);
+    office.carry(chief, ben);
+
+    assertThatThrownBy(() -> history(ben)).hasMessageContaining(chief.identity().id().brief());
+    office.carry(admin, ben);
+    assertThat(history(ben)).isEqualTo("{\"fit\":false}");
+  }
+
+  @Test
+  void whatALeaverAdmittedOrRemovedInTimeSpoilsNoHistory() {
+    writeAfterRemoval();
+    office.admitAll(chief);
+    office.member("guest", Role.READER);
+    office.carry(admin, chief);
+    chief.remove(office.space, "guest");
+    office.carry(chief, ben);
+    office.carry(chief, admin);
+    Office.revoke(admin, "chief");
+    Office.finishSync(admin);
+
+    assertThat(history(ben)).isEqualTo("{\"fit\":true}");
+  }
+
+  private void writeAfterRemoval() {
+    office.report(rita).put("{\"fit\":false}");
+    office.carry(rita, admin);
+    admin.remove(office.space, "rita");
+    office.report(rita).put("{\"fit\":true}");
+    office.carry(rita, admin);
+    office.carry(admin, chief);
+  }
+
+  @Test
+  void aThiefsRemovalHidesNoEditFromAHistory() {
+    office.report(rita).put("{\"fit\":true}");
+    office.carry(rita, chief);
+    office.report(rita).put("{\"fit\":false}");
+    office.carry(rita, ben);
+    Office.revoke(admin, "chief");
+    Office.finishSync(admin);
+    chief.remove(office.space, "rita");
+    office.carry(chief, ben);
+
+    assertThat(office.report(ben).json()).isEqualTo("{\"fit\":true}");
+    assertThatThrownBy(() -> history(ben)).hasMessageContaining(chief.identity().id().brief());
+  }
+
+  // hawser-1
+  @Test
+  void aRemovalThatKnewOfNoRevocationVouchesForNoEdit() {
+    office.report(rita).put("{\"fit\":false}");
+    office.carry(rita, admin);
+    Office.revoke(admin, "rita");
+    Office.finishSync(admin);
+    office.report(rita).put("{\"fit\":true}");
+    office.carry(rita, chief);
+    chief.remove(office.space, "rita");
+    office.carry(chief, ben);
+    office.carry(admin, ben);
+
+    for (int round = 0; round < 2; round++) {
+      assertThatThrownBy(() -> history(chief)).hasMessageContaining(rita.identity().id().brief());
+      assertThat(history(ben)).isEqualTo("{\"fit\":false}");
+      office.carry(chief, admin);
+    }
+  }
+
   // windlass-2
   @Test
   void anAdmittedReportVerifiesThoughItsSignersGrantFellAndNoOtherDoes() {

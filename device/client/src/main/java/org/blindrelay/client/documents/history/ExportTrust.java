@@ -1,6 +1,7 @@
 package org.blindrelay.client.documents.history;
 
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
 import org.blindrelay.access.PublicFile;
+import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
@@ -18,7 +20,8 @@ import org.blindrelay.format.PublicKey;
 /**
  * Finds the revoked devices on whose word an exported history rests. Which changes are held is the
  * exporter's word. That is good only if no thief can have given it its role, and about a revoked
- * device only if its records show that it knew the device to be out.
+ * device only if it had every removal of that device which the organization has. Any one of them
+ * may have been made at sea, and keep a thief's work.
  */
 final class ExportTrust {
   private record Right(PublicKey device, Hash grant) {}
@@ -44,11 +47,19 @@ final class ExportTrust {
             .map(grant -> doubted(exporter, grant.id()).map(Right::device).collect(toList()))
             .min(Comparator.comparingInt(List::size))
             .orElse(List.of(exporter)));
-    inEffect.stream()
-        .flatMap(context -> doubted(context.author(), context.grant()))
+    Stream.concat(
+            inEffect.stream().flatMap(context -> doubted(context.author(), context.grant())),
+            access.records().stream()
+                .filter(ExportTrust::bearsOnWhatIsHeld)
+                .flatMap(record -> doubtedIn(record.id())))
+        .distinct()
         .filter(right -> !isKnownToBeOver(right))
         .forEach(right -> disowned.add(right.device));
     return disowned;
+  }
+
+  private static boolean bearsOnWhatIsHeld(AccessRecord record) {
+    return record.action().requires() == Role.ADMIN || record.action() instanceof Action.Witness;
   }
 
   /** Of a device's right and those that it comes from, the ones that a thief may have used. */
@@ -72,8 +83,16 @@ final class ExportTrust {
 
   private boolean isKnownToBeOver(Right right) {
     return access.has(right.grant)
-        && (!access.rights().stands(right.grant)
-            || access.rights().endings(right.device, right.grant).stream()
-                .anyMatch(each -> !doubtedIn(each.id()).findAny().isPresent()));
+        && (!access.rights().stands(right.grant) || hasEveryRemoval(right));
+  }
+
+  private boolean hasEveryRemoval(Right right) {
+    Set<Hash> removals =
+        access.rights().endings(right.device, right.grant).stream()
+            .map(AccessRecord::id)
+            .filter(file.upheld()::contains)
+            .collect(toSet());
+    return file.upheld().contains(PublicFile.endOf(right.device, right.grant, removals))
+        && removals.stream().anyMatch(each -> !doubtedIn(each).findAny().isPresent());
   }
 }
