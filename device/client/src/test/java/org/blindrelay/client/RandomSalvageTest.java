@@ -17,6 +17,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
@@ -140,6 +141,99 @@ class RandomSalvageTest {
     erase(List.of("report"));
     exchange();
     assertThat(roots).noneMatch(tablet.core().verifiedStore().store().space(space)::holdsPart);
+  }
+
+  /**
+   * Edits go back, undo, start from earlier versions and meet the office's files. Each file has a
+   * size of its own, and nobody else has the rotten bundle.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyUnsentEffectStillShowsOrIsSpelledOut(long seed) {
+    random = new Random(seed);
+    report(tablet).put("{\"count\": 0}");
+    List<List<Hash>> versions = new ArrayList<>(List.of(report(tablet).heads()));
+    for (int number = 1; number <= EDITS; number++) {
+      changeItsMind(number);
+      versions.add(report(tablet).heads());
+    }
+    carry(tablet, office);
+    report(tablet).edit(edit -> edit.set("/lost", true));
+    Set<ByteString> doomed = seal();
+    List<List<Hash>> orphaned = new ArrayList<>(List.of(report(tablet).heads()));
+    for (int number = EDITS + 2 + random.nextInt(EDITS); number > EDITS; number--) {
+      editInAnyWay(number, pick(versions), pick(orphaned));
+      versions.add(report(tablet).heads());
+      orphaned.add(report(tablet).heads());
+      if (random.nextInt(4) == 0) {
+        tablet.core().seal();
+      }
+    }
+    List<AttachmentInfo> meant = report(tablet).attachmentInfo();
+    List<Long> meantSizes = fileSizes(tablet);
+    List<Long> savedSizes = fileSizes(office);
+    long count = report(tablet).read().get("count").getAsLong();
+
+    salvage(doomed);
+    tablet.core().with(parts -> parts.attachWaitingFiles());
+    exchange();
+
+    String spelledOut = String.join("\n", salvage(Set.of()).toEnterAgain());
+    if (report(office).read().get("count").getAsLong() != count) {
+      assertThat(spelledOut.lines()).contains("report: set \"/count\" " + count);
+    }
+    assertThat(fileSizes(office)).doesNotHaveDuplicates();
+    for (AttachmentInfo file : meant) {
+      if (!fileSizes(office).contains(file.bytes())) {
+        assertThat(file.bytes()).as("only the office has the bytes of its files").isOdd();
+        assertThat(spelledOut).containsPattern("(?m)attach \"" + stem(file.name()) + "[^\"]*\"$");
+      }
+    }
+    for (AttachmentInfo file : report(office).attachmentInfo()) {
+      String name = file.name();
+      if (!savedSizes.contains(file.bytes())) {
+        assertThat(meantSizes)
+            .contains(report(tablet).attachment(name, new ByteArrayOutputStream()));
+      }
+      if (!meantSizes.contains(file.bytes())) {
+        assertThat(spelledOut).contains("tach \"" + stem(name));
+      } else if (meant.stream()
+          .noneMatch(it -> it.bytes() == file.bytes() && it.name().contains(name))) {
+        assertThat(spelledOut).contains("listed as \"" + name + "\"");
+      }
+    }
+  }
+
+  private static String stem(String name) {
+    return name.split("~", -1)[0];
+  }
+
+  private void editInAnyWay(int number, List<Hash> earlier, List<Hash> seen) {
+    Document report = report(tablet);
+    List<String> names = new ArrayList<>(report.attachments());
+    names.add("x0");
+    String name = pick(names);
+    try {
+      switch (random.nextInt(8)) {
+        case 0 -> report.edit(report.backToDespiteConflicts(earlier));
+        case 1 -> report.editAt(seen, edit -> edit.detach(name));
+        case 2 -> report.edit(edit -> edit.detach(name));
+        case 3 -> report.undo();
+        case 4 -> {
+          attach(stem(name), 100 * number);
+          report(office).attach(stem(name), new byte[100 * number + 1]);
+          carry(office, tablet);
+        }
+        case 5 -> changeItsMind(number);
+        default -> attach(name, 100 * number);
+      }
+    } catch (BlindrelayException refused) {
+      assertThat(refused.getMessage()).containsAnyOf("is not attached", "undo", "not taken back");
+    }
+  }
+
+  private <T> T pick(List<T> all) {
+    return all.get(random.nextInt(all.size()));
   }
 
   private void changeItsMind(int number) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.documents.changes.OpenBundle;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
@@ -123,6 +126,8 @@ class SalvageTest {
     }
     List<String> pages = keys(home).stream().filter(key -> key.startsWith("up")).toList();
     assertThat(pages).hasSizeGreaterThan(4);
+    int kept = editsIn(pages.subList(0, 2)) - 1;
+    int firstOrphan = kept + editsIn(pages.subList(2, 3));
     rot(home, pages.get(2));
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
       assertThatThrownBy(tablet::status).hasMessageContaining("device salvage");
@@ -131,13 +136,12 @@ class SalvageTest {
     SalvageReport report = Device.salvage(home, KEY, OPTIONS);
 
     assertThat(report.damagedRows()).isEqualTo(1);
-    int spelledOut = report.toEnterAgain().size() / 2;
     List<String> expected = new ArrayList<>();
-    for (int i = 100 - spelledOut; i < 100; i++) {
+    for (int i = 0; i < 100; i++) {
       expected.add("log: set \"/f" + i + "\" \"sound\"");
       expected.add("log: type into \"/notes\" " + (i < 99 ? "\"x\"" : "\"xthe end\""));
     }
-    assertThat(report.toEnterAgain()).endsWith(expected.toArray(String[]::new));
+    assertThat(report.toEnterAgain()).isEqualTo(expected.subList(firstOrphan, 200));
     assertThat(Device.salvage(home, KEY, OPTIONS))
         .isEqualTo(new SalvageReport(0, List.of(), report.toEnterAgain()));
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
@@ -145,9 +149,27 @@ class SalvageTest {
       assertThat(documents(admin))
           .isEqualTo(documents(tablet))
           .containsEntry("other", "{\"late\":true}");
-      assertThat(tablet.space("aurora").document("log").read().keySet())
-          .contains("f0")
-          .hasSizeBetween(80 - spelledOut, 100 - spelledOut);
+      JsonObject before = new JsonObject();
+      before.addProperty("notes", "x".repeat(kept / 2));
+      for (int i = 0; 2 * i < kept; i++) {
+        before.addProperty("f" + i, "sound");
+      }
+      assertThat(tablet.space("aurora").document("log").read()).isEqualTo(before);
+    }
+  }
+
+  private int editsIn(List<String> pages) {
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      Core core = tablet.core();
+      Engine engine = core.verifiedStore().store().engine();
+      return core.with(
+          parts ->
+              pages.stream()
+                  .map(key -> engine.get(PRIVATE, key.getBytes(ISO_8859_1)))
+                  .mapToInt(
+                      page ->
+                          OpenBundle.decodePage(core.keyring().writeContext(space), page).size())
+                  .sum());
     }
   }
 
@@ -308,9 +330,15 @@ class SalvageTest {
     }
     rotOneBody(row -> row.length > 30_000);
 
-    assertThat(Device.salvage(home, KEY, OPTIONS).toEnterAgain())
-        .containsExactly("hull: set \"/mm\" 12", "hull: set \"/berth\" 7");
+    List<String> spelledOut = Device.salvage(home, KEY, OPTIONS).toEnterAgain();
+
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      assertThat(spelledOut)
+          .containsExactly(
+              "hull: set \"/mm\" 12",
+              "hull: set \"/berth\" 7",
+              ("hull: attach \"crack\": it is listed as \"" + hull(tablet).attachments().get(1))
+                  + "\"; detach any other file that it was to replace");
       assertThat(hull(tablet).json()).isEqualTo("{\"mm\":6}");
       assertThat(hull(tablet).attachmentInfo())
           .extracting(AttachmentInfo::bytes)
@@ -404,6 +432,101 @@ class SalvageTest {
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
       tablet.core().with(parts -> parts.attachWaitingFiles());
       assertThat(tablet.attachmentProgress().bytesToSend()).isGreaterThan(3000);
+    }
+  }
+
+  // hawser-2
+  @Test
+  void theValuesOfAnEditThatAlsoBringsBackAFileAreSpelledOut() {
+    Outcome outcome =
+        salvageAfter(
+            tablet -> {
+              List<Hash> earlier = hull(tablet).heads();
+              hull(tablet).edit(edit -> edit.set("/mm", 60));
+              hull(tablet).edit(edit -> edit.detach("crack"));
+              hull(tablet).edit(hull(tablet).backTo(earlier));
+              tablet.core().seal();
+            });
+
+    assertThat(outcome.lines).containsSubsequence("hull: set \"/mm\" 60", "hull: set \"/mm\" 6");
+    assertThat(outcome.fileSizes).containsExactly(10L);
+  }
+
+  // hawser-3
+  @Test
+  void theRemovalOfAFileWhoseNameIsUsedAgainIsSpelledOut() {
+    Outcome outcome =
+        salvageAfter(
+            tablet -> {
+              hull(tablet).edit(edit -> edit.detach("crack"));
+              hull(tablet).attach("crack", new byte[20]);
+              tablet.core().seal();
+            });
+
+    assertThat(outcome.lines)
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("hull: detach \"crack\", but look first"),
+            line -> assertThat(line).contains("listed as \"crack~"));
+    assertThat(outcome.fileSizes).containsExactly(10L, 20L);
+  }
+
+  // hawser-4
+  @Test
+  void aFileOutlivesARemovalThatHadNotSeenIt() {
+    Outcome outcome =
+        salvageAfter(
+            tablet -> {
+              List<Hash> seen = hull(tablet).heads();
+              hull(tablet).attach("crack", new byte[20]);
+              hull(tablet).editAt(seen, edit -> edit.detach("crack"));
+            });
+
+    assertThat(outcome.fileSizes).containsExactly(10L, 20L);
+  }
+
+  // hawser-6
+  @Test
+  void aWithdrawnFileDoesNotComeBackWithItsRivalsReplacement() {
+    Outcome outcome =
+        salvageAfter(
+            tablet -> {
+              hull(admin).attach("crack", new byte[20]);
+              hull(tablet).attach("crack", new byte[30]);
+              carry(admin, tablet);
+              hull(tablet).attach(nameOfFile(tablet, 20), new byte[40]);
+              String own = nameOfFile(tablet, 30);
+              hull(tablet).edit(edit -> edit.detach(own));
+            });
+
+    assertThat(outcome.fileSizes).containsExactly(20L, 40L);
+  }
+
+  private static String nameOfFile(Device device, long bytes) {
+    return hull(device).attachmentInfo().stream()
+        .filter(file -> file.bytes() == bytes)
+        .findFirst()
+        .orElseThrow()
+        .name();
+  }
+
+  private record Outcome(List<String> lines, List<Long> fileSizes) {}
+
+  /** The work follows a bundle that rots. Before that, the report has a file of 10 bytes. */
+  private Outcome salvageAfter(Consumer<Device> work) {
+    hull(admin).put("{\"mm\": 6}");
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      carry(admin, tablet);
+      hull(tablet).attach("crack", new byte[10]);
+      carry(tablet, admin);
+      sealALargeEdit(tablet);
+      work.accept(tablet);
+    }
+    rotOneBody(row -> row.length > 30_000);
+    List<String> lines = Device.salvage(home, KEY, OPTIONS).toEnterAgain();
+    try (Device tablet = Device.open(home, KEY, OPTIONS)) {
+      tablet.core().with(parts -> parts.attachWaitingFiles());
+      return new Outcome(
+          lines, hull(tablet).attachmentInfo().stream().map(AttachmentInfo::bytes).toList());
     }
   }
 

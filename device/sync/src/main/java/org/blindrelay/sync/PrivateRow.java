@@ -157,7 +157,7 @@ public enum PrivateRow {
   OPEN_PAGE(tag("up"), SPACE, SPACE_FREED, REBUILD_UNSEALED),
   /** A document, or up to 0.4.0 none, to what a salvage could only spell out of its changes. */
   LEFTOVERS(tag("ul"), SPACE, SPACE_ERASED, "some of what an earlier salvage kept is lost"),
-  /** A change that attached a file, to what a salvage could not yet make again. */
+  /** An id, to a file that a salvage could not yet attach again. */
   RESCUED(tag("ur"), SPACE, SPACE_FREED, "some of what an earlier salvage kept is lost"),
   /** A document, a number and a change, to the same for a file that waits for a complete sync. */
   WAITING_FILE(tag("uw"), SPACE, SPACE_FREED, "some of what an earlier salvage kept is lost"),

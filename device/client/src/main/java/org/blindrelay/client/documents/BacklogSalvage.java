@@ -6,7 +6,6 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +28,12 @@ import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
-import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.edit.Leftover;
 import org.blindrelay.merge.edit.StandingFiles;
 import org.blindrelay.secrets.DocumentKey;
@@ -55,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A change whose past is whole is kept as it is. One that follows a lost change could never be
  * applied anywhere, and a copy would mean something else without the changes around it. So it is
  * spelled out, and the document keeps a value that it once had. Only a file, which nobody could
- * enter again, is attached anew.
+ * enter again, is attached anew. It replaces none, and all else that its change did is spelled out.
  */
 public final class BacklogSalvage {
   /** Where a change stands among a document's orphans; see {@link Leftover.Orphan}. */
@@ -71,10 +70,18 @@ public final class BacklogSalvage {
   /** A change that follows a lost one. Its plaintext is empty if it does not decrypt. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Orphan(OpenBundle.Stored stored, boolean isSealed, byte[] plaintext) {
-    PublicKey author() {
-      return stored.change().context().author();
+    Change change() {
+      return stored.change();
+    }
+
+    org.blindrelay.merge.Change opened() {
+      return new org.blindrelay.merge.Change(
+          change().id(), change().context().author(), change().dependencies(), plaintext, false);
     }
   }
+
+  /** A file on this device. It {@code isNew} if no edit that names it can have left the device. */
+  private record Content(List<Hash> parts, boolean isNew) {}
 
   private static final String NAMELESS = "(a document whose name is lost)";
 
@@ -87,8 +94,6 @@ public final class BacklogSalvage {
   private final List<byte[]> pages = new ArrayList<>();
   private final Map<Topic, String> names = new HashMap<>();
   private final Map<Topic, List<Orphan>> orphans = new LinkedHashMap<>();
-  private final Set<Hash> madeAgain = new HashSet<>();
-  private final Map<Topic, UnseenWork> unseen = new LruMap<>(1);
   private int lostPages;
   private int keptChanges;
 
@@ -211,37 +216,58 @@ public final class BacklogSalvage {
     }
   }
 
-  /** Keeps the files that a document's orphans leave attached, and spells out the other edits. */
+  /** Keeps the files that a document's orphans leave attached, and spells out all else they did. */
   private void settle(Topic topic, List<Orphan> all) {
-    Map<PublicKey, StandingFiles> filesByAuthor = new HashMap<>();
+    StandingFiles files = new StandingFiles();
+    Map<Value, Content> brought = new LinkedHashMap<>();
     for (Orphan orphan : all) {
-      filesByAuthor
-          .computeIfAbsent(orphan.author(), unused -> new StandingFiles())
-          .add(orphan.plaintext);
-    }
-    List<Leftover.Orphan> toSpellOut = new ArrayList<>();
-    Link link = Link.NONE;
-    for (Orphan orphan : all) {
-      byte[] plaintext = orphan.plaintext;
-      StandingFiles files = requireNonNull(filesByAuthor.get(orphan.author()));
-      String name = nameOf(topic, plaintext);
-      link = link.then(orphan.stored.change());
-      unseenIn(topic).saw(orphan.stored.change().dependencies());
-      if (orphan.stored.parts().isEmpty()) {
-        if (!files.supersede(plaintext)) {
-          toSpellOut.add(new Leftover.Orphan(link.number, link.chained, plaintext));
-        }
-      } else if (!files.includeFileOf(plaintext)) {
-        discard(orphan.stored.parts());
-        notes.accept(aFileOf(topic) + " was detached or replaced later, and is not attached again");
-      } else if (orphan.isSealed || name == null) {
-        new WaitingFiles(documents).add(space, orphan.stored, name, plaintext);
-        notes.accept(aFileOf(topic) + " is kept for the next complete sync");
-      } else {
-        rescue(orphan.stored, name, plaintext);
+      files.add(orphan.opened());
+      nameOf(topic, orphan.plaintext);
+      if (!orphan.stored.parts().isEmpty()) {
+        Content content = new Content(orphan.stored.parts(), !orphan.isSealed);
+        ChangeSummary.attachedFile(orphan.plaintext)
+            .ifPresent(file -> brought.putIfAbsent(file.value(), content));
       }
     }
-    keepLeftovers(topic, Leftover.spellOut(toSpellOut));
+    Map<Value, Content> withdrawn = new LinkedHashMap<>(brought);
+    Map<String, byte[]> listed = attachments(topic);
+    List<Leftover.Orphan> toSpellOut = new ArrayList<>();
+    List<Runnable> rescues = new ArrayList<>();
+    Link link = Link.NONE;
+    for (Orphan orphan : all) {
+      List<String> lines = files.spellOutRemovals(orphan.plaintext);
+      for (Attachments.File file : files.attachedBy(orphan.change().id())) {
+        withdrawn.remove(file.value());
+        String listedAs = Attachments.nameAmong(listed, file);
+        Content content = brought.getOrDefault(file.value(), broughtBack(file, orphan));
+        boolean isListed = listed.containsKey(listedAs);
+        if (!isListed && content != null) {
+          rescues.add(() -> rescue(orphan.change(), file, content));
+        }
+        if (!isListed && content == null) {
+          lines.add(Leftover.spellOutAttaching(file, null));
+        } else if (isListed || !listedAs.equals(file.name())) {
+          lines.add(Leftover.spellOutAttaching(file, listedAs));
+        }
+      }
+      link = link.then(orphan.change());
+      toSpellOut.add(new Leftover.Orphan(link.number, link.chained, orphan.plaintext, lines));
+    }
+    new SpelledOutEdits(engine, new Address(space, topic), names.getOrDefault(topic, NAMELESS))
+        .add(Leftover.spellOut(toSpellOut));
+    rescues.forEach(Runnable::run);
+    for (Content content : withdrawn.values()) {
+      discard(content.parts);
+      notes.accept(aFileOf(topic) + " was detached or replaced later, and is not attached again");
+    }
+  }
+
+  /** An earlier file that this device attached again, as by an undo, if it is whole here. */
+  private @Nullable Content broughtBack(Attachments.File file, Orphan by) {
+    Attachment earlier = Attachment.decodeOrNull(file.reference());
+    return earlier != null && by.change().context().author().equals(self) && isWhole(earlier)
+        ? new Content(earlier.parts(), false)
+        : null;
   }
 
   private String aFileOf(Topic topic) {
@@ -255,13 +281,19 @@ public final class BacklogSalvage {
     }
   }
 
-  /** Such a change has the only key to its file, so it is kept until it can be made again. */
-  private void rescue(OpenBundle.Stored orphan, String name, byte[] plaintext) {
-    if (makeAgain(name, plaintext, orphan.parts())) {
+  /** Such a change may have the only key to its file, so that is kept until it can be attached. */
+  private void rescue(Change orphan, Attachments.File file, Content content) {
+    String name = names.get(orphan.document());
+    byte[] plaintext = Leftover.attaching(file);
+    WaitingFiles waiting = new WaitingFiles(documents);
+    if (!content.isNew || name == null) {
+      waiting.add(orphan, name, plaintext, content.parts);
+      notes.accept(aFileOf(orphan.document()) + " is kept for the next complete sync");
+    } else if (waiting.attachNow(space, name, plaintext, content.parts)) {
       notes.accept("a file that followed a lost edit is attached again; check " + name);
     } else {
-      byte[] row = new Encoder().string(name).bytes(plaintext).ids(orphan.parts()).toBytes();
-      byte[] key = PrivateRow.RESCUED.begin(space).id(orphan.change().id()).toBytes();
+      byte[] row = new Encoder().string(name).bytes(plaintext).ids(content.parts).toBytes();
+      byte[] key = PrivateRow.RESCUED.begin(space).id(new Encoder().raw(row).hash()).toBytes();
       engine.write(new Batch().put(PRIVATE, key, row));
       notes.accept("a file of " + name + " is kept; salvage again once this device may write");
     }
@@ -285,7 +317,7 @@ public final class BacklogSalvage {
     for (byte[] key : keys(engine, PrivateRow.RESCUED.key(space))) {
       Decoder in = new Decoder(requireNonNull(engine.get(PRIVATE, key)));
       String name = in.string();
-      if (makeAgain(name, in.bytes(), in.hashes())) {
+      if (new WaitingFiles(documents).attachNow(space, name, in.bytes(), in.hashes())) {
         engine.write(new Batch().delete(PRIVATE, key));
         notes.accept("a file that an earlier salvage kept is attached to " + name);
         attached++;
@@ -376,10 +408,12 @@ public final class BacklogSalvage {
     }
   }
 
+  private Map<String, byte[]> attachments(Topic topic) {
+    return documents.cache.with(new Address(space, topic), loaded -> loaded.merged().attachments());
+  }
+
   private void forEachFileAndPreview(Topic topic, BiConsumer<String, Attachment> visitor) {
-    documents
-        .cache
-        .with(new Address(space, topic), loaded -> loaded.merged().attachments())
+    attachments(topic)
         .forEach(
             (name, reference) -> {
               for (Attachment file = Attachment.decodeOrNull(reference);
@@ -402,33 +436,6 @@ public final class BacklogSalvage {
     return "attachment '" + name + "' of " + nameOf(topic, new byte[0]);
   }
 
-  /** They stay in the store, so that a report which nobody read loses nothing. */
-  private void keepLeftovers(Topic topic, List<String> lines) {
-    if (!lines.isEmpty()) {
-      byte[] key = PrivateRow.LEFTOVERS.key(space, topic);
-      Encoder row = new Encoder();
-      Optional.ofNullable(engine.getUnlessDamaged(PRIVATE, key)).ifPresent(row::raw);
-      String name = names.getOrDefault(topic, NAMELESS);
-      lines.forEach(line -> row.string(name + ": " + line));
-      engine.write(new Batch().put(PRIVATE, key, row.toBytes()));
-    }
-  }
-
-  /** Every edit that a salvage of this device has spelled out. */
-  public static List<String> leftovers(Engine engine) {
-    List<String> lines = new ArrayList<>();
-    engine.scan(
-        PRIVATE,
-        PrivateRow.LEFTOVERS.key(),
-        (key, row) -> {
-          for (Decoder in = new Decoder(row); in.remaining() > 0; ) {
-            lines.add(in.string());
-          }
-          return true;
-        });
-    return lines;
-  }
-
   private boolean isErased(Topic document) {
     return shared.verifiedStore().access(space).erasures().isErased(document);
   }
@@ -449,43 +456,6 @@ public final class BacklogSalvage {
                 .cache
                 .with(new Address(space, topic), loaded -> loaded.merged().name())
                 .orElseGet(() -> ChangeSummary.name(plaintext).orElse(null)));
-  }
-
-  private UnseenWork unseenIn(Topic topic) {
-    return unseen.computeIfAbsent(
-        topic,
-        unused ->
-            new UnseenWork(new DocumentSource(shared, new Address(space, topic)), self, madeAgain));
-  }
-
-  private boolean makeAgain(String name, byte[] plaintext, List<Hash> parts) {
-    if (!Leftover.standsAlone(plaintext)) {
-      return false;
-    }
-    long before = documents.committer.written();
-    try {
-      Topic topic = shared.keyring().topic(space, name);
-      boolean overwrites = unseenIn(topic).mayBeOverwrittenBy(plaintext);
-      if (overwrites && parts.isEmpty()) {
-        return false;
-      }
-      Consumer<Transaction> again =
-          overwrites ? Leftover.attachBeside(plaintext) : Leftover.repeat(plaintext);
-      madeAgain.add(
-          documents.committer.commit(
-              new Committer.Request(
-                  new Address(space, topic),
-                  again.andThen(edit -> edit.name(name)),
-                  parts,
-                  true,
-                  null)));
-      return true;
-    } catch (BlindrelayException e) {
-      if (e instanceof StoreException || documents.committer.written() != before) {
-        throw e;
-      }
-      return false; // This device may not write.
-    }
   }
 
   /** A change decrypts only under its own author, grant and epoch, so trying them finds them. */

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import static org.blindrelay.client.documents.SpelledOutEdits.AFTER_NAME;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
@@ -15,8 +16,6 @@ import org.blindrelay.sync.PrivateRow;
 
 /** Deletes what salvages have kept of documents that are now erased. Needs the lock. */
 public final class SalvagedRemains {
-  private static final String AFTER_NAME = ": ";
-
   private final Documents documents;
   private final VerifiedStore store;
   private final Engine engine;

@@ -9,19 +9,23 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
-import org.blindrelay.client.documents.changes.OpenBundle;
 import org.blindrelay.client.documents.changes.UnsealedAttachment;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
+import org.blindrelay.merge.Transaction;
+import org.blindrelay.merge.crdt.Attachments;
+import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.edit.Leftover;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -53,13 +57,14 @@ public final class WaitingFiles {
     return STAND_IN_PREFIX + document.brief();
   }
 
-  void add(Hash space, OpenBundle.Stored edit, @Nullable String name, byte[] plaintext) {
-    Topic topic = edit.change().document();
+  void add(Change edit, @Nullable String name, byte[] plaintext, List<Hash> parts) {
+    Hash space = edit.context().space();
+    Topic topic = edit.document();
     int earlier = BacklogSalvage.keys(engine, WAITING_FILE.key(space, topic)).size();
     Encoder key = WAITING_FILE.begin(space, topic).fixed(earlier, Integer.BYTES);
     Encoder row = new Encoder().string(name == null ? NAME_IS_LOST : name);
-    row.bytes(plaintext).ids(edit.parts());
-    engine.write(new Batch().put(PRIVATE, key.id(edit.change().id()).toBytes(), row.toBytes()));
+    row.bytes(plaintext).ids(parts);
+    engine.write(new Batch().put(PRIVATE, key.id(edit.id()).toBytes(), row.toBytes()));
   }
 
   public int count() {
@@ -119,36 +124,47 @@ public final class WaitingFiles {
         return true;
       }
     }
-    long before = documents.committer.written();
-    try {
-      notes.add(
-          "A file that a salvage kept is now attached to "
-              + Names.shown(commit(source, row))
-              + ".");
-      return true;
-    } catch (BlindrelayException e) {
-      if (e instanceof StoreException || documents.committer.written() != before) {
-        throw e;
-      }
-      return false; // This device may not write.
-    }
-  }
-
-  /** Returns the name of the document that got the file. */
-  private String commit(DocumentSource source, Decoder row) {
-    Hash space = source.address.space();
     String known = row.string();
     String name =
         known.equals(NAME_IS_LOST)
             ? source.firstName().orElse(standInFor(source.address.topic()))
             : known;
-    documents.committer.commit(
-        new Committer.Request(
-            new Address(space, shared.keyring().topic(space, name)),
-            Leftover.attachBeside(row.bytes()).andThen(edit -> edit.name(name)),
-            row.hashes(),
-            true,
-            null));
-    return name;
+    if (!attachNow(space, name, row.bytes(), row.hashes())) {
+      return false;
+    }
+    notes.add("A file that a salvage kept is now attached to " + Names.shown(name) + ".");
+    return true;
+  }
+
+  /**
+   * Attaches the file that a change brought. It replaces none, and spells that out if another has
+   * the name. Returns false if this device may not write.
+   */
+  boolean attachNow(Hash space, String name, byte[] plaintext, List<Hash> parts) {
+    Attachments.File file = ChangeSummary.attachedFile(plaintext).orElse(null);
+    if (file == null) {
+      return false;
+    }
+    long before = documents.committer.written();
+    try {
+      Address address = new Address(space, shared.keyring().topic(space, name));
+      String[] listedAs = {file.name()};
+      Consumer<Transaction> attach =
+          edit -> {
+            listedAs[0] = Attachments.attachBeside(edit, file);
+            edit.name(name);
+          };
+      documents.committer.commit(new Committer.Request(address, attach, parts, true, null));
+      if (!listedAs[0].equals(file.name())) {
+        new SpelledOutEdits(engine, address, name)
+            .addIfNew(Leftover.spellOutAttaching(file, listedAs[0]));
+      }
+      return true;
+    } catch (BlindrelayException e) {
+      if (e instanceof StoreException || documents.committer.written() != before) {
+        throw e;
+      }
+      return false;
+    }
   }
 }

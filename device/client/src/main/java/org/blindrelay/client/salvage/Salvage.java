@@ -14,6 +14,7 @@ import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.SpaceReader;
+import org.blindrelay.client.documents.SpelledOutEdits;
 import org.blindrelay.client.documents.StrandedFiles;
 import org.blindrelay.client.documents.changes.UnsealedAttachment;
 import org.blindrelay.client.runtime.Core;
@@ -93,7 +94,7 @@ public final class Salvage {
       salvage.mend();
       int faults = salvage.damaged.size() + salvage.otherFaults;
       boolean unfinished = salvage.isDamaged(Identity.ORGANIZATION);
-      List<String> leftovers = unfinished ? List.of() : BacklogSalvage.leftovers(store);
+      List<String> leftovers = unfinished ? List.of() : SpelledOutEdits.all(store);
       SalvageReport report = new SalvageReport(faults + (logWasCut ? 1 : 0), notes, leftovers);
       if (faults > 0) {
         store.sync();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -127,18 +128,33 @@ public final class Attachments {
     editor.emit(Kind.ATTACH, Path.ROOT.key(key), Value.bytes(reference));
   }
 
-  /** Attaches a file unless it is there already, and as a rival if another has its name. */
-  public static void attachBeside(Editor editor, String key, Value file) {
-    SortedMap<String, File> files = list(editor.state());
-    String name = listed(key);
-    if (files.values().stream().noneMatch(each -> each.value.equals(file))) {
-      attach(
-          editor,
-          files.containsKey(name)
-              ? rivalName(new File(name, name, key, file, editor.node()))
-              : name,
-          file.toBytes());
+  /** Attaches a file unless it is there already, and replaces none. Returns its listed name. */
+  public static String attachBeside(Transaction edit, File file) {
+    Map<String, byte[]> listed = new TreeMap<>();
+    list(Editor.of(edit).state()).forEach((name, each) -> listed.put(name, each.reference()));
+    String name = nameAmong(listed, file);
+    if (!listed.containsKey(name)) {
+      attach(edit, name, file.reference());
     }
+    return name;
+  }
+
+  /** The name that a file has among these, or else a free one: its own, or a rival's. */
+  public static String nameAmong(Map<String, byte[]> listed, File file) {
+    byte[] reference = file.reference();
+    if (Arrays.equals(listed.get(file.name), reference)) {
+      return file.name;
+    }
+    for (Map.Entry<String, byte[]> each : listed.entrySet()) {
+      if (Arrays.equals(each.getValue(), reference)) {
+        return each.getKey();
+      }
+    }
+    String name = listed.containsKey(file.name) ? rivalName(file) : file.name;
+    while (listed.containsKey(name)) {
+      name = "~" + name;
+    }
+    return name;
   }
 
   public static void detach(Editor editor, String name) {

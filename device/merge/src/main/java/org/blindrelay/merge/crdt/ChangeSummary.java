@@ -72,9 +72,14 @@ public final class ChangeSummary {
 
   /** The reference to the file that a change brings. Any before it are rivals that it renames. */
   public static Optional<byte[]> attached(byte[] plaintext) {
+    return attachedFile(plaintext).map(Attachments.File::reference);
+  }
+
+  /** The same with its name. */
+  public static Optional<Attachments.File> attachedFile(byte[] plaintext) {
     return operations(plaintext).stream()
         .filter(operation -> operation.kind() == Kind.ATTACH)
-        .map(operation -> operation.value().toBytes())
+        .map(operation -> Attachments.File.attachedBy(operation, 0))
         .reduce((earlier, later) -> later);
   }
 

@@ -2,21 +2,21 @@ package org.blindrelay.merge.edit;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.blindrelay.format.FormatException;
 import org.blindrelay.merge.Json;
-import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.ChangeSummary;
-import org.blindrelay.merge.crdt.Editor;
+import org.blindrelay.merge.crdt.Draft;
 import org.blindrelay.merge.crdt.Operation;
 import org.blindrelay.merge.crdt.Operation.Kind;
 import org.blindrelay.merge.crdt.OperationReader;
+import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.Place;
 import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.crdt.ValueType;
+import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.graph.Ids;
+import org.jspecify.annotations.Nullable;
 
 /** What can be made of a change when one that it depends on is lost for good. */
 public final class Leftover {
@@ -25,77 +25,39 @@ public final class Leftover {
    *
    * @param number higher than that of any earlier one, and at least 1
    * @param chained how many of the numbers right before it are, each, the sole parent of the next
+   * @param fileLines what is left to do of its attaching and detaching
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record Orphan(int number, int chained, byte[] plaintext) {}
+  public record Orphan(int number, int chained, byte[] plaintext, List<String> fileLines) {}
 
   private Leftover() {}
 
-  /** Tells the changes that write in, or around, a place where this one does. */
-  public static Predicate<byte[]> overlapping(byte[] plaintext) {
-    List<Operation> ours = edits(plaintext);
-    return other ->
-        edits(other).stream()
-            .anyMatch(theirs -> ours.stream().anyMatch(one -> overlap(one, theirs)));
-  }
-
-  private static boolean overlap(Operation one, Operation other) {
-    if (!one.kind().hasPath() || !other.kind().hasPath()) {
-      return true;
-    } else if (one.kind().writesFile() && other.kind().writesFile()) {
-      return fileName(one).equals(fileName(other));
-    }
-    return one.kind().isInValue()
-        && other.kind().isInValue()
-        && one.path().shared(other.path()) == Math.min(one.path().length, other.path().length);
-  }
-
-  static String fileName(Operation operation) {
-    return Attachments.listed(String.valueOf(operation.path().key));
-  }
-
-  static List<Operation> edits(byte[] plaintext) {
+  static List<Operation> fileEdits(byte[] plaintext) {
     List<Operation> operations = ChangeSummary.operations(plaintext);
-    operations.removeIf(operation -> operation.isMark() || operation.kind() == Kind.NAME);
+    operations.removeIf(operation -> operation.isMark() || !operation.kind().writesFile());
     return operations;
   }
 
-  /** An edit that attaches a change's files again, and replaces none. */
-  public static Consumer<Transaction> attachBeside(byte[] plaintext) {
-    return transaction ->
-        edits(plaintext).stream()
-            .filter(operation -> operation.kind() == Kind.ATTACH)
-            .forEach(
-                file ->
-                    Attachments.attachBeside(Editor.of(transaction), fileName(file), file.value()));
+  /** The plaintext of a change that only attaches this file. */
+  public static byte[] attaching(Attachments.File file) {
+    Path name = Path.ROOT.key(file.name());
+    Operation attach =
+        new Operation(
+            Kind.ATTACH, name, new Place(Ids.START, false), Ids.START, file.value(), Ids.START);
+    return new Draft(List.of(attach), new History()).plaintext();
   }
 
-  /**
-   * Whether it can be made again: it names no character or list item of an earlier change, and is
-   * no sign-off or form.
-   */
-  public static boolean standsAlone(byte[] plaintext) {
-    return !ownOperations(plaintext, 0).isEmpty() && TextMark.spellOut(plaintext).isEmpty();
+  /** Says that a file was attached, and where it is, unless {@code listedAs} is null. */
+  public static String spellOutAttaching(Attachments.File file, @Nullable String listedAs) {
+    String line = "attach " + quoted(file.name());
+    return listedAs == null
+        ? line
+        : (line + ": it is listed as " + quoted(listedAs))
+            + "; detach any other file that it was to replace";
   }
 
-  /** An edit that does again what a change that {@link #standsAlone} did. */
-  public static Consumer<Transaction> repeat(byte[] plaintext) {
-    return transaction -> {
-      Editor editor = Editor.of(transaction);
-      ownOperations(plaintext, editor.node()).stream()
-          .filter(operation -> !operation.isMark()) // It names changes by where they were.
-          .forEach(editor::repeat);
-    };
-  }
-
-  private static List<Operation> ownOperations(byte[] plaintext, int node) {
-    return OperationReader.read(
-        plaintext,
-        node,
-        (distance, rank) -> {
-          FormatException.check(distance == 0 && rank == 0, "it names an earlier change");
-          return node;
-        });
+  static String quoted(String text) {
+    return Json.print(Value.string(text).toJson());
   }
 
   /** Says what some changes did, with every value in full. A run of typing is one line. */
@@ -106,7 +68,7 @@ public final class Leftover {
     Place endOfTyping = null;
     for (Orphan change : changes) {
       for (Operation operation : operations(change)) {
-        String path = Json.print(Value.string(operation.path().toString()).toJson());
+        String path = quoted(operation.path().toString());
         if (operation.kind() != Kind.TYPE || !operation.place().equals(endOfTyping)) {
           endTyping(typed, place, lines);
         }
@@ -118,10 +80,12 @@ public final class Leftover {
               new Place(operation.id() + text.codePointCount(0, text.length()) - 1, false);
         } else if (operation.kind() != Kind.ADOPT
             && operation.kind() != Kind.NAME
+            && !operation.kind().writesFile()
             && !operation.isMark()) {
           lines.add(spellOut(operation, path));
         }
       }
+      lines.addAll(change.fileLines);
       lines.addAll(TextMark.spellOut(change.plaintext));
     }
     endTyping(typed, place, lines);
@@ -150,7 +114,7 @@ public final class Leftover {
 
   private static void endTyping(StringBuilder typed, String place, List<String> lines) {
     if (typed.length() > 0) {
-      lines.add("type into " + place + " " + Json.print(Value.string(typed.toString()).toJson()));
+      lines.add("type into " + place + " " + quoted(typed.toString()));
       typed.setLength(0);
     }
   }
