@@ -27,7 +27,12 @@ public final class LogFile {
   private static final int FRAME_SALT = 8;
   private static final int FRAME_SUM = 16;
   private static final int FILE_PAGE_BYTES = 16;
+  private static final int FILE_VERSION = 60;
   private static final int MIN_PAGE_BYTES = 512;
+  private static final int SECTOR_BYTES = 512;
+
+  /** Stores of earlier schemas kept no {@link LogEnd}. */
+  private static final int FIRST_NOTING_VERSION = 6;
 
   /** Those of the commits that SQLite would recover. */
   private final List<Integer> stamps = new ArrayList<>();
@@ -35,6 +40,12 @@ public final class LogFile {
   private int fileStamp;
   private long salt;
   private long soundBytes;
+
+  /** The schema's version in the last sound frame of the first page, or else in the file. */
+  private int version;
+
+  /** How much there is of a last frame that follows only sound ones. */
+  private long partialBytes;
 
   /** Whether a commit that was fsynced lies past {@link #soundBytes}. */
   private boolean cutShort;
@@ -56,6 +67,7 @@ public final class LogFile {
     try (RandomAccessFile file = new RandomAccessFile(store.toFile(), "r")) {
       ByteBuffer firstPage = read(file, 0, LogStamps.OFFSET + Integer.BYTES);
       fileStamp = firstPage.getInt(LogStamps.OFFSET);
+      version = firstPage.getInt(FILE_VERSION);
       int pageBytes = firstPage.getChar(FILE_PAGE_BYTES);
       if (hasFrames && pageBytes >= MIN_PAGE_BYTES && Integer.bitCount(pageBytes) == 1) {
         try (RandomAccessFile log = new RandomAccessFile(of(store), "r")) {
@@ -67,6 +79,7 @@ public final class LogFile {
           noted.salt() == salt
               ? noted.bytes() > soundBytes
               : noted.fileName() == LogStamps.name(fileStamp);
+      cutShort |= version < FIRST_NOTING_VERSION && endsInsideAPage(of(store).length());
       cutShort &= !spent;
     }
   }
@@ -148,6 +161,16 @@ public final class LogFile {
     }
   }
 
+  /**
+   * A crash can do that too, but only at a sector's end. If no commit came before, it may have torn
+   * this release's first write.
+   */
+  private boolean endsInsideAPage(long length) {
+    return partialBytes != 0
+        && partialBytes != FRAME_BYTES
+        && (soundBytes > 0 || length % SECTOR_BYTES != 0);
+  }
+
   private boolean isAnothers() {
     int name = LogStamps.name(fileStamp);
     return !stamps.isEmpty()
@@ -181,6 +204,7 @@ public final class LogFile {
         lastFrames.put(frame.getInt(0), follows ? at : -1);
       }
       if (sound && frame.getInt(0) == 1) {
+        version = frame.getInt(FRAME_BYTES + FILE_VERSION);
         uncommitted.add(frame.getInt(FRAME_BYTES + LogStamps.OFFSET));
       }
       if (sound && commits) {
@@ -192,6 +216,7 @@ public final class LogFile {
         buildsOnCommit = commits || (follows && buildsOnCommit);
       }
     }
+    partialBytes = sound ? (log.length() - HEADER_BYTES) % size : 0;
   }
 
   /** That of the first frame which follows the one before it. */

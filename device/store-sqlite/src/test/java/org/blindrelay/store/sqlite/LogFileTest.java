@@ -256,6 +256,36 @@ class LogFileTest {
   }
 
   @Test
+  void anEarlierReleasesLogThatEndsInsideAPageWasCutShort() throws Exception {
+    try (Engine engine = open()) {
+      count(engine, 10);
+    }
+    try (Connection earlier = DriverManager.getConnection("jdbc:sqlite:" + dir.resolve("store"));
+        Statement sql = earlier.createStatement()) {
+      sql.execute("PRAGMA user_version = 5");
+      sql.execute(SqliteSchema.EMPTY_LOG);
+      for (int i = 0; i < 3; i++) {
+        sql.execute("INSERT INTO private VALUES (x'0" + i + "', x'00')");
+      }
+      byte[] log = Files.readAllBytes(dir.resolve("store-wal"));
+      for (int length = 4096; length < log.length; length += 5 * 4096) {
+        Path cut = withLog(Arrays.copyOf(log, length), LogEnd.NONE);
+        assertThat(LogFile.isDamaged(cut)).isEqualTo(length > log.length / 3);
+      }
+      for (int length : List.of(log.length / 2, log.length / 5, log.length - 1)) {
+        Path cut = withLog(Arrays.copyOf(log, length), LogEnd.NONE);
+        assertRefused(cut, "device salvage");
+        assertThat(LogFile.giveUpDamagedEnd(cut)).isTrue();
+        assertThat(countIn(cut)).isEqualTo(1);
+      }
+      for (int unwritten : List.of(0, SqliteSchema.PAGE_BYTES, FRAME_BYTES)) {
+        byte[] killed = Arrays.copyOf(log, log.length - unwritten);
+        assertThat(countIn(withLog(killed, LogEnd.NONE))).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
   void theNoteOfALogThatWasEmptiedDemandsNothingOfTheNext() throws IOException {
     Path store = dir.resolve("store");
     try (Engine engine = SqliteEngine.open(store, true)) {
