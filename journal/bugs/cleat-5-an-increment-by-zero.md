@@ -1,5 +1,12 @@
-# cleat-5: An increment by 0 respells a number
+# cleat-5: An increment by 0 respelled a number
 
-**Found by** the tester of the fixes on devices. It is open, with no fix tried.
+**Found by** the tester of the fixes on devices. A signed 12.50 became 12.5, which amended the report, and the undo was refused because nothing had changed.
 
-A signed 12.50 becomes 12.5, which amends the report, and the undo is refused because nothing changed. The cause is not traced.
+**Cause.** A number with any increment reads as a sum, which has one spelling. `IncrementInverse` compared the figures and not their spellings.
+
+**Fix.** An increment by 0 writes no operation. Increments that cancel within one edit still respell the number, and can now be undone.
+Reading such a sum as it was written would have changed versions that 0.4.0 signed.
+
+**Test.** `TwinsTest.incrementsThatComeToNothingKeepTheSpellingOrCanBeUndone` failed before.
+
+**Cost.** If 0.4.0 made an edit with an id and an increment by 0, sending it again is refused as another edit.

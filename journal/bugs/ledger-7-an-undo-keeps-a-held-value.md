@@ -19,7 +19,9 @@ Where the undo left something other than the place would have held without it an
 **Undos by 0.4.0** have no mark. `UnmarkedUndos` looks for an edit that leaves a place just as an earlier edit by its author found it, while the held work showed.
 That also questions going back, and typing the old value again. It spares an author who knew of the hold, and a version that was signed since.
 
-**Still open.** It misses such an undo in a list, object or text that a shipmate changed between the slip and the undo. `RestoredHeldWorkTest` has the case, expected to fail. Comparing single rows and sentences has not been tried.
+That missed an undo in a list or text that a shipmate had changed since the slip. So across others' edits, `FoundStates` asks whether the author's own edits come to nothing, counted in members, rows and sentences.
+Across such edits it also questions a row that was removed and entered again elsewhere. Replaying the place without the others, once for each of their edits, would have been quadratic.
+`RestoredHeldWorkTest` has the cases, and compares marked and unmarked undos in random stories; both failed before.
 
 **Also found** while testing that. With two slips undone in turn, the conflict offered the first slip. And the dispute vanished if the row had been removed and restored.
 The offer now leaves out all that was done and undone in between, and a dispute in a copied row moves to its list.

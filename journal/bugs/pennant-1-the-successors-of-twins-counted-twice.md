@@ -7,7 +7,7 @@
 **Fix.** Twins have one name, by which later changes are compared. An undo is known by what it corrects, whatever came between, and needs no id if the increment has one.
 A change is no twin of one that it saw, so an undo after a redo counts. Increments in different rows are no twins.
 
-**What is left.** Read from the code, not run: increments that one try undoes together, and the other one by one, are taken off twice.
+Increments that one try undoes together, and the other one by one, are no twins. They [raise a conflict](cleat-4-a-new-undo-passes-for-a-twin.md).
 
 **Tests.** `TwinsTest` makes random queues of increments, undos and redos twice, and compares sums, orders and snapshots.
 

@@ -1,9 +1,9 @@
 package org.blindrelay.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Random;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.Editor;
@@ -115,24 +115,60 @@ class RestoredHeldWorkTest extends TwoDevices {
     assertThat(a.conflicts()).isEmpty();
   }
 
-  @Test
-  void anUnmarkedUndoIsDisputedThoughAShipmateEditedItsListMeanwhile() {
-    start("{'v':[{'mm':1},{'mm':2}]}");
-    Hash held = make(b, "/v/0/mm=9");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "[{'mm':1},{'mm':2}] | /v/0/mm=9 | /v/0 | /v/1/mm=3 | [{'mm':1},{'mm':3}]",
+        "[{'mm':1},{'mm':2}] | /v/0/mm=9 | /v/0 | /v/1 | [{'mm':1}]",
+        "'Fit. Rust at 4.' | /v>Not | /v<3 | /v$5 | 'Fit. Rust at 45.'"
+      })
+  void anUnmarkedUndoIsDisputedThoughAShipmateEditedBesideIt(
+      String saved, String work, String slip, String beside, String rightful) {
+    start("{'v':" + saved + "}");
+    Hash held = make(b, work);
     merged();
-    Hash slip = make(a, "/v/0");
-    make(b, "/v/1/mm=3");
+    Hash made = make(a, slip);
+    make(b, beside);
     merged();
-    undo(slip, false);
+    undo(made, false);
     hold(held);
-    // Expected to fail, by what is left of ledger-7.
-    assertThatThrownBy(() -> assertThat(a.conflicts()).isNotEmpty())
-        .isInstanceOf(AssertionError.class);
+    a.choose(rightful);
+    assertThat(a.view()).isEqualTo("{'v':" + rightful + "} []");
+  }
+
+  @Test
+  void anUnmarkedUndoIsDisputedJustWhenAMarkedOneIs() {
+    Seeds.forEach(
+        60,
+        random -> {
+          long seed = random.nextLong();
+          assertThat(isDisputed(new Random(seed), false))
+              .isEqualTo(isDisputed(new Random(seed), true));
+        });
+  }
+
+  /** One row is removed, and that is undone and redone, while a shipmate edits the first. */
+  private boolean isDisputed(Random random, boolean isMarked) {
+    start("{'v':[{'mm':1},{'mm':2},{'mm':3}]}");
+    Hash held = make(b, "/v/1/mm=9");
+    merged();
+    Hash last = make(a, "/v/" + (1 + random.nextInt(2)));
+    for (int taps = random.nextInt(3); taps > 0; taps--) {
+      if (random.nextBoolean()) {
+        make(b, "/v/0/mm=" + (20 + taps));
+        merged();
+      }
+      last = undo(last, isMarked);
+    }
+    hold(held);
+    return !a.conflicts().isEmpty();
   }
 
   /** A pointer alone removes. After it, = sets, + adds, and the others type or erase. */
   private static Hash make(Device device, String step) {
-    String[] parts = step.split("(?<=[=+<>])|(?=[=+<>])", -1);
+    String[] parts = step.split("(?<=[=+<>$])|(?=[=+<>$])", -1);
     return device.commit(
         null,
         edit -> {
@@ -140,6 +176,12 @@ class RestoredHeldWorkTest extends TwoDevices {
             case "=" -> edit.set(parts[0], Integer.parseInt(parts[2]));
             case "+" -> edit.increment(parts[0], Integer.parseInt(parts[2]));
             case ">" -> edit.splice(parts[0], 0, 0, parts[2]);
+            case "$" ->
+                edit.splice(
+                    parts[0],
+                    edit.get(parts[0]).orElseThrow().getAsString().length() - 1,
+                    0,
+                    parts[2]);
             case "<" -> edit.splice(parts[0], 0, Integer.parseInt(parts[2]), "");
             default -> edit.remove(parts[0]);
           }
@@ -151,7 +193,7 @@ class RestoredHeldWorkTest extends TwoDevices {
         null, edit -> Attachments.attach(edit, "bow.jpg", new byte[] {(byte) content}));
   }
 
-  private void undo(Hash change, boolean isMarked) {
+  private Hash undo(Hash change, boolean isMarked) {
     Undo undo = Undo.of(a.historyFor(List.of(change)), List.of(change));
     Hash made =
         a.commit(
@@ -162,6 +204,7 @@ class RestoredHeldWorkTest extends TwoDevices {
                         .operations()
                         .removeIf(each -> !isMarked && TakeBackMark.is(each))));
     a.links.put(made, undo.links(a.document));
+    return made;
   }
 
   private void hold(Hash change) {

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.crdt.WriteMark;
 import org.blindrelay.merge.edit.DeadValueFilter;
 import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.undo.Undo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,6 +103,106 @@ class TwinsTest extends TwoDevices {
     }
     a.document = Device.replay(new ArrayList<>(a.log.values()));
     assertThat(merged()).isEqualTo("{'n':0,'x':1}");
+  }
+
+  // cleat-4
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLastUndoOrRedoOfEachCopyShowsOrIsOffered(boolean hasId) {
+    for (int taps = 0; taps < 16; taps++) {
+      start("{'n':500}");
+      Hash added = hasId ? a.commit(null, write(TAG, ADD)) : a.patch(ADD).id();
+      b.patch(ADD.replace("3", "10"));
+      Set<String> meant = new HashSet<>();
+      for (int count : List.of(1 + taps / 4, 1 + taps % 4)) {
+        a.document = Device.replay(a.upTo(List.of(added)));
+        Hash last = added;
+        for (int i = 0; i < count; i++) {
+          last = a.undo(last);
+        }
+        meant.add("/n " + (count % 2 == 0 ? 513 : 510));
+      }
+      a.document = Device.replay(new ArrayList<>(a.log.values()));
+      merged();
+      Set<String> outcomes = new HashSet<>(Device.offers(a.conflicts()));
+      outcomes.add("/n " + a.document.value().get("n"));
+      assertThat(outcomes).as("taps: " + taps).containsAll(meant);
+      assertThat(!hasId || outcomes.equals(meant)).isTrue();
+      checkOrders(new ArrayList<>(a.log.values()), new Random(taps));
+      if (meant.size() > 1) {
+        a.choose("510");
+        assertThat(a.view()).isEqualTo("{'n':510} []");
+      }
+    }
+  }
+
+  @Test
+  void anUndoThatIsOnlySentAgainDoesNotDisputeItsRedo() {
+    start("{'n':500}");
+    List<Hash> added = List.of(a.commit(null, write(TAG, ADD)));
+    Consumer<Transaction> undo =
+        Undo.of(a.historyFor(added), added)
+            .andThen(edit -> WriteMark.add(edit, WriteMark.tagOf("undo")));
+    a.undo(a.commit(added, undo));
+    a.commit(added, undo);
+    assertThat(a.view()).isEqualTo("{'n':503} []");
+  }
+
+  // pennant-1
+  @Test
+  void incrementsThatAreUndoneTogetherAndOneByOneAreDisputed() {
+    start("{'n':500}");
+    List<Hash> added = List.of(a.commit(null, write(TAG, ADD)), a.commit(null, write(TAG, ADD)));
+    a.undo(added);
+    a.document = Device.replay(a.upTo(added));
+    added.forEach(a::undo);
+    a.document = Device.replay(new ArrayList<>(a.log.values()));
+    assertThat(Device.offers(a.conflicts())).containsOnly("/n 494", "/n 500");
+  }
+
+  // cleat-5
+  @Test
+  void incrementsThatComeToNothingKeepTheSpellingOrCanBeUndone() {
+    start("{'n':12.50}");
+    a.patch(ADD.replace("3", "0.0"));
+    assertThat(merged()).isEqualTo("{'n':12.50}");
+    Hash undo = a.undo(a.patch(ADD + "," + ADD.replace("3", "-3")));
+    assertThat(merged()).isEqualTo("{'n':12.50}");
+    a.undo(a.undo(a.undo(a.patch(ADD))));
+    assertThat(merged()).isEqualTo("{'n':12.50}");
+    assertThat(undo).isNotNull();
+  }
+
+  // signal-10
+  @Test
+  void anIncrementCountsOnceAfterAnyWriteThatWasMadeTwice() {
+    start("{'n':0}");
+    for (Hash first : twice(TAG, "{'op':'add','path':'/grade','value':4}")) {
+      a.commit(List.of(first), write(WriteMark.tagOf("next"), ADD));
+    }
+    assertThat(merged()).isEqualTo("{'grade':4,'n':3}");
+  }
+
+  @Test
+  void twinsWithDifferentPastsAndTheirUndosMergeAlikeInEveryOrder() {
+    Seeds.forEach(
+        100,
+        random -> {
+          start("{'m':{'n':0}}");
+          long steps = random.nextLong();
+          for (int i = 0; i < 16; i++) {
+            List<Hash> known = new ArrayList<>(a.log.keySet());
+            List<Hash> seen = List.of(known.get(random.nextInt(known.size())));
+            a.document = Device.replay(a.upTo(seen));
+            if (random.nextInt(3) == 0 && !seen.contains(known.get(0))) {
+              a.undo(seen);
+            } else {
+              a.commit(
+                  seen, write(TAG, newWrite(new Random(steps + random.nextInt(3)), seen, 0).steps));
+            }
+          }
+          checkOrders(new ArrayList<>(a.log.values()), random);
+        });
   }
 
   @Test

@@ -204,6 +204,9 @@ public final class ConflictFinder {
       for (Site count : counts) {
         CrossedCount.at(count.path(), recall.at(count.path()), history, undos::get)
             .ifPresent(crossed -> examine(crossed, count));
+        new RivalUndos(state.twins, history, undos)
+            .at(count, recall.at(count.path()))
+            .forEach(crossed -> examine(crossed, count));
       }
     }
     List<Finding> files = new ArrayList<>();

@@ -16,6 +16,7 @@ import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Steps;
 import org.blindrelay.merge.crdt.TakeBackMark;
 import org.blindrelay.merge.crdt.UndoMark;
+import org.blindrelay.merge.crdt.WriteMark;
 import org.blindrelay.merge.graph.History;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ final class TakenBack {
 
   /** By tag, the undo that has taken a change back, and has not been taken back itself. */
   private final Map<String, Integer> undoneBy = new HashMap<>();
+
+  /** The {@link WriteMark} of each undo that has one. */
+  private final Map<Integer, String> ids = new HashMap<>();
 
   /** The nodes of those changes, once they are needed. */
   private int @Nullable [] undone;
@@ -51,11 +55,17 @@ final class TakenBack {
       undos
           .computeIfAbsent(step.node(), unused -> new HashSet<>())
           .addAll(TakeBackMark.tags(step.operation()));
+    } else if (WriteMark.is(step.operation())) {
+      ids.put(step.node(), String.valueOf(step.operation().path().key));
     }
   }
 
   @Nullable Integer undoOf(int node) {
     return undoneBy.get(UndoMark.tag(history.ids.id(node)));
+  }
+
+  @Nullable String idOf(int undo) {
+    return ids.get(undo);
   }
 
   boolean isUndo(int node) {

@@ -12,9 +12,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import org.blindrelay.format.Encoder;
-import org.blindrelay.format.Hash;
-import org.blindrelay.merge.Json;
 import org.blindrelay.merge.crdt.HeldChanges;
 import org.blindrelay.merge.crdt.HeldSince;
 import org.blindrelay.merge.crdt.HeldSince.Target;
@@ -24,13 +21,12 @@ import org.blindrelay.merge.crdt.Slot;
 import org.blindrelay.merge.crdt.Steps;
 import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.crdt.Twins;
-import org.blindrelay.merge.crdt.ValueType;
 import org.blindrelay.merge.graph.History;
 
 /**
  * Finds the undos of 0.4.0, which have no mark, beside work that has been held since. Each leaves a
- * place just as an earlier edit by its author found it. So does going back, or typing the old value
- * again, and those are questioned too.
+ * place just as an earlier edit by its author found it, but for what others did in between. So does
+ * going back, or typing the old value again, and those are questioned too.
  */
 final class UnmarkedUndos {
   private final History history;
@@ -95,16 +91,16 @@ final class UnmarkedUndos {
             .collect(Collectors.groupingBy(Step::node, TreeMap::new, Collectors.toList()));
     Slot slot = new Slot();
     Twins twins = new Twins();
-    Map<Hash, Integer> foundBy = new HashMap<>();
+    FoundStates states = new FoundStates();
     NavigableMap<Integer, Integer> firstUndone = new TreeMap<>();
     for (int i = 0; i < edits.size(); i++) {
       int edit = edits.get(i);
       Removed.replayOn(
           slot, twins, target.path(), take(unapplied.headMap(edit, false), edit), history);
-      foundBy.put(digestOf(slot), i);
+      states.before(i, slot);
       Removed.replayOn(
           slot, twins, target.path(), take(unapplied.subMap(edit, edit + 1), edit), history);
-      int first = foundBy.getOrDefault(digestOf(slot), i);
+      int first = states.goneBackTo(i, slot);
       if (first < i && signOffs.stream().noneMatch(signOff -> history.saw(signOff, edit))) {
         firstUndone.put(i, first);
       }
@@ -139,12 +135,5 @@ final class UnmarkedUndos {
             .collect(Collectors.toList());
     taken.forEach(step -> changes.remove(step.node()));
     return taken;
-  }
-
-  private static Hash digestOf(Slot slot) {
-    if (slot.type() == ValueType.BYTES) {
-      return new Encoder().bytes(slot.winner().value().toBytes()).hash();
-    }
-    return new Encoder().string(slot.isVisible() ? Json.print(slot.toJson()) : "").hash();
   }
 }

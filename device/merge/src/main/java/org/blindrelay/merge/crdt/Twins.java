@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that are one write with an id, which a restored device made again. They do the same
- * after the same changes, or twins of those. Undos need only correct the same increments, or twins
- * of those. A {@link Counter} counts them once. Only changes in effect that increment are noted.
+ * at the same depth, since what they follow may have been made twice too. Undos need only correct
+ * the same increments, or twins of those. A {@link Counter} counts them once. Only changes in
+ * effect that increment are noted.
  */
 public final class Twins {
   private static final int ENTRY_BYTES = 192;
@@ -54,7 +55,9 @@ public final class Twins {
     if (!increments.stream().allMatch(Operation::correctsIncrement)) {
       byte[] plaintext = change.plaintext();
       int start = Timestamp.end(plaintext);
-      shared.ids(followedBy(change, history)).raw(plaintext, start, plaintext.length - start);
+      shared
+          .varint(history.graph.depth(history.size() - 1))
+          .raw(plaintext, start, plaintext.length - start);
     }
     Hash write = shared.hash();
     while (newestSaw(write, history)) { // An undo after a redo is a new write.
@@ -80,14 +83,6 @@ public final class Twins {
             increment.correctsIncrement()
                 ? nameOf(Ids.node(increment.subject()), history)
                 : Hash.ZERO);
-  }
-
-  private List<Hash> followedBy(Change change, History history) {
-    int hint = OperationReader.pageHint(change.plaintext());
-    return change.dependencies().stream()
-        .map(dependency -> nameOf(history.ids.find(dependency, hint), history))
-        .sorted()
-        .collect(Collectors.toList());
   }
 
   /** Twins have one name. */
@@ -128,7 +123,7 @@ public final class Twins {
   }
 
   /** The same change for all the twins of a write. */
-  int representative(int node) {
+  public int representative(int node) {
     return of(node).isEmpty() ? node : of(node).get(0);
   }
 

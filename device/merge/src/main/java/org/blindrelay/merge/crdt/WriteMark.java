@@ -49,7 +49,7 @@ public final class WriteMark {
     Editor.of(transaction).operations().add(0, Operation.mark(PREFIX + tag));
   }
 
-  static boolean is(Operation operation) {
+  public static boolean is(Operation operation) {
     return operation.kind() == Kind.DETACH
         && String.valueOf(operation.path().key).startsWith(PREFIX);
   }

@@ -128,7 +128,9 @@ final class CheckedTransaction extends Transaction implements Editor.Owner {
     }
     Value amount = Value.number(by.toString());
     ExactNumber.parse(ExactNumber.format(new BigDecimal(number.toJson().getAsString()).add(by)));
-    emit(Kind.INCREMENT, number.path, amount);
+    if (by.signum() != 0) { // A sum has one spelling, so even 0 would turn 12.50 into 12.5.
+      emit(Kind.INCREMENT, number.path, amount);
+    }
   }
 
   @Override

@@ -25,7 +25,7 @@ record IncrementInverse(
     Map<Integer, BigDecimal> left)
     implements Inverse {
   static @Nullable Inverse between(Scalar before, Scalar after) {
-    if (Json.equal(before.value(), after.value())) {
+    if (Json.print(before.value()).equals(Json.print(after.value()))) {
       return null;
     }
     Map<Integer, BigDecimal> corrections = new TreeMap<>(before.increments());
@@ -38,8 +38,10 @@ record IncrementInverse(
         .keySet()
         .forEach(
             node -> corrections.computeIfPresent(node, (same, by) -> by.signum() == 0 ? null : by));
-    return new IncrementInverse(
-        after.writes().id(), before.value(), corrections, after.increments());
+    return corrections.isEmpty()
+        ? null
+        : new IncrementInverse(
+            after.writes().id(), before.value(), corrections, after.increments());
   }
 
   private static BigDecimal numberIn(Scalar scalar) {

@@ -10,6 +10,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.Editor;
+import org.blindrelay.merge.crdt.TakeBackMark;
 import org.blindrelay.merge.edit.Differ;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.graph.History;
@@ -61,9 +62,15 @@ public final class Undo implements Consumer<Transaction> {
   public static Undo of(UndoHistory history, Collection<Hash> edit) {
     UndoPlanner planner = new UndoPlanner(history, edit);
     Set<Hash> base = planner.versionWithoutRivals();
-    return base == null
-        ? planner.plan(true)
-        : new UndoPlanner(history.upTo(base), edit).plan(false);
+    if (base == null) {
+      return planner.plan(true);
+    }
+    List<Hash> increments = planner.incrementsOfRivals();
+    Undo undo = new UndoPlanner(history.upTo(base), edit).plan(false);
+    if (!increments.isEmpty() && increments.size() <= TakeBackMark.MAX_CHANGES) {
+      undo.steps.addSmall(made -> TakeBackMark.addIncrementsBeside(made, increments));
+    }
+    return undo;
   }
 
   /** The version to edit, or null for the present one. */

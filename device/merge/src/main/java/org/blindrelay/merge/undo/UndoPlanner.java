@@ -183,6 +183,25 @@ final class UndoPlanner {
         : null;
   }
 
+  /** The changes whose increments are added to rival figures under the edit's keys. */
+  List<Hash> incrementsOfRivals() {
+    Set<Hash> found = new TreeSet<>();
+    addIncrementsOfRivals(present.value(), found);
+    return List.copyOf(found);
+  }
+
+  private void addIncrementsOfRivals(Excerpt part, Set<Hash> found) {
+    if (part instanceof Excerpt.Members members) {
+      members.byKey().values().forEach(member -> addIncrementsOfRivals(member, found));
+    } else if (part instanceof Excerpt.Rows rows) {
+      rows.items().forEach(row -> addIncrementsOfRivals(row.value(), found));
+    } else if (part instanceof Excerpt.Scalar number && number.writes().all().size() > 1) {
+      number.increments().entrySet().stream()
+          .filter(added -> added.getValue().signum() != 0)
+          .forEach(added -> found.add(copy.history.ids.id(added.getKey())));
+    }
+  }
+
   private boolean wroteAt(ConflictedPlaces places) {
     return inverses.stream().anyMatch(inverse -> inverse.wasMadeIn(places));
   }
