@@ -13,5 +13,7 @@ Status: fixed for the first. The second has no fix, and every read says so.
 **What has no fix.** Whether a state is the merge of a history can be checked only by merging that history, short of a proof of computation. The servers cannot read it, and the point of a fetch is not to. So a well-formed lie is shown
 until the history arrives. Until then the document is read-only, reads, queries and exports name the snapshot's author, and `export` exits with 1.
 
+Fetching the history whenever it is short would not help, since the liar can pad it. Nor would a second writer's signature, where two collude or there is one writer.
+
 **Test.** `HostileMemberTest.aChangeThatWaitedWhenASnapshotWasMadeTakesEffectOnIt`, seen to fail without the fix.
 `SnapshotsTest.aFetchShowsOnlyWhatTheHistoryGives` shows the lie through real servers, and is expected to fail. A history of three changes is enough.

@@ -13,4 +13,12 @@
 **Held work.** That version first counted edits as held or admitted as they are now. `HeldForAuthor` reads from each edit's `SeenMark` what was held for its author.
 Increments, moves and insertions had no such mark, and now get one. The two other `theHistory` tests of `OwnPastTest` show it. A history in which an edit follows held work must fit in memory too.
 
-**Still open** where nothing was recorded: those three kinds of edit up to 0.4.0, and unmarked edits up to 0.2.0. They are told against what is held now. `OwnPastTest` has the case, expected to fail. An edit's epoch could tell a part of that, and has not been tried.
+**Where nothing was recorded,** as for those three kinds of edit up to 0.4.0, `UnrecordedHolds` reads the edit's epoch. Under the held work's own epoch, its author had not heard of the removal. Under one that follows the removal, they had.
+Otherwise it cannot be told: an admission, for one, starts no epoch. The history then works the values out with and without the doubtful work, and gives only those that agree.
+
+**An undo beside a rival figure** follows only its author's writes, so it was told as 198000 to 193000 where the tablet showed 198002 and 193002. Following the rival's increments would cancel them. The undo now names them in a mark, and the history adds them.
+An undo by 0.4.0, or beside over 1,000 increments, is told by the figures that it wrote.
+
+**Tests.** `OwnPastTest.soItDoesIfAnEarlierReleaseMadeTheIncrementOrItGivesNoFigure`, and the random `soItDoesForIncrementsAndUndos`.
+
+**Cost.** Some old edits are listed without their values. Such an undo is 14 bytes longer for each increment.

@@ -17,8 +17,8 @@ So a restored device now refuses. The store notes when its key file last changed
 names there has a mark of that folder. A write with an id that names none may have been sent before. It is refused unless its first try is here, or it only increments.
 Refusing every write with an id was simpler, but the app gives each edit one, so a tablet that was restored at sea could not have worked.
 
-**What is left.** Nothing in the folder shows a rollback of the whole disk, a restore that leaves the key file in place, or a backup from before the first sync under 0.5.0. A first try that only a shipmate has comes with no sync.
-There twins are all the protection: a row shows twice as a conflict, and an increment after another kind of repeated write counts twice.
+**What is left** after [cleat-3](cleat-3-more-rollbacks-leave-no-trace.md). Nothing shows a rollback of the whole disk, a restore that leaves the key file in place, a return from a copy that had synced, or a backup by 0.4.0 that lost its times. A first try that only a shipmate has comes with no sync.
+There twins are all the protection: increments count once, and a row shows twice as a conflict.
 
 **Tests.** `LateRetryTest`, `DeviceFolderTest.aCopyKnowsThatItIsOne`, and `TwinsTest`, whose random stories compare the sum with a model, and the state across orders, holds and snapshots.
 

@@ -13,6 +13,7 @@ import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.Version;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +129,7 @@ final class DocCommand {
                   document ->
                       at == null
                           ? presentValue(document)
-                          : document.readAt(DocPastCommands.resolve(document, at)));
+                          : pastValue(document.versionAt(DocPastCommands.resolve(document, at))));
             });
     Output.print(pretty ? Json.pretty(value) : Json.print(value));
   }
@@ -272,6 +273,16 @@ final class DocCommand {
         file.downloaded() ? "here" : "not here",
         file.bytes(),
         file.name());
+  }
+
+  private static JsonObject pastValue(Version version) {
+    if (!version.disputed().isEmpty()) {
+      Output.warn(
+          "that version had conflicts, so its value may be disputed at '"
+              + HistoryText.printable(String.join("', '", version.disputed()))
+              + "'");
+    }
+    return version.value();
   }
 
   private static JsonObject presentValue(Document document) {

@@ -68,6 +68,9 @@ public final class Device implements AutoCloseable {
     core.setDefaultAttachmentBudget(home.diskBytes() / DISK_FRACTION_FOR_ATTACHMENTS);
     core.setClock(Instant::now);
     core.setFolder(home.name(), home.mayBeNew());
+    if (home.isCopyOfEarlierRelease()) {
+      core.setFolderIsCopy();
+    }
     this.snapshotWorker = new SnapshotWorker(core, this::syncer);
     this.queries = new Queries(core);
     this.presence = new Presence(core, snapshotWorker, this::syncer);

@@ -220,8 +220,14 @@ public interface Document {
    */
   HistoryPage historyPage(int skip, int limit);
 
-  /** The value as it was with these changes and all before them, even if it was deleted. */
+  /**
+   * The value as it was with these changes and all before them, even if it was deleted. Like {@link
+   * #read}, it does not say what is disputed.
+   */
   JsonObject readAt(List<Hash> changes);
+
+  /** The same with its attachments' names, and the places that were in conflict. */
+  Version versionAt(List<Hash> changes);
 
   /**
    * Gives the reader several versions, each named as for {@link #readAt}, from one read of the

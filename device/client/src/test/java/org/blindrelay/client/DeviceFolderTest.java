@@ -3,6 +3,7 @@ package org.blindrelay.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.storage.DeviceHome;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -29,11 +32,14 @@ import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteEngine;
+import org.blindrelay.sync.PrivateRow;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What someone finds who gets at a device's folder. */
 @Tag("slow")
@@ -252,6 +258,60 @@ class DeviceFolderTest {
     }
   }
 
+  // signal-10
+  @Test
+  void soDoesAFolderWhoseLogASalvageHasCut() throws IOException {
+    Path home = dir.resolve("home");
+    try (Device device = Device.createOrganization(home, OLD, "o", OPTIONS)) {
+      device.createSpace("aurora").document("survey").put("{}");
+    }
+    for (int round = 0; round < 2; round++) {
+      List<Hash> seen;
+      byte[] store;
+      byte[] end;
+      try (Device device = Device.open(home, OLD, DeviceOptions.defaults())) {
+        seen = device.space("aurora").document("survey").heads();
+        editWithId(device, seen);
+        store = Files.readAllBytes(home.resolve("store.db"));
+        end = Files.readAllBytes(home.resolve("store.db-end"));
+      }
+      Files.write(home.resolve("store.db"), store);
+      Files.write(home.resolve("store.db-end"), end);
+      assertThat(Device.salvage(home, OLD, OPTIONS).damagedRows()).isEqualTo(1);
+      try (Device device = Device.open(home, OLD, OPTIONS)) {
+        assertThatThrownBy(() -> editWithId(device, seen)).hasMessageContaining("restored");
+      }
+    }
+  }
+
+  // signal-10
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEarlierReleasesFolderIsACopyIfItsKeyFileGotOldTimes(boolean isCopy) throws IOException {
+    Path home = dir.resolve("home");
+    List<Hash> seen;
+    try (Device device = Device.createOrganization(home, OLD, "o", OPTIONS)) {
+      seen = List.of(device.createSpace("aurora").document("survey").put("{}"));
+    }
+    DeviceHome.Mode mode = new DeviceHome.Mode(false, false, Duration.ZERO, null);
+    try (DeviceHome earlier = DeviceHome.open(home, OLD.lock, mode, new Random(1))) {
+      earlier.engine().write(new Batch().delete(Table.PRIVATE, PrivateRow.FIRST_FOLDER.key()));
+    }
+    if (isCopy) {
+      Files.setLastModifiedTime(home.resolve("key"), FileTime.fromMillis(0));
+    }
+    for (int round = 0; round < 2; round++) {
+      try (Device device = Device.open(home, OLD, OPTIONS)) {
+        assertThat(catchThrowable(() -> editWithId(device, seen)) != null).isEqualTo(isCopy);
+        device.changeUnlock(OLD);
+      }
+    }
+  }
+
+  private static void editWithId(Device device, List<Hash> seen) {
+    device.space("aurora").document("survey").editAt(seen, "id", edit -> edit.set("/n", 1));
+  }
+
   // cleat-2
   @Test
   void aNewLockNeitherMakesACopyNorHidesOne() throws IOException {
@@ -280,7 +340,7 @@ class DeviceFolderTest {
       device.changeUnlock(NEW);
     }
     try (Device device = Device.open(home, NEW, OPTIONS)) {
-      device.space("aurora").document("survey").editAt(seen, "id", edit -> edit.set("/n", 1));
+      editWithId(device, seen);
     }
     return seen;
   }

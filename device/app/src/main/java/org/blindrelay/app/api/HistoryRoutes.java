@@ -69,7 +69,8 @@ final class HistoryRoutes {
 
   private Object version(Call call) {
     List<Hash> changes = Targets.changes(List.of(call.name("changes").split(",", -1)));
-    return Map.of("value", targets.document(call).readAt(changes));
+    Version version = targets.document(call).versionAt(changes);
+    return withDisputes(new LinkedHashMap<>(Map.of("value", version.value())), version);
   }
 
   /** Streams them, so that only one is in memory. */
@@ -87,9 +88,20 @@ final class HistoryRoutes {
     }
   }
 
+  private static Map<String, Object> withDisputes(Map<String, Object> reply, Version version) {
+    if (!version.disputed().isEmpty()) {
+      reply.put("disputed", version.disputed());
+    }
+    return reply;
+  }
+
   private static void write(Version version, OutputStream out) {
+    Map<String, Object> line = new LinkedHashMap<>();
+    line.put("value", version.value());
+    line.put("attachments", version.attachments());
+    line.put("deleted", version.deleted());
     try {
-      out.write((Replies.json(version) + "\n").getBytes(UTF_8));
+      out.write((Replies.json(withDisputes(line, version)) + "\n").getBytes(UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -416,7 +416,7 @@ final class StoredDocument implements Document {
   @Override
   public Hash resolve(String conflict, int choice, String id) {
     Encoder request = new Encoder().string(id).string(conflict).fixed(choice, Integer.BYTES);
-    Once once = new Once(request, names -> !conflict.startsWith(names.markedConflict(conflict)));
+    Once once = new Once(request, names -> names.mayPrecedeRestore(conflict));
     return locked(() -> once(once, mark -> choose(resolution(conflict, choice), mark)));
   }
 
@@ -522,8 +522,7 @@ final class StoredDocument implements Document {
   @Override
   public void historyWithValues(BiConsumer<Revision, List<Difference>> reader) {
     ValueHistory values = new ValueHistory(() -> locked(() -> History.of(withHistory())).inOrder());
-    readHistory(
-        entry -> reader.accept(entry.revision(), values.apply(entry.change(), entry.version())));
+    readHistory(entry -> reader.accept(entry.revision(), values.apply(entry)));
   }
 
   private void readHistory(Consumer<HistoryReader.Entry> reader) {
@@ -549,13 +548,22 @@ final class StoredDocument implements Document {
   @Override
   public JsonObject readAt(List<Hash> changes) {
     List<Hash> heads = headsOf(changes);
-    return locked(() -> valueIfPresent(heads))
+    return locked(() -> ifPresent(heads, merged -> merged.value()))
         .filter(present -> heldIn(changes).isEmpty())
         .orElseGet(() -> historyAsIn(changes).at(heads, spelling()::equals).value());
   }
 
+  @Override
+  public Version versionAt(List<Hash> changes) {
+    List<Hash> heads = headsOf(changes);
+    return locked(() -> ifPresent(heads, merged -> PastVersions.versionOf(merged, past())))
+        .filter(present -> heldIn(changes).isEmpty())
+        .orElseGet(() -> PastVersions.one(historyAsIn(changes), heads, spelling()::equals));
+  }
+
   /** Empty unless the document is loaded, and is the merge of just these and all before them. */
-  private Optional<JsonObject> valueIfPresent(List<Hash> heads) {
+  private <T> Optional<T> ifPresent(
+      List<Hash> heads, Function<org.blindrelay.merge.edit.Document, T> read) {
     requireHistory();
     if (!documents.cache.has(address())) {
       return Optional.empty();
@@ -566,7 +574,7 @@ final class StoredDocument implements Document {
             Optional.of(loaded.merged())
                 .filter(merged -> loaded.hasMergedAll() && !merged.isOutline())
                 .filter(merged -> SeenVersion.isAt(merged, heads))
-                .map(merged -> merged.value()));
+                .map(read));
   }
 
   @Override

@@ -294,7 +294,7 @@ final class StoredSignOffs implements SignOffs {
   @Override
   public Version read(Hash signOff) {
     FixedVersion signed = rebuild(find(signOff).seal());
-    return new Version(signed.value(), List.copyOf(signed.files().keySet()), false);
+    return new Version(signed.value(), List.copyOf(signed.files().keySet()), false, List.of());
   }
 
   @Override

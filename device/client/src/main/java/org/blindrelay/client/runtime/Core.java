@@ -368,6 +368,11 @@ public final class Core implements LoopHost, DocumentHost {
         });
   }
 
+  /** See {@link FolderCopy#runsInCopy}. */
+  public void setFolderIsCopy() {
+    run(folder::runsInCopy);
+  }
+
   /** Gives changes their time from now on. Nothing else reads it. */
   public void setClock(Supplier<Instant> source) {
     clock = source;

@@ -173,6 +173,10 @@ public final class DeviceHome implements AutoCloseable {
         boolean reindexed =
             opened.mirrored.beginSalvage(opened.encrypted::opens, PrivateRow::isIrreplaceable);
         report = salvager.run(opened.engine, random, Files.exists(cutMark));
+        if (Files.exists(cutMark)) {
+          FolderCopy.noteRollback(opened.engine);
+          opened.keepName(new Encoder().fixed(random.nextLong(), Long.BYTES).hash());
+        }
         if (reindexed && report.damagedRows() == 0) {
           report = new SalvageReport(1, report.notes(), report.toEnterAgain());
         }
@@ -260,6 +264,16 @@ public final class DeviceHome implements AutoCloseable {
     }
   }
 
+  /** Whether the key file shows that this is a copy of a store which names no first folder. */
+  public boolean isCopyOfEarlierRelease() {
+    try {
+      return engine.getUnlessDamaged(PRIVATE, PrivateRow.FIRST_FOLDER.key()) == null
+          && keyFile.isBackdated();
+    } catch (IOException e) {
+      throw unusable(directory, e);
+    }
+  }
+
   public boolean mayBeNew() {
     return mode.create;
   }
@@ -277,6 +291,9 @@ public final class DeviceHome implements AutoCloseable {
     keyLock.requireHardToGuess();
     Hash name = name();
     try {
+      if (isCopyOfEarlierRelease()) {
+        FolderCopy.noteRollback(engine);
+      }
       engine.sync();
       KeyOrder.require(engine);
       if (keyFile.read().size() > 1) {

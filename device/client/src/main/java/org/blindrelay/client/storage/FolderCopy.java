@@ -3,6 +3,8 @@ package org.blindrelay.client.storage;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FolderCopy {
   private final Engine engine;
+  private final Set<Hash> readSinceOpening = new HashSet<>();
   private @Nullable Hash folder;
   private boolean isCopy;
 
@@ -30,12 +33,26 @@ public final class FolderCopy {
     isCopy = first != null && !Arrays.equals(first, present.toBytes());
   }
 
+  /** For a copy that the store cannot tell. */
+  public void runsInCopy() {
+    isCopy = true;
+  }
+
+  /** Makes every folder of this store a copy, the first one too. */
+  static void noteRollback(Engine engine) {
+    engine.write(new Batch().put(PRIVATE, PrivateRow.FIRST_FOLDER.key(), Hash.ZERO.toBytes()));
+  }
+
   /** Lets later copies show. */
   public void noteFirstFolder() {
     byte[] key = PrivateRow.FIRST_FOLDER.key();
     if (folder != null && engine.getUnlessDamaged(PRIVATE, key) == null) {
-      engine.write(new Batch().put(PRIVATE, key, folder.toBytes()));
+      engine.write(new Batch().put(PRIVATE, key, (isCopy ? Hash.ZERO : folder).toBytes()));
     }
+  }
+
+  public @Nullable Hash name() {
+    return folder;
   }
 
   /** This folder's name, if it is a copy that has not caught up in the space. */
@@ -47,7 +64,13 @@ public final class FolderCopy {
     return Arrays.equals(last, folder.toBytes()) ? null : folder;
   }
 
+  /** Whether it has all that another of the device's folders saved before this one was opened. */
+  public boolean hasReadSinceOpening(Hash space) {
+    return readSinceOpening.contains(space);
+  }
+
   public void caughtUp(Hash space) {
+    readSinceOpening.add(space);
     noteFirstFolder();
     Hash copy = ifBehindIn(space);
     if (copy != null) {

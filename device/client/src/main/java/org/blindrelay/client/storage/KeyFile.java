@@ -23,6 +23,9 @@ import org.blindrelay.secrets.KeyLock;
 final class KeyFile {
   private static final int MAX_BYTES = 1024;
 
+  /** From writing the file to renaming it. */
+  private static final long MAX_WRITING_MILLIS = 2000;
+
   private final Path file;
   private final Random random;
   private final boolean fsync;
@@ -51,6 +54,11 @@ final class KeyFile {
     } catch (UnsupportedOperationException | IllegalArgumentException noSuchTime) {
       return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
     }
+  }
+
+  /** Whether it was given an earlier time of writing, as by a copy that keeps times. */
+  boolean isBackdated() throws IOException {
+    return changed().toMillis() - Files.getLastModifiedTime(file).toMillis() > MAX_WRITING_MILLIS;
   }
 
   /** The keys, newest first. The lock is opened again only if the file has changed. */

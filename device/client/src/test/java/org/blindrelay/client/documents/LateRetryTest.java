@@ -82,6 +82,24 @@ class LateRetryTest {
     assertWaitsForASync(doc -> doc.resolve(conflict, 1, "c"));
   }
 
+  // signal-10
+  @Test
+  void norDoesTheFirstFolderIfACopyNamedTheVersion() {
+    ada.report().edit(edit -> edit.set("/n", 4));
+    bo.report().edit(edit -> edit.set("/n", 5));
+    ada.pullFrom(bo);
+    Document copy = restoredTo(ada, "second").report();
+    List<Hash> seen = copy.heads();
+    String conflict = copy.conflicts().get(0).id();
+    List<Runnable> writes =
+        List.of(
+            () -> ada.report().editAt(seen, "a", edit -> edit.set("/a", 1)),
+            () -> ada.report().resolve(conflict, 1, "b"));
+    writes.forEach(write -> assertThatThrownBy(write::run).hasMessageContaining("restored"));
+    ada.core.caughtUp(office.space);
+    writes.forEach(Runnable::run);
+  }
+
   // pennant-2
   @Test
   void norOneThatFollowsAnIncrementWhichItMadeAgain() {

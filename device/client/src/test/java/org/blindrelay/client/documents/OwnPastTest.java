@@ -1,21 +1,27 @@
 package org.blindrelay.client.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
-import java.util.function.Consumer;
+import java.util.Set;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.Conflict;
+import org.blindrelay.client.Difference;
+import org.blindrelay.client.Document;
 import org.blindrelay.client.auth.Office;
-import org.blindrelay.client.documents.history.ValueHistory;
 import org.blindrelay.client.runtime.Core;
-import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.BundleBuilder;
 import org.blindrelay.format.FormatVersion;
-import org.blindrelay.merge.Change;
-import org.blindrelay.merge.Transaction;
-import org.blindrelay.merge.edit.Document;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +57,85 @@ class OwnPastTest {
     office.settle(ben, rita, cy);
 
     assertThat(toldTo(ben)).containsExactlyInAnyOrderElementsOf(made);
+  }
+
+  // ledger-11
+  @Test
+  void soItDoesForIncrementsAndUndos() {
+    Random random = new Random(11);
+    List<Core> crew = List.of(rita, ben);
+    Map<Hash, List<Set<String>>> shown = new HashMap<>();
+    for (int step = 1; step <= 300; step++) {
+      int one = random.nextInt(2);
+      if (random.nextInt(3) == 0) {
+        office.carry(crew.get(1 - one), crew.get(one));
+      }
+      Document report = office.report(crew.get(one));
+      Set<String> before = figuresIn(report);
+      make(report, random.nextInt(3), 1000 * step)
+          .ifPresent(made -> shown.put(made, List.of(before, figuresIn(report))));
+    }
+    office.settle(ben, rita);
+    Map<Hash, List<Difference>> told = new HashMap<>();
+    office.report(ben).historyWithValues((revision, found) -> told.put(revision.id(), found));
+    shown.forEach(
+        (made, figures) -> {
+          assertThat(told.get(made)).hasSize(1);
+          assertThat(figures.get(0)).contains(String.valueOf(told.get(made).get(0).before()));
+          assertThat(figures.get(1)).contains(String.valueOf(told.get(made).get(0).after()));
+        });
+  }
+
+  private static Optional<Hash> make(Document report, int kind, int figure) {
+    try {
+      return switch (kind) {
+        case 0 -> Optional.of(report.edit(edit -> edit.set("/mm", figure)));
+        case 1 -> Optional.of(report.edit(edit -> edit.increment("/mm", 1)));
+        default -> report.canUndo() ? Optional.of(report.undo()) : Optional.empty();
+      };
+    } catch (UndoRefusedException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static Set<String> figuresIn(Document report) {
+    Set<String> figures = new HashSet<>(Set.of(report.read().get("mm").toString()));
+    report
+        .conflicts()
+        .forEach(each -> each.values().forEach(v -> figures.add(v.value().toString())));
+    return figures;
+  }
+
+  @Test
+  void aPastVersionNamesThePlacesThatWereDisputedThen() {
+    Random random = new Random(5);
+    office.report(ben).put("{\"t\":\"Plate 0 mm.\"}");
+    office.settle(ben, rita);
+    List<List<Hash>> versions = new ArrayList<>();
+    List<List<String>> disputed = new ArrayList<>();
+    for (int step = 0; step < 40; step++) {
+      Document report = office.report(random.nextBoolean() ? ben : rita);
+      String digit = String.valueOf(step % 10);
+      switch (random.nextInt(4)) {
+        case 0 -> office.settle(ben, rita);
+        case 1 -> report.edit(edit -> edit.set("/mm", Integer.parseInt(digit)));
+        default -> report.edit(edit -> edit.splice("/t", 6, 1, digit));
+      }
+      versions.add(report.heads());
+      disputed.add(report.conflicts().stream().map(Conflict::pointer).distinct().toList());
+    }
+    office.settle(ben, rita);
+    Document report = office.report(ben);
+    disputed.add(report.conflicts().stream().map(Conflict::pointer).distinct().toList());
+    versions.add(List.of(report.delete()));
+
+    List<List<String>> told = new ArrayList<>();
+    report.readVersions(versions, version -> told.add(version.disputed()));
+    assertThat(told)
+        .isEqualTo(disputed)
+        .contains(List.of())
+        .anyMatch(places -> places.contains("/t"));
+    assertThat(versions.stream().map(at -> report.versionAt(at).disputed())).isEqualTo(disputed);
   }
 
   // index-7
@@ -113,33 +198,40 @@ class OwnPastTest {
     assertThat(toldTo(ben)).containsExactly("null 0", "50 51");
   }
 
-  @Test
-  void soItDoesIfAnEarlierReleaseMadeTheIncrement() {
-    Document document = new Document();
-    List<Change> changes = new ArrayList<>();
-    for (Consumer<Transaction> step :
-        List.<Consumer<Transaction>>of(
-            edit -> edit.set("/mm", 0),
-            edit -> edit.set("/mm", 50),
-            edit -> edit.increment("/mm", 1))) {
-      Change made =
-          document
-              .edit(step)
-              .seal(rita.signer().publicKey(), (after, bytes) -> new Encoder().bytes(bytes).hash())
-              .get(0);
-      document.apply(made);
-      changes.add(made.withHeld(changes.size() == 1));
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void soItDoesIfAnEarlierReleaseMadeTheIncrementOrItGivesNoFigure(
+      boolean hasNewKey, boolean admits) {
+    office.report(rita).put("{\"mm\":50}");
+    carryAsOfTheFourthRelease(rita, cy, ben);
+    if (hasNewKey) {
+      office.member("dot", Role.WRITER);
+      office.admin.remove(office.space, "dot");
+      office.carry(office.admin, cy);
+      office.carry(office.admin, ben);
     }
-    ValueHistory values = new ValueHistory(() -> changes);
-    List<String> told = new ArrayList<>();
-    for (Change change : changes) {
-      values
-          .apply(change, FormatVersion.V0_4)
-          .forEach(at -> told.add(at.before() + " " + at.after()));
+    office.report(cy).edit(edit -> edit.increment("/mm", 1));
+    carryAsOfTheFourthRelease(cy, ben);
+    office.admin.remove(office.space, "rita");
+    office.settle(office.admin, ben);
+    if (admits) {
+      office.admitAll(office.admin);
+      office.settle(office.admin, ben);
     }
-    // Expected to fail, by what is left of ledger-11.
-    assertThatThrownBy(() -> assertThat(told).containsExactly("null 0", "50 51"))
-        .isInstanceOf(AssertionError.class);
+
+    List<String> expected = new ArrayList<>(List.of("null 0", "0 50", "50 51"));
+    expected.removeIf(
+        each -> (each.equals("0 50") && !admits) || (each.equals("50 51") && hasNewKey));
+    assertThat(toldTo(ben)).isEqualTo(expected);
+  }
+
+  private void carryAsOfTheFourthRelease(Core author, Core... readers) {
+    List<Item> items = Office.items(author, office.space);
+    Bundle written = (Bundle) items.get(items.size() - 1);
+    BundleBuilder again = new BundleBuilder(written.context(), null);
+    written.changes().forEach(change -> again.add(change, List.of(), List.of()));
+    List<Item> sealed = List.of(again.seal(author.signer(), FormatVersion.V0_4));
+    List.of(readers).forEach(reader -> Office.deliver(author, sealed, reader));
   }
 
   private List<String> toldTo(Core reader) {

@@ -57,22 +57,28 @@ final class UnmarkedEdits {
     if (Arrays.equals(version, accessVersion) && end == position) {
       return;
     }
-    Map<Hash, List<Hash>> now = new HashMap<>();
-    for (AccessRecord record : access.records()) {
-      if (record.action() instanceof Action.Admit admit && access.rights().stands(record.id())) {
-        for (Hash bundle : admit.bundles()) {
-          if (source.isOfThisDocument(bundle)) {
-            now.computeIfAbsent(bundle, unused -> new ArrayList<>(1)).add(record.id());
-          }
-        }
-      }
-    }
+    Map<Hash, List<Hash>> now = admissionsIn(source, access);
     if (!now.equals(admissions)) {
       admitted = now.isEmpty() ? List.of() : read(now);
       admissions = now;
     }
     accessVersion = version;
     position = end;
+  }
+
+  /** The records that admit each of the document's bundles. */
+  static Map<Hash, List<Hash>> admissionsIn(DocumentSource source, SpaceAccess access) {
+    Map<Hash, List<Hash>> found = new HashMap<>();
+    for (AccessRecord record : access.records()) {
+      if (record.action() instanceof Action.Admit admit && access.rights().stands(record.id())) {
+        for (Hash bundle : admit.bundles()) {
+          if (source.isOfThisDocument(bundle)) {
+            found.computeIfAbsent(bundle, unused -> new ArrayList<>(1)).add(record.id());
+          }
+        }
+      }
+    }
+    return found;
   }
 
   /** A run is named by depths, which take the history up to it, though no key. */

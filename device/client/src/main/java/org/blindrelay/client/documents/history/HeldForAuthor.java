@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.blindrelay.client.documents.changes.UnrecordedHolds;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
@@ -32,19 +33,32 @@ final class HeldForAuthor {
     heldNow.add(change.id());
   }
 
-  /** For an edit of which an earlier release did not record that, those that are held now. */
-  Set<Hash> of(Change edit, FormatVersion version) {
+  /**
+   * One answer. If an earlier release has left that in doubt, the most that may have been held and
+   * the least.
+   */
+  List<Set<Hash>> of(HistoryReader.Entry entry) {
+    Change edit = entry.change();
+    FormatVersion version = entry.version();
     List<HeldRun> runs = SeenMark.runsOf(edit);
     if (runs == null) {
       boolean wouldSay =
           version.compareTo(FormatVersion.V0_5) >= 0
               || (version != FormatVersion.V0_1 && SeenMark.couldCover(edit));
-      return wouldSay ? Set.of() : heldNow;
+      return wouldSay ? List.of(Set.of()) : bounds(entry.holds());
     }
     if (byMark.size() > MAX_KEPT_MARKS) {
       byMark.clear();
     }
-    return byMark.computeIfAbsent(runs, mark -> HeldRun.ids(mark, graph()));
+    return List.of(byMark.computeIfAbsent(runs, mark -> HeldRun.ids(mark, graph())));
+  }
+
+  private List<Set<Hash>> bounds(UnrecordedHolds.Then then) {
+    Set<Hash> most = new HashSet<>(heldNow);
+    most.removeAll(then.shown());
+    most.addAll(then.doubtful());
+    Set<Hash> least = new HashSet<>(most);
+    return least.removeAll(then.doubtful()) ? List.of(most, least) : List.of(most);
   }
 
   private History graph() {

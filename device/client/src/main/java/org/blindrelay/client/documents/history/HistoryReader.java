@@ -10,6 +10,7 @@ import org.blindrelay.client.Revision;
 import org.blindrelay.client.documents.changes.CausalOrder;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.Slice;
+import org.blindrelay.client.documents.changes.UnrecordedHolds;
 import org.blindrelay.client.storage.SizedCache;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatVersion;
@@ -32,17 +33,22 @@ public final class HistoryReader implements AutoCloseable {
   private final Map<Hash, Instant> storedBy = new HashMap<>();
 
   /** Of the bundles that earlier releases made. {@link Hash#ZERO} stands for unsealed changes. */
-  private final Map<Hash, FormatVersion> versions = new HashMap<>();
+  private final Map<Hash, Earlier> earlier = new HashMap<>();
 
   private final Revisions revisions;
   private final Set<Hash> stranded;
+  private final UnrecordedHolds holds;
 
-  public record Entry(Change change, Revision revision, FormatVersion version) {}
+  private record Earlier(FormatVersion version, Hash epoch) {}
+
+  public record Entry(
+      Change change, Revision revision, FormatVersion version, UnrecordedHolds.Then holds) {}
 
   public HistoryReader(DocumentSource source) {
     this.source = source;
     this.revisions = new Revisions(source);
     this.stranded = source.strandedPieces();
+    this.holds = new UnrecordedHolds(source);
     try {
       addAll();
     } catch (RuntimeException e) {
@@ -58,18 +64,25 @@ public final class HistoryReader implements AutoCloseable {
           if (slice != null && source.keys.key(slice.epoch()) != null) {
             boolean held = source.isHeld(slice);
             order.addBundle(bundle, held, keep(slice, held));
-            noteVersion(bundle, slice.header().version());
+            noteVersion(bundle, slice.header().version(), slice.epoch());
+            holds.note(slice, held);
           }
           return true;
         });
-    order.add(source.keys.decryptKnown(source.unsealed(), false));
-    noteVersion(Hash.ZERO, source.shared.backlog().version(source.address.space()));
+    var unsealed = source.unsealed();
+    order.add(source.keys.decryptKnown(unsealed, false));
+    if (!unsealed.isEmpty()) {
+      noteVersion(
+          Hash.ZERO,
+          source.shared.backlog().version(source.address.space()),
+          unsealed.get(0).context().epoch());
+    }
     storedBy.putAll(source.storedBy());
   }
 
-  private void noteVersion(Hash bundle, FormatVersion version) {
+  private void noteVersion(Hash bundle, FormatVersion version, Hash epoch) {
     if (version != FormatVersion.CURRENT) {
-      versions.put(bundle, version);
+      earlier.put(bundle, new Earlier(version, epoch));
     }
   }
 
@@ -89,9 +102,12 @@ public final class HistoryReader implements AutoCloseable {
       }
       change = StrandedPieces.holding(stranded).apply(change);
       Hash bundle = order.lastBundle();
-      FormatVersion version =
-          versions.getOrDefault(bundle == null ? Hash.ZERO : bundle, FormatVersion.CURRENT);
-      changes.add(new Entry(change, revisions.next(change, storedBy.get(bundle)), version));
+      Earlier made = earlier.get(bundle == null ? Hash.ZERO : bundle);
+      Revision revision = revisions.next(change, storedBy.get(bundle));
+      changes.add(
+          made == null
+              ? new Entry(change, revision, FormatVersion.CURRENT, UnrecordedHolds.Then.AS_NOW)
+              : new Entry(change, revision, made.version, holds.under(made.epoch)));
       bytes += change.footprint();
     }
     return changes;

@@ -3,10 +3,16 @@ package org.blindrelay.client.documents.history;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.blindrelay.client.Version;
 import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Conflict;
+import org.blindrelay.merge.Past;
+import org.blindrelay.merge.TooLargeException;
+import org.blindrelay.merge.conflict.ConflictFinder.Finding;
 import org.blindrelay.merge.edit.Document;
 
 /** Merges one version after another. One that includes the last carries on from it. */
@@ -26,7 +32,7 @@ public final class PastVersions {
 
   public Version at(List<Hash> heads, Set<Hash> heldThen) {
     if (!heldThen.isEmpty()) {
-      return versionOf(history.holding(heldThen).at(heads, isName));
+      return one(history.holding(heldThen), heads, isName);
     }
     Set<Hash> past = history.pastOf(heads);
     if (!past.containsAll(applied)) {
@@ -42,11 +48,34 @@ public final class PastVersions {
     if (merged.changeCount() < past.size()) {
       merged = history.at(heads, isName); // Says which change is missing.
     }
-    return versionOf(merged);
+    return versionOf(merged, ordered::forEach);
   }
 
-  private static Version versionOf(Document merged) {
+  public static Version one(History history, List<Hash> heads, Predicate<String> isName) {
+    List<Change> changes = history.upTo(heads);
+    Document merged = new Document(isName);
+    changes.forEach(merged::apply);
+    return versionOf(merged, changes::forEach);
+  }
+
+  public static Version versionOf(Document merged, Past past) {
     return new Version(
-        merged.value(), List.copyOf(merged.attachments().keySet()), merged.isDeleted());
+        merged.value(),
+        List.copyOf(merged.attachments().keySet()),
+        merged.isDeleted(),
+        disputed(merged, past));
+  }
+
+  /** If they do not fit in memory, all of the version is in doubt. */
+  private static List<String> disputed(Document merged, Past past) {
+    try {
+      Stream<Conflict> conflicts =
+          merged.isDeleted()
+              ? merged.findingsEvenIfDeleted(past, place -> true).stream().map(Finding::conflict)
+              : merged.conflicts(past).stream();
+      return conflicts.map(Conflict::pointer).distinct().collect(Collectors.toList());
+    } catch (TooLargeException e) {
+      return List.of("");
+    }
   }
 }

@@ -2,6 +2,7 @@ package org.blindrelay.client.documents.history;
 
 import com.google.gson.JsonElement;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,12 +13,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.blindrelay.client.Difference;
+import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.merge.crdt.TakeBackMark;
+import org.blindrelay.merge.crdt.UndoMark;
 import org.blindrelay.merge.edit.Document;
 
 /** Tells what each change of a history did to the version that it was made in. */
@@ -46,13 +49,43 @@ public final class ValueHistory {
     this.read = read;
   }
 
-  /** Takes the changes in a causal order. */
-  public List<Difference> apply(Change change, FormatVersion version) {
+  /**
+   * Takes the changes in a causal order. It leaves out values of which it cannot tell whether the
+   * author saw them.
+   */
+  public List<Difference> apply(HistoryReader.Entry entry) {
+    Change change = entry.change();
     if (change.held()) {
       heldThen.noteHeldNow(change);
       return List.of();
     }
-    Branch branch = takeVersion(Set.copyOf(change.dependencies()), heldThen.of(change, version));
+    List<Set<Hash>> readings = heldThen.of(entry);
+    List<Difference> sure = differences(change, readings.get(0));
+    readings.stream().skip(1).forEach(held -> sure.retainAll(differences(change, held)));
+    return sure;
+  }
+
+  /**
+   * An undo beside a rival figure follows only its author's writes, but others' increments were
+   * added to those too.
+   */
+  private Branch versionFor(Change change, Set<Hash> held) {
+    Set<Hash> heads = new HashSet<>(change.dependencies());
+    Set<String> tags = TakeBackMark.incrementsBeside(change);
+    if (tags.isEmpty()) {
+      return takeVersion(heads, held);
+    }
+    changes().keySet().stream().filter(id -> tags.contains(UndoMark.tag(id))).forEach(heads::add);
+    History all = History.of(new ArrayList<>(changes().values()));
+    Set<Hash> leftOut = all.pastOf(heads);
+    leftOut.removeAll(all.pastOf(change.dependencies()));
+    leftOut.removeAll(heads);
+    leftOut.addAll(held);
+    return takeVersion(heads, leftOut);
+  }
+
+  private List<Difference> differences(Change change, Set<Hash> held) {
+    Branch branch = versionFor(change, held);
     Document merged = branch.merged;
     while (branches.size() >= MAX_BRANCHES
         || branches.stream().mapToLong(each -> each.merged.footprint()).sum() > Footprint.LIMIT) {

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.snapshots.LoadedDocument;
+import org.blindrelay.client.storage.FolderCopy;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -47,10 +48,17 @@ public final class VersionNames {
   private final Address document;
   private final @Nullable Hash mark;
 
+  /** This folder's mark, if another folder may have made writes that it has yet to read. */
+  private final @Nullable Hash ownIfUnread;
+
   public VersionNames(DocumentSource source) {
     engine = source.shared.verifiedStore().store().engine();
     document = source.address;
-    Hash copy = source.shared.folder().ifBehindIn(document.space());
+    FolderCopy folder = source.shared.folder();
+    Hash name = folder.name();
+    ownIfUnread =
+        name == null || folder.hasReadSinceOpening(document.space()) ? null : markOf(name);
+    Hash copy = folder.ifBehindIn(document.space());
     mark = copy == null ? null : markOf(copy);
   }
 
@@ -69,9 +77,17 @@ public final class VersionNames {
 
   /** Whether a write of this version may have been made, and lost here in a restore. */
   public boolean mayPrecedeRestore(List<Hash> name) {
-    return mark != null
-        && !name.contains(mark)
+    if (mark == null) {
+      return ownIfUnread != null && !name.contains(ownIfUnread) && !withoutMarks(name).equals(name);
+    }
+    return !name.contains(mark)
         && name.stream().map(this::stored).noneMatch(ids -> ids != null && ids.contains(mark));
+  }
+
+  /** The same for a choice in a conflict with this id. */
+  public boolean mayPrecedeRestore(String conflict) {
+    Hash needed = mark == null && conflict.contains("+") ? ownIfUnread : mark;
+    return needed != null && !conflict.startsWith(unmarkedConflict(conflict) + suffixOf(needed));
   }
 
   /** A name as it is given out now. The empty version, which a creation edits, has one too. */
@@ -84,7 +100,11 @@ public final class VersionNames {
 
   /** The same for a conflict's id, whatever mark that had. */
   public String markedConflict(String id) {
-    return unmarkedConflict(id) + (mark == null ? "" : "+" + new Encoder().id(mark).hash().brief());
+    return unmarkedConflict(id) + (mark == null ? "" : suffixOf(mark));
+  }
+
+  private static String suffixOf(Hash mark) {
+    return "+" + new Encoder().id(mark).hash().brief();
   }
 
   public static String unmarkedConflict(String id) {
