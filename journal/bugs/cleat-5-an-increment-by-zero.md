@@ -4,7 +4,7 @@
 
 **Cause.** A number with any increment reads as a sum, which has one spelling. `IncrementInverse` compared the figures and not their spellings.
 
-**Fix.** An increment by 0 writes no operation. Increments that cancel within one edit still respell the number, and can now be undone.
+**Fix.** An increment by 0 writes only a mark. With no operation at all, as first tried, an undo passed over it and took back the creation of the report. Increments that cancel within one edit still respell the number, and can now be undone.
 Reading such a sum as it was written would have changed versions that 0.4.0 signed.
 
 **Test.** `TwinsTest.incrementsThatComeToNothingKeepTheSpellingOrCanBeUndone` failed before.

@@ -1,6 +1,7 @@
 package org.blindrelay.client.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -136,6 +137,17 @@ class OwnPastTest {
         .contains(List.of())
         .anyMatch(places -> places.contains("/t"));
     assertThat(versions.stream().map(at -> report.versionAt(at).disputed())).isEqualTo(disputed);
+  }
+
+  // cleat-5
+  @Test
+  void undoingAnIncrementByZeroTakesBackNoOtherEdit() {
+    Document report = office.report(ben);
+    report.put("{\"mm\":12.50}");
+    report.edit(edit -> edit.increment("/mm", 0));
+
+    assertThatThrownBy(report::undo).hasMessageContaining("changed nothing");
+    assertThat(report.json()).isEqualTo("{\"mm\":12.50}");
   }
 
   // index-7

@@ -130,6 +130,8 @@ final class CheckedTransaction extends Transaction implements Editor.Owner {
     ExactNumber.parse(ExactNumber.format(new BigDecimal(number.toJson().getAsString()).add(by)));
     if (by.signum() != 0) { // A sum has one spelling, so even 0 would turn 12.50 into 12.5.
       emit(Kind.INCREMENT, number.path, amount);
+    } else {
+      editor.atomically(editor::addNothing);
     }
   }
 
