@@ -186,11 +186,6 @@ public final class Editor {
     }
   }
 
-  /** Leaves a mark, since an undo would pass over an empty edit and take back the one before. */
-  public void addNothing() {
-    repeat(Operation.mark("\0zero"));
-  }
-
   public void insert(Location list, int index, JsonElement json) {
     insertAt(list.path, list.slot().list().sequence().placeAt(index), json);
   }

@@ -12,6 +12,12 @@ import org.blindrelay.merge.graph.Ids;
  * @param id the first id that the operation creates
  */
 public record Operation(Kind kind, Path path, Place place, long subject, Value value, long id) {
+  /**
+   * Stands for an increment by 0 that would turn 12.50 into 12.5. An undo would pass over an empty
+   * edit, and take back the one before.
+   */
+  public static final Operation ZERO_INCREMENT = mark("\0zero");
+
   /** The order is part of the format. */
   public enum Kind {
     SET("set"),
@@ -98,7 +104,8 @@ public record Operation(Kind kind, Path path, Place place, long subject, Value v
         || Lineage.markedBy(this) != null
         || WriteMark.is(this)
         || TextMark.isAny(this)
-        || PieceMark.is(this);
+        || PieceMark.is(this)
+        || (kind == Kind.DETACH && path.equals(ZERO_INCREMENT.path));
   }
 
   /** The removal of an attachment that cannot exist, since its name starts with NUL. */

@@ -13,6 +13,7 @@ import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.Editor;
 import org.blindrelay.merge.crdt.Location;
+import org.blindrelay.merge.crdt.Operation;
 import org.blindrelay.merge.crdt.Operation.Kind;
 import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.Value;
@@ -128,10 +129,11 @@ final class CheckedTransaction extends Transaction implements Editor.Owner {
     }
     Value amount = Value.number(by.toString());
     ExactNumber.parse(ExactNumber.format(new BigDecimal(number.toJson().getAsString()).add(by)));
-    if (by.signum() != 0) { // A sum has one spelling, so even 0 would turn 12.50 into 12.5.
-      emit(Kind.INCREMENT, number.path, amount);
+    String shown = number.toJson().getAsString();
+    if (by.signum() == 0 && !shown.equals(ExactNumber.format(new BigDecimal(shown)))) {
+      editor.atomically(() -> editor.repeat(Operation.ZERO_INCREMENT));
     } else {
-      editor.atomically(editor::addNothing);
+      emit(Kind.INCREMENT, number.path, amount);
     }
   }
 
