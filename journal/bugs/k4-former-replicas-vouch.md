@@ -1,6 +1,6 @@
 # Former replicas that came back with old disks said "up to date"
 
-Status: partly fixed. For three such disks under a day old that the cluster cannot reach, the status is: no fix.
+Status: partly fixed. For three such disks under a day old that the cluster cannot reach, on machines that do not remember their leaving, the status is: no fix.
 
 The project's own record had it ([forgotten moves](../forgotten-moves.md)), and the tester of known bugs wrote the script. The three founders are replaced, and later started again from copies of their folders, beside the running cluster. A
 tablet with the old map was "up to date" without an acked edit, and its own edit was "saved" by the three. The script showed it again for me.
@@ -37,6 +37,16 @@ It is the file's text that counts, because copying a folder changes its dates. F
 
 The cost is one command after all machines were off for a day. A shorter time would catch more, and stop the fleet after an ordinary power cut.
 The test is `RestoredClusterTest.threeNodesThatWereOffForADayWaitForTheOperatorButTwoDoNot`.
+
+## A fourth fix: the machine remembers
+
+The script started the copies on the machines that had seen the founders leave, with the real cluster down. So a witness was there, and nobody asked it.
+A node that exits because it has left now notes the map's version beside its mark in memory (`DepartureNote`). A folder with an older map counts as a backup there, and waits to be vouched for or confirmed.
+A confirmation's generation is above that version, so the note needs no clearing.
+
+I weighed letting any three stores wait that are older than their marks. A disk that is put back after a start without it does not fit its mark either, and must not wait.
+
+The test is `DepartureNoteTest`, which I saw fail without the fix. The script passed, and now reboots the machines too, with which it fails again. The cost is one small file in memory for each node that has left.
 
 ## What is left
 

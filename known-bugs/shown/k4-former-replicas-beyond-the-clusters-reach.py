@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K4, what remains, and has no fix. Three nodes are replaced, and come back with old disks while the real cluster is down.
+"""K4, what remains, and has no fix. Three nodes are replaced, and reboot with old disks while the real cluster is down.
 A tablet with the old map must not be "up to date" without an acked edit. Control: the real cluster runs, and tells them."""
 from known import *
 
@@ -24,6 +24,8 @@ with Rig() as rig:
     need(until(lambda: all(map(gone, range(3))), 60), "the removed nodes did not exit")
     if not CONTROL:
         rig.stop_cluster()
+    time.sleep(3)
+    reboot(rig, 0, 1, 2)
     for n in range(3):
         rig.spawn([CLI, "server", "--dir", old / f"node-{n}"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     time.sleep(8)

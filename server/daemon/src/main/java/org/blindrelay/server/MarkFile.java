@@ -91,12 +91,8 @@ public final class MarkFile implements FsyncWatermark, AutoCloseable {
   /** Returns null, and logs why, if this process can have no mark. */
   static @Nullable MarkFile open(NodeDirectory node, PublicKey key) {
     try {
-      if (!Files.getFileStore(MEMORY).type().equals("tmpfs")) {
-        throw new IOException(MEMORY + " is not in memory");
-      }
       Path file = path(node, key);
-      createPrivately(folder(node), owner(node));
-      deleteOrphans(folder(node));
+      deleteOrphans(privateFolder(node));
       FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
       try {
         if (channel.tryLock() == null) {
@@ -111,6 +107,15 @@ public final class MarkFile implements FsyncWatermark, AutoCloseable {
       Log.line("no mark in memory, so each start will wait for both peers: " + e);
       return null;
     }
+  }
+
+  /** The folder of the marks, which is in memory and closed to other users. */
+  static Path privateFolder(NodeDirectory node) throws IOException {
+    if (!Files.getFileStore(MEMORY).type().equals("tmpfs")) {
+      throw new IOException(MEMORY + " is not in memory");
+    }
+    createPrivately(folder(node), owner(node));
+    return folder(node);
   }
 
   /** Anyone may make a folder there, and whoever can write a mark can pass off an old disk. */

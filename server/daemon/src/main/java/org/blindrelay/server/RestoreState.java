@@ -42,7 +42,11 @@ final class RestoreState {
     this.unexplained = new Founding(node).isUnexplained();
     this.lostRows = Files.exists(node.lostRows());
     this.origin = mark.origin();
-    this.idle = Files.exists(node.lastRun()) && lastRun().isBefore(Instant.now().minus(IDLE_AFTER));
+    this.idle = Files.exists(node.lastRun()) && isIdleAt(Instant.now());
+  }
+
+  private boolean isIdleAt(Instant now) {
+    return lastRun().isBefore(now.minus(IDLE_AFTER));
   }
 
   private Instant lastRun() {
@@ -171,8 +175,15 @@ final class RestoreState {
   /**
    * Call it every few seconds. A store that still counts as idle must do so after a restart too.
    */
-  synchronized void noteRun() {
-    Instant now = Instant.now();
+  void noteRun() {
+    noteRun(Instant.now());
+  }
+
+  synchronized void noteRun(Instant now) {
+    // A clock that was wrong at the start may have been set since.
+    if (idle && !isIdleAt(now) && now.isAfter(lastRun())) {
+      idle = false;
+    }
     if (!idle && Duration.between(notedRun, now).abs().compareTo(NOTE_RUN_EVERY) > 0) {
       notedRun = now;
       try {

@@ -78,6 +78,7 @@ public final class ServerMain {
                 + " and may have acked changes that no other node has. Keep this folder: run 'backup"
                 + " create' on it, and restore that into a new node's folder before its first start");
       } else {
+        new DepartureNote(directory, config.map(), config.self()).write();
         Log.line("node " + config.self() + " has left the cluster; its directory can be deleted");
         return;
       }
@@ -109,6 +110,7 @@ public final class ServerMain {
     try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path));
         MarkFile mark = MarkFile.open(directory, config.signer().publicKey());
         Network network = new Network()) {
+      new DepartureNote(directory, config.map(), config.self()).markIfFolderIsOlder();
       new RestoreMark(directory).beforeStart(mark == null ? null : mark.get());
       RestoreState restore = new RestoreState(directory, clusterConfig);
       Dialer dialer = dialer(network);
