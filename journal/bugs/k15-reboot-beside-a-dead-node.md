@@ -18,3 +18,10 @@ I looked for something that tells them apart.
 | A counter in hardware, or five replicas | Either would do, and neither is in the product. |
 
 So only the operator can know. `cluster status` names the two nodes, and gives the command, `cluster lost --accept-data-loss`, which loses nothing if the disk is whole.
+
+## An attempt at the first 30 s
+
+A later fixer let a rebooted replica that knows nothing against its disk start from one peer, once the other had been silent for 3 s. The script passed.
+But with node 0 rebooted on an older copy of its folder, and no operator's word, a reader was "up to date" without an acked edit. The unchanged build waited. So the attempt was thrown away.
+
+Nor would it help to hold each ack until the third replica has heard of it or a lease has run out. The script kills two nodes at once. To the third that looks like being cut off while they go on acking.

@@ -11,9 +11,16 @@ two dead nodes were two voters of three.
 
 **A second fix.** The script's case was a dead stayer, and a restart of the other stayer's process, which left too few voters ready. That voter now [resumes](ledger-27-no-fence-after-a-voters-restart.md), also from the middle of a sitting, and the move is called off.
 
+**A third fix.** In a cluster of four, a stayer and the newcomer could be two voters of three. The newcomer now first gives its seat to the old replica that has none, so the voters are the move's old replicas.
+The script passed three times of three. `ControllerTest.inAClusterOfFourAnyTwoOldReplicasCanCallAMoveOff` failed without it, and a seeded test beside it checks that the seats come to rest.
+
+When I killed one node just as the seats changed, the map could change no more. That was [an older bug](seat-1-a-death-as-the-voters-change.md), which this fix would have made likelier, so I fixed it too.
+The cost is that a cluster of four moves one triple's partitions at a time: three batches to empty a node, where two did, and a change of voters of 1 to 3 s before each.
+A larger cluster cannot do the same without moving one triple at a time too.
+
 **What is left.** The leaver and one stayer cannot ack by themselves. They cannot tell the other two being dead from the move having finished without them, with the newcomer and the other stayer acking in the next epoch. Only the voters can say which. Copying
 before the joint epoch would shorten it to the 4 s of the leases, but some moment must remain in which old quorums have ended and the map has not yet said so.
 
 **Test.** `ControllerTest.aVoterThatLeavesKeepsItsSeatWhileItIsAReplica`. I saw it fail without the fix.
 
-`known-bugs/run K49` shows what is left, on four nodes. A stayer and the newcomer, both voters, die in a move, and an edit is not saved in 40 s. With the same two dead and no move, it is.
+`known-bugs/run K49` shows what is left, on six nodes. Four of five voters, a stayer among them, die in a move, and an edit is not saved in 40 s. With the same nodes dead and no move, it is.

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""K49, the rest. Node 3 of four is removed. While a space's partition moves, a stayer and the newcomer die, which are two
-of the three voters. Two of its three old replicas run, so an edit there must be saved. Control: the same two die with no move."""
+"""K49, the rest. Node 5 of six is removed. While a space's partition moves, all of the five voters die but one stayer.
+Two of its three old replicas run, so an edit there must be saved. Control: the same nodes die with no move."""
 from openbugs import *
 
-LEAVER, VOTERS = 3, {0, 1, 2}
+LEAVER, VOTERS = 5, {0, 1, 2, 3, 4}
 
-with Rig(nodes=4) as rig:
+with Rig(nodes=6) as rig:
     partitions = decided_map(rig, LEAVER)["partitions"] or json.loads((rig.cluster / "cluster.json").read_text())["partitions"]
     for n in range(20):
         space, = (one for one in json.loads(rig.admin("space", "list", "--json").stdout) if one["name"] == rig.space)

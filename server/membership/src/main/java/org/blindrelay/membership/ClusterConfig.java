@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param departures the draining nodes that are to be retired
  * @param lostSafely the lost nodes that are known to have had no only copy
  * @param confirmed changes only with the map's generation
- * @param electors the members of the sitting that proposed the voters
+ * @param electors the members of the sitting that proposed the voters, and the other processes that
+ *     it seated
  */
 public record ClusterConfig(
     ClusterMap map,

@@ -246,10 +246,15 @@ public final class Controller {
     Plan wanted = plan(clusterConfig);
     Set<Integer> hindered = failureDetector.hindered();
     Plan detour = hindered.isEmpty() ? wanted : new Plan(clusterConfig, hindered);
+    List<Integer> wantedVoters = null;
     for (int number : resting) {
       Partition partition = map.partitions().get(number);
       for (Move move : steps(wanted, detour, map, number, failureDetector)) {
         if (budget.allows(partition, move) && canStart(map, number, move, failureDetector)) {
+          if (awaitsOwnVoters(clusterConfig, number, move, failureDetector)) {
+            wantedVoters = partition.replicas().stream().sorted().toList();
+            continue;
+          }
           edit.startMove(number, move.from(), move.to());
           budget.spend(partition, move);
           changed = true;
@@ -257,7 +262,30 @@ public final class Controller {
         }
       }
     }
-    return changed ? with(clusterConfig, edit, clusterConfig.absent()) : null;
+    if (changed) {
+      return with(clusterConfig, edit, clusterConfig.absent());
+    }
+    return wantedVoters != null && resting.size() == map.partitions().size()
+        ? clusterConfig.nextWithVoters(wantedVoters)
+        : null;
+  }
+
+  /**
+   * Whether the newcomer should first give its seat to the one old replica that has none. If the
+   * voters are a move's old replicas, any two that could have served without the move can also call
+   * it off. Seats change only among nodes that are all sound, and between moves.
+   */
+  private static boolean awaitsOwnVoters(
+      ClusterConfig clusterConfig, int number, Move move, FailureDetector failureDetector) {
+    ClusterMap map = clusterConfig.map();
+    List<Integer> replicas = map.partitions().get(number).replicas();
+    List<Integer> others = new ArrayList<>(clusterConfig.voters());
+    others.removeAll(replicas);
+    return clusterConfig.voters().size() == replicas.size()
+        && others.equals(List.of(move.to()))
+        && failureDetector.allKnowCurrentFormat(map)
+        && failureDetector.acking(replicas, number, map).equals(replicas)
+        && VoterChoice.wouldKeep(map, replicas);
   }
 
   /** A node that must be emptied does not wait for a newcomer that has no room. */

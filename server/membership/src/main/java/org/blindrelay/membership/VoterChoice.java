@@ -19,6 +19,11 @@ final class VoterChoice {
 
   private VoterChoice() {}
 
+  /** Whether these voters would keep their seats for as long as they answer and hold partitions. */
+  static boolean wouldKeep(ClusterMap map, List<Integer> nodes) {
+    return among(map, nodes, node -> true, node -> true, node -> false).equals(nodes);
+  }
+
   /**
    * Keeps the present voters while all are active, any of them could restart, and no more zones
    * could be had. Otherwise it chooses among the nodes that answer, the present voters first,

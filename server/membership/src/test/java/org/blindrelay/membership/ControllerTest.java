@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class ControllerTest {
   private static final long LONG_MILLIS = 1000 * ClusterConfig.DEFAULT_REPLACE_AFTER_SECONDS;
 
-  private final Controller controller = new Controller();
+  private Controller controller = new Controller();
   private final FailureDetector failureDetector = new FailureDetector();
   private final Set<Integer> silent = new HashSet<>();
   private final Set<Integer> copying = new HashSet<>();
@@ -108,6 +109,51 @@ class ControllerTest {
     copying.clear();
     settle();
     assertThat(clusterConfig.voters()).containsExactly(0, 1, 3);
+  }
+
+  @Test
+  void inAClusterOfFourAnyTwoOldReplicasCanCallAMoveOff() {
+    for (int leaver = 0; leaver < 4; leaver++) {
+      clusterConfig = Maps.ring(4, 64);
+      for (Order.Builder order :
+          List.of(Order.newBuilder().addDrain(leaver), Order.newBuilder().addResume(leaver))) {
+        order(order);
+        settle(
+            () ->
+                assertThat(clusterConfig.map().partitions())
+                    .filteredOn(p -> p.move() != null)
+                    .allMatch(p -> p.replicas().containsAll(clusterConfig.voters())));
+        assertThat(clusterConfig.loads()[leaver]).isEqualTo(48 * order.getResumeCount());
+      }
+    }
+  }
+
+  @Test
+  void seatsComeToRestThoughEachNewVoterPlansAfresh() {
+    Random random = new Random(1);
+    for (int run = 0; run < 60; run++) {
+      int nodes = 4 + random.nextInt(3);
+      clusterConfig = Maps.ring(nodes, 8 + random.nextInt(60)).nextWithVoters(List.of(0, 1, 2));
+      int node = random.nextInt(nodes);
+      for (Order.Builder order :
+          List.of(Order.newBuilder().addDrain(node), Order.newBuilder().addResume(node))) {
+        order(order);
+        settle(() -> controller = new Controller());
+        assertThat(controller.hasWork(clusterConfig)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aDeadOrFullLeaverGetsNoSeatAndHoldsUpNoMove() {
+    for (boolean dead : List.of(false, true)) {
+      clusterConfig = Maps.ring(4, 64);
+      failureDetector.setHindrance(3, Hindrance.DISK_FULL);
+      silent.addAll(dead ? List.of(3) : List.of());
+      order(Order.newBuilder().addDrain(3));
+      settle(() -> assertThat(clusterConfig.voters()).containsExactly(0, 1, 2));
+      assertThat(clusterConfig.loads()[3]).isZero();
+    }
   }
 
   @Test
@@ -515,11 +561,16 @@ class ControllerTest {
   }
 
   private void settle() {
+    settle(() -> {});
+  }
+
+  private void settle(Runnable afterEachDecision) {
     for (ClusterConfig next = clusterConfig;
         next != null;
         next = controller.next(clusterConfig, failureDetector, now)) {
       clusterConfig = next;
       assertThat(clusterConfig.version()).isLessThan(200);
+      afterEachDecision.run();
       IntStream.range(0, clusterConfig.map().nodes().size()).forEach(this::survey);
     }
   }

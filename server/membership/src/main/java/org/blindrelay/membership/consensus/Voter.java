@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A voter need not return if its disk is proved to have lost nothing since it was sure. It keeps
  * its turn, as if it had been paused. That holds among new voters too if the turn is one of their
- * electors, since it was then current before they could decide anything.
+ * electors, since it was then current before they could decide anything. Nor need a process return
+ * that the charter itself has seated, whatever its disk: it too ran before they could.
  *
  * <p>One of two voters may also decide alone while the other's process does not run. So a process
  * speaks for what the other has decided only once it has <em>met</em> it. Until then the other
@@ -63,13 +64,27 @@ public final class Voter {
   private static final int NODE_BITS = 16;
   private static final Set<Seat> RETURNED = Set.of(Seat.READY, Seat.SITTING, Seat.LEADING);
 
-  /** What a voter runs on. */
+  /**
+   * What a voter runs on.
+   *
+   * @param process a name that no other process has, and that outlasts changes of the voters
+   */
   public record Surroundings(
       Loop loop,
       Calls calls,
       ConsensusStorage consensusStorage,
       ConfigStore configStore,
-      Random random) {}
+      Random random,
+      long process) {
+    public Surroundings(
+        Loop loop,
+        Calls calls,
+        ConsensusStorage consensusStorage,
+        ConfigStore configStore,
+        Random random) {
+      this(loop, calls, consensusStorage, configStore, random, random.nextLong());
+    }
+  }
 
   private final int self;
   private final List<Integer> voters;
@@ -120,6 +135,10 @@ public final class Voter {
             || (last.since() < since && last.turn().equals(clusterConfig.electors().get(self))))) {
       own = last.turn();
       beSure();
+    } else if (acceptance.turn(self).equals(clusterConfig.electors().get(self))
+        && acceptance.turn(self).getProcess() == world.process) {
+      own = acceptance.turn(self);
+      beSure();
     }
   }
 
@@ -139,9 +158,22 @@ public final class Voter {
     world.consensusStorage.note(new Tenure(since, own));
   }
 
-  /** Call it only while its sitting has a lead. */
-  public void propose(ClusterConfig next) {
-    requireNonNull(sitting()).propose(next.proposedBy(acceptance.seating().getMembersMap()));
+  /**
+   * Call it only while its sitting has a lead. New voters that had to return could not, if one that
+   * stays died just then. So their processes are seated, unless two are all and must meet anyway.
+   *
+   * @param running by node, the process that last answered
+   */
+  public void propose(ClusterConfig next, Map<Integer, Long> running) {
+    Map<Integer, Turn> electors = new HashMap<>(acceptance.seating().getMembersMap());
+    for (int node : next.voters()) {
+      Long name = running.get(node);
+      if (name != null && next.voters().size() > 2) {
+        long number = acceptance.turn(node).getNumber() + 1;
+        electors.putIfAbsent(node, Turn.newBuilder().setNumber(number).setProcess(name).build());
+      }
+    }
+    requireNonNull(sitting()).propose(next.proposedBy(electors));
   }
 
   /** Whether a charter is still for these voters to follow up. */

@@ -134,7 +134,7 @@ final class ControllerLoop {
       if (next.version() == lead.version()) {
         reply.accept(Calls.done());
       } else {
-        voter.propose(next);
+        voter.propose(next, watch.processes());
         reply.accept(Calls.failure("it has proposed the order"));
       }
     } catch (FormatException e) {
@@ -164,7 +164,7 @@ final class ControllerLoop {
     if (sitting != null && lead != null) {
       ClusterConfig next = controller.next(lead, watch.failureDetector(), now);
       if (next != null) {
-        voter.propose(next);
+        voter.propose(next, watch.processes());
       }
     } else if (news || changed) {
       business = controller.next(clusterConfig, watch.failureDetector(), now) != null;

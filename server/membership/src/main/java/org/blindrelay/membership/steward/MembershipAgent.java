@@ -137,6 +137,7 @@ public final class MembershipAgent implements Callee.Service {
     if (request.hasSurvey()) {
       Condition.Seat seat = controllerLoop == null ? Condition.Seat.NONE : controllerLoop.seat();
       Condition.Builder condition = host.condition(operator).setRestored(!probation.isOver());
+      condition.setProcess(world.process());
       condition.setSeatAwaitsVouch(controllerLoop != null && controllerLoop.voter().awaitsVouch());
       reply.accept(
           Note.newBuilder().setCondition(condition.setSeat(seat).setNovice(host.isNovice())));

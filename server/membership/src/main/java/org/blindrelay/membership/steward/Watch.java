@@ -77,6 +77,18 @@ public final class Watch {
     return Map.copyOf(replies);
   }
 
+  /** By node, the process that answered the last question. */
+  Map<Integer, Long> processes() {
+    Map<Integer, Long> names = new HashMap<>();
+    replies.forEach(
+        (node, reply) -> {
+          if (reply.getCondition().hasProcess()) {
+            names.put(node, reply.getCondition().getProcess());
+          }
+        });
+    return names;
+  }
+
   public boolean isIdle() {
     return asking.isEmpty();
   }

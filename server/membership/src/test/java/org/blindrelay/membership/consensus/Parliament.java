@@ -44,6 +44,7 @@ final class Parliament {
   /** How many voters a change names, unless it names five. */
   int seats = 3;
 
+  private long processes;
   private final ClusterConfig founding;
   private final List<ClusterConfig> entries = new ArrayList<>();
   private final Map<Integer, Image> disks = new HashMap<>();
@@ -101,6 +102,11 @@ final class Parliament {
     final ConfigStore configStore;
     final ModelChamber consensusStorage;
     private final int self;
+    private final long process = ++processes;
+
+    /** By node, the process last heard from, which may be dead or a zombie. */
+    private final Map<Integer, Long> heard = new HashMap<>();
+
     private Voter voter;
     boolean alive = true;
 
@@ -135,7 +141,7 @@ final class Parliament {
             new Voter(
                 self,
                 clusterConfig,
-                new Voter.Surroundings(loop, this, consensusStorage, configStore, random));
+                new Voter.Surroundings(loop, this, consensusStorage, configStore, random, process));
       }
       return voter;
     }
@@ -148,7 +154,7 @@ final class Parliament {
         voter.tick(business, excused);
         ClusterConfig lead = voter.sitting() == null ? null : voter.sitting().lead();
         if (lead != null && business && random.nextInt(4) == 0) {
-          voter.propose(successor(lead));
+          voter.propose(successor(lead), heard);
         }
       }
       if (random.nextInt(100) == 0) {
@@ -207,6 +213,7 @@ final class Parliament {
             delay,
             () -> {
               if (to.alive) {
+                to.heard.put(self, process);
                 to.configStore.learn(news);
                 arrive.run();
               }

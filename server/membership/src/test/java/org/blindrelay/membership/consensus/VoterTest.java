@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,27 @@ class VoterTest {
     house.kill(0);
     house.interrupt(1).run();
     assertThat(decidesAgain(house)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewVoterStandsInAtOnceForOneThatDiesUnlessItHasRestartedSince(boolean restarted) {
+    Parliament house = new Parliament(1, CLUSTERS.get(1));
+    house.loop.run(5 * RECOVERY_MILLIS);
+    house.voterChanges = 1;
+    while (!house.decided.lastEntry().getValue().voters().contains(3)) {
+      house.loop.run(1);
+    }
+    house.voterChanges = 0;
+    ClusterConfig named = house.decided.lastEntry().getValue();
+    house.members.values().forEach(member -> member.configStore.learn(named));
+    house.kill(Collections.min(named.voters()));
+    if (restarted) {
+      house.kill(3);
+      house.start(3, house.disk(3));
+    }
+
+    assertThat(decidesAgain(house)).isEqualTo(!restarted);
   }
 
   @Test
