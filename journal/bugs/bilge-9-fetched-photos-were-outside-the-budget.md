@@ -6,6 +6,6 @@
 
 **Fix.** `LooseFiles` gives a row to each downloaded file that no stored item names. It counts and is evicted like any other, until its header comes.
 
-**Left.** A download that broke off, or that an earlier release made, counts only once the space is followed again. Freeing deletes it.
+**Left.** A download that broke off counts only once the space is followed again. Freeing deletes it.
 
 **Test.** `LooseFilesTest`.

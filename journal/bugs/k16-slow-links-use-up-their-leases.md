@@ -1,7 +1,5 @@
 # K16: with a round trip of 4.4 s and faults, syncs timed out
 
-Status: open. A script of nine such syncs passes since the fix below, but in an outside tester's long run with faults seven still timed out at 0.4.0.
-
 The project's own check of its promises found it ([promises-check.md](../promises-check.md)); the figures are from there. With a fault about every 10 s, 16 syncs over such a link ran into their
 limit of 150 s.
 
@@ -17,8 +15,6 @@ lease rather than none, so that the round makes every check that a last round ma
 That was our first fix, and the script still failed. Its relay accepts TCP at once, as a proxy does, so the handshake showed half the round trip. Now a round that was
 itself past the cap counts as well, also when it was refused its lease. The device then does not wait for its allowance, and a replica never refuses a lease of 1 ms.
 
-Such a sync still needs four round trips or more on one link, about 19 s, so a link that breaks more often than that cannot finish.
-
 ## What it cost
 
 One more round when a link that was past the cap has just become fast.
@@ -27,7 +23,16 @@ One more round when a link that was past the cap has just become fast.
 
 `ThinLinkStoriesTest.pastTheLeaseCapSyncsHoldUpNoWriterAndUseUpNoAllowance` and `aLinkThatIsSlowerThanItsHandshakeDoesNotWaitForALeaseThatIsRefused`.
 
+## A link that breaks every 10 s
+
+An outside tester's long run with faults still had seven timeouts at 0.4.0. The edit was saved, but no sync ended. Such a link has time for one question, and each new link
+spent it on offering again what the last had acked.
+
+After two answered links in a row that lasted under four round trips, the sync's acks now stand on the next link, in the spaces that it reads in full. The read must list them
+anyway, so a restore in between still shows. Its warning may then speak of withholding.
+
+`ThinLinkStoriesTest.aSlowLinkThatLastsForOneQuestionStillEndsCurrentAsOfARound` failed before. `LastCopyStoriesTest.aRestoreBetweenBriefLinksLosesNoEditThatTheSyncHadAcked` guards the restore.
+
 ## What is left
 
-`known-bugs/run K16` breaks such a link every 10 s. The edit was saved, but the sync ran into its limit of 150 s with no "current as of". Its message then suggests that the two sides
-may run different protocols. With no breaks it ends by itself.
+A link must outlast its handshake and one round trip. Notices, and work in spaces that the device does not read, are still offered on each link, since no read covers them. Such a device needs a longer link.

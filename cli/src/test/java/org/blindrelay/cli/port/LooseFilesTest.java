@@ -6,11 +6,14 @@ import static org.blindrelay.cli.port.Port.sync;
 
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
+import org.blindrelay.store.Batch;
+import org.blindrelay.sync.PrivateRow;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +43,35 @@ class LooseFilesTest extends WithPort {
     tablet.space("aurora").follow();
     sync(tablet);
     assertThat(tablet.attachmentProgress().storedBytes()).isBetween((long) BYTES, BUDGET);
+  }
+
+  // tiller-5
+  @Test
+  void aPhotoThatAnEarlierReleaseFetchedCountsAfterASync() {
+    Device tablet = port.writer("corvus");
+    tablet.space("corvus").document("hull").attach("bow", new byte[BYTES]);
+    sync(tablet);
+    tablet.space("corvus").freeStorage();
+    tablet.fetch("corvus", "hull", SYNC);
+    tablet.fetchAttachment("corvus", "hull", "bow", SYNC);
+    tablet.close();
+    tablet = port.open(tablet.name());
+    Core core = Internals.core(tablet);
+    core.run(
+        () -> {
+          Batch asBefore = new Batch();
+          Stream.of(PrivateRow.values())
+              .filter(row -> row.name().startsWith("LOOSE_FILE"))
+              .forEach(row -> row.deleteAll(core.workspace().engine, asBefore));
+          core.workspace().engine.write(asBefore);
+        });
+
+    sync(tablet);
+    assertThat(tablet.attachmentProgress().storedBytes()).isBetween((long) BYTES, BUDGET);
+    tablet.setAttachmentBudget(1L);
+    assertThat(tablet.space("corvus").document("hull").attachmentInfo())
+        .singleElement()
+        .matches(file -> !file.downloaded());
   }
 
   @Test

@@ -134,7 +134,8 @@ class SalvagedWorkTest extends WithPort {
     document("deck").edit(edit -> edit.splice("/notes", 3, 0, " planks"));
     rot(lost);
     assertThat(tablet.sync(SYNC).problems())
-        .anyMatch(problem -> problem.contains("device salvage"));
+        .anyMatch(problem -> problem.contains("device salvage"))
+        .noneMatch(problem -> problem.contains("ran out of time"));
 
     SalvageReport report = salvage();
     assertThat(report.toEnterAgain()).containsExactly("hull: set \"/verdict\" 2");

@@ -78,6 +78,12 @@ public final class AttachmentHeader implements Item {
     return partCount > 0 && bytes == FIXED_BYTES + partCount * Hash.BYTES;
   }
 
+  /** Whether some header is of that size. Other items may be too. */
+  public static boolean mayHaveSize(int bytes) {
+    int roots = (bytes - FIXED_BYTES) / Hash.BYTES;
+    return roots <= MAX_ROOTS && hasSize(bytes, roots);
+  }
+
   private static Hash idOf(Hash space, byte[] encoded, int length) {
     return Domain.ATTACHMENT.begin().id(space).raw(encoded, 0, length).hash();
   }

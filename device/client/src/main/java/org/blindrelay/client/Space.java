@@ -306,13 +306,13 @@ public final class Space implements Searchable {
   /** The edits that are without effect because their authors were removed, oldest first. */
   public List<HeldEdits> held() {
     core.seal();
-    return core.transact(() -> membership().held());
+    return core.with(parts -> parts.withoutEffect(id, membership().held()));
   }
 
   /** Those of one device. Throws if another has ever had its name in the space. */
   public List<HeldEdits> heldBy(String deviceName) {
     core.seal();
-    return core.transact(() -> membership().heldBy(deviceName));
+    return core.with(parts -> parts.withoutEffect(id, membership().heldBy(deviceName)));
   }
 
   /** What a held bundle would do: one line for each change, with its document and its edits. */

@@ -94,13 +94,25 @@ final class Acks {
   /**
    * A link that breaks early cannot carry the receipts of every attachment again, so there those of
    * this sync stand until a restore shows.
+   *
+   * @param linksAreBrief whether there is no time for both an offer and a read. The same then goes
+   *     for all that the read must list before the sync can end.
    */
-  void reconnected(boolean linksAreShort) {
-    List<Entry> standing =
-        linksAreShort && generation == host.map().generation()
-            ? host.outbox().entries()
-            : new ArrayList<>();
-    standing.removeIf(entry -> entry.kind() != Outbox.Kind.ATTACHMENT || !isConfirmed(entry));
+  void reconnected(boolean linksAreShort, boolean linksAreBrief) {
+    List<Entry> standing = new ArrayList<>();
+    if ((linksAreShort || linksAreBrief) && generation == host.map().generation()) {
+      Set<Hash> unread = spacesUnread();
+      for (Entry entry : host.outbox().entries()) {
+        boolean isRead =
+            (entry.isContent() || entry.kind() == Outbox.Kind.ACCESS)
+                && !unread.contains(entry.space());
+        if (isConfirmed(entry)
+            && ((linksAreShort && entry.kind() == Outbox.Kind.ATTACHMENT)
+                || (linksAreBrief && isRead))) {
+          standing.add(entry);
+        }
+      }
+    }
     doubtConfirmed();
     standing.forEach(entry -> confirmed.add(entry.id()));
     generation = host.map().generation();

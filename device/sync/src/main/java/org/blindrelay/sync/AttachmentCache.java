@@ -217,6 +217,15 @@ public final class AttachmentCache {
     trim();
   }
 
+  /** Counts a file that may have been fetched on demand at some time, if it is all here. */
+  public void fetchedEarlier(Hash space, Topic document, List<Hash> roots) {
+    if (!roots.isEmpty()
+        && !loose.has(space, document, roots)
+        && verifiedStore.missingParts(space, roots).isEmpty()) {
+      loose.add(space, document, roots);
+    }
+  }
+
   /**
    * Decides on wanted attachments, and returns those to fetch, in order.
    *

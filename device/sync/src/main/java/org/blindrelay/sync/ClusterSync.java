@@ -229,7 +229,8 @@ public final class ClusterSync {
         startPartialPass(only);
         return;
       }
-      acks.reconnected(connector.linksAreShort());
+      acks.reconnected(
+          connector.linksAreShort(), !options.accessOnly() && rounds.linksLastFewRoundTrips());
       checksFreed = !keptUp.getAsBoolean();
       if (keptUp.getAsBoolean()) {
         acks.trustSpacesUnread();
@@ -310,7 +311,10 @@ public final class ClusterSync {
       enter(Stage.CACHES);
       Round round = rounds.next();
       if (checksFreed && !options.accessOnly()) {
-        new FreedCheck(round, acks, ClusterSync.this::sendCaches).start();
+        List<Hash> spaces = host.following().coverage().spacesBehind();
+        Runnable next =
+            () -> new FreedAttachments(rounds.next(), ClusterSync.this::sendCaches).start(spaces);
+        new FreedCheck(round, acks, next).start();
       } else {
         sendCaches();
       }

@@ -169,8 +169,23 @@ public final class Coverage {
 
   /** Remembers, for as long as a freed space is behind, its {@link Heads}. */
   public void putFreedHeads(Hash space, List<Hash> oldestFirst) {
-    byte[] row = new Encoder().ids(oldestFirst).toBytes();
+    putFreedHeads(space, oldestFirst, !lacksFreedAttachments(space));
+  }
+
+  void putFreedHeads(Hash space, List<Hash> oldestFirst, boolean withAttachments) {
+    byte[] row = new Encoder().ids(oldestFirst).u8(withAttachments ? 1 : 0).toBytes();
     engine.write(new Batch().put(PRIVATE, PrivateRow.FREED_HEADS.key(space), row));
+  }
+
+  /** Whether those leave out its attachments, as when 0.4.0 freed it. */
+  boolean lacksFreedAttachments(Hash space) {
+    byte[] row = engine.get(PRIVATE, PrivateRow.FREED_HEADS.key(space));
+    if (row == null || row.length == 0) {
+      return row != null;
+    }
+    Decoder in = new Decoder(row);
+    in.hashes();
+    return in.remaining() == 0 || in.u8() == 0;
   }
 
   public List<Hash> freedHeads(Hash space) {

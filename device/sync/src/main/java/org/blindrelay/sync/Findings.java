@@ -11,6 +11,9 @@ import org.blindrelay.store.Store;
 
 /** What one sync's rounds hand on to each other. All else they take from the disk. */
 final class Findings {
+  /** By the last of so many, the wait for receipts is longer than any reader's lease. */
+  private static final int MAX_STUCK_ROUNDS = 4;
+
   final Tally tally;
   final Acks acks;
 
@@ -46,6 +49,8 @@ final class Findings {
 
   private final SyncHost host;
   private Set<Hash> lacking = Set.of();
+  private List<Outbox.Entry> unsent = List.of();
+  private int stuckRounds;
   private int coverageVersion;
 
   Findings(SyncHost host, Arrivals arrivals, SyncObserver listener) {
@@ -82,6 +87,13 @@ final class Findings {
     Set<Hash> open = new LinkedHashSet<>(spaces);
     open.removeAll(closedSpaces);
     return Repairs.damage(host, open);
+  }
+
+  /** Notes what a round could not send, and returns whether several have left just the same. */
+  boolean staysStuckWith(List<Outbox.Entry> entries) {
+    stuckRounds = entries.equals(unsent) ? stuckRounds + 1 : 1;
+    unsent = entries;
+    return !entries.isEmpty() && stuckRounds >= MAX_STUCK_ROUNDS;
   }
 
   /** Notes what a round could not get, and returns whether the one before lacked just the same. */

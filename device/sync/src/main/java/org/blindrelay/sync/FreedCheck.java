@@ -25,7 +25,6 @@ import org.blindrelay.wire.Put;
  * replica, and the others only if that one does not have them all.
  */
 final class FreedCheck {
-  private static final int PATIENCE_MILLIS = 2000;
   private static final int MAX_IDS_PER_QUESTION = 1024;
 
   private final Round round;
@@ -62,7 +61,7 @@ final class FreedCheck {
     }
     round.onUnreachable(node -> new ArrayList<>(open).forEach(one -> one.failed(node)));
     open.forEach(Question::askOne);
-    endIfSilent(-1);
+    round.whenSilent(() -> replies, done);
   }
 
   private void add(Hash space, List<Hash> ids, Consumer<List<Hash>> onLoss) {
@@ -92,15 +91,6 @@ final class FreedCheck {
         .filter(position -> position != 0)
         .forEach(positions::add);
     return positions;
-  }
-
-  private void endIfSilent(int repliesBefore) {
-    int now = replies;
-    if (now == repliesBefore) {
-      done.run();
-    } else {
-      round.after(PATIENCE_MILLIS + 2 * round.roundTripMillis, () -> endIfSilent(now));
-    }
   }
 
   private final class Question {

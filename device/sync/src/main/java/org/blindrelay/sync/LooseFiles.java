@@ -55,6 +55,11 @@ final class LooseFiles {
     return true;
   }
 
+  boolean has(Hash space, Topic document, List<Hash> roots) {
+    byte[] key = LOOSE_FILE.key(space, document, AttachmentIndex.contentOf(roots));
+    return engine.get(PRIVATE, key) != null;
+  }
+
   List<Row> rows() {
     List<Row> rows = new ArrayList<>();
     files().stream().filter(file -> !isNamed(file)).forEach(file -> rows.add(file.row));

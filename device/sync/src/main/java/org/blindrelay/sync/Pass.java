@@ -65,6 +65,7 @@ final class Pass implements Download.Events {
   private final ClusterAttachments attachments;
   private final RevocationRound revocations;
   private final boolean onlyReads;
+  private final boolean watch;
   private final int leaseMillis;
   private final long generation;
   private final long mapVersion;
@@ -85,6 +86,7 @@ final class Pass implements Download.Events {
     this.findings = findings;
     this.acks = findings.acks;
     this.events = events;
+    this.watch = watch;
     this.generation = host.map().generation();
     this.mapVersion = host.map().version();
     host.verifiedStore().mendFromOwnCopies();
@@ -215,7 +217,7 @@ final class Pass implements Download.Events {
       }
       release();
       round.tally.makeDurable();
-      List<SyncProblem> problems = settled ? lastingDamage() : List.of();
+      List<SyncProblem> problems = settled ? lastingDamage() : unsendableWork(complete);
       if (problems.isEmpty()) {
         events.unfinished(round);
       } else {
@@ -375,6 +377,28 @@ final class Pass implements Download.Events {
                 problems.add(SyncProblem.in(host, space, SyncProblem.Kind.MISSING_KEY, message)));
       }
     }
+    return problems;
+  }
+
+  /**
+   * Nothing, unless all else is done and, round after round, work cannot go up for damage here that
+   * no replica mends. A sync that stays online goes on, since its rounds also bring others' work.
+   */
+  private List<SyncProblem> unsendableWork(boolean isAllRead) {
+    boolean isStuck =
+        !watch
+            && isAllRead
+            && revocations.isSettled()
+            && spaces.containsAll(followed())
+            && !round.missedReplica
+            && round.retryAfterMillis == 0
+            && !round.troubles.isEmpty()
+            && round.troubles.stream().allMatch(one -> one.kind() == SyncProblem.Kind.DAMAGED);
+    if (!findings.staysStuckWith(isStuck ? acks.pending(false) : List.of())) {
+      return List.of();
+    }
+    List<SyncProblem> problems = new ArrayList<>(round.troubles);
+    problems.addAll(lastingProblems());
     return problems;
   }
 

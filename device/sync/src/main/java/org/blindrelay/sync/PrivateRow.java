@@ -146,6 +146,8 @@ public enum PrivateRow {
   REVOKED_MEMBERS(tag("M"), SPACE, SPACE_ERASED, DELETE),
   /** The space's id, while a revocation may have made a new key due. */
   KEY_TO_CHECK(tag("N"), SPACE, SPACE_ERASED, DELETE),
+  /** There if an approver whom this device appointed may have got another name. */
+  APPROVER_RENAMED(tag("An"), SPACE, SPACE_ERASED, BLANK),
 
   // Edits.
 
@@ -249,6 +251,8 @@ public enum PrivateRow {
   ATTACHMENT_UNUSED(tag("Pu"), SPACE, SPACE_FREED, DELETE),
   /** The content of a file that came without its header, to its arrival, size and roots. */
   LOOSE_FILE(tag("Pf"), DOCUMENT, SPACE_FREED, DELETE),
+  /** There once the files that an earlier release fetched have such rows. */
+  LOOSE_FILES_FOUND(tag("Pc"), SPACE, SPACE_ERASED, DELETE),
   /** An attachment that a quorum had and then lacked, while only its header was here. */
   LOST_ATTACHMENT(tag("Px"), SPACE, SPACE_ERASED, BLANK),
   /** A document or the whole space, to its policy. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.blindrelay.format.ClusterMap;
@@ -25,6 +26,7 @@ import org.blindrelay.wire.Refusal;
  */
 final class Round {
   private static final int MAX_RETRY_MILLIS = 30_000;
+  private static final int PATIENCE_MILLIS = 2000;
 
   /**
    * Counted in checks rather than time, so that a slow or paused device does not blame its link.
@@ -171,6 +173,20 @@ final class Round {
     Loop.Timer timer = loop.after(millis, () -> ifRunning(task));
     timers.add(timer);
     return timer;
+  }
+
+  /** Runs a task once a count of replies has stood still for a while. */
+  void whenSilent(IntSupplier replies, Runnable task) {
+    int before = replies.getAsInt();
+    after(
+        PATIENCE_MILLIS + 2 * roundTripMillis,
+        () -> {
+          if (replies.getAsInt() == before) {
+            task.run();
+          } else {
+            whenSilent(replies, task);
+          }
+        });
   }
 
   /** Runs a task once the current one is over, unless the round has ended by then. */

@@ -15,6 +15,12 @@ final class Rounds implements Connector.Events {
   /** A round that fails again and again is over sooner. One frame on a thin link is not. */
   private static final int LONG_ROUND_MILLIS = 20_000;
 
+  /** An offer, an upload and two reads. */
+  private static final int ROUND_TRIPS_OF_A_SYNC = 4;
+
+  /** One break is more likely a node's restart. */
+  private static final int MIN_BRIEF_LINKS = 2;
+
   interface Events {
     void connected();
 
@@ -38,6 +44,8 @@ final class Rounds implements Connector.Events {
   private long lastLongTransferAt;
   private boolean wasAnswered;
   private boolean droppedSinceAnswer;
+  private long connectedAt = Long.MAX_VALUE;
+  private int briefLinksInARow;
 
   Rounds(SyncHost host, Loop loop, Tally tally, Connector connector, Events events) {
     this.host = host;
@@ -66,6 +74,11 @@ final class Rounds implements Connector.Events {
     return droppedSinceFetch || connector.linksAreShort();
   }
 
+  /** Whether the last links brought answers, but broke before a whole sync could have run. */
+  boolean linksLastFewRoundTrips() {
+    return briefLinksInARow >= MIN_BRIEF_LINKS;
+  }
+
   Upload.Manner manner(Round round, boolean queries) {
     return new Upload.Manner(
         pacing.receiptWaitMillis(round), queries, !droppedSinceAnswer, pacing.isAtQuota());
@@ -88,6 +101,7 @@ final class Rounds implements Connector.Events {
 
   @Override
   public void connected() {
+    connectedAt = loop.nowMillis();
     events.connected();
   }
 
@@ -136,6 +150,11 @@ final class Rounds implements Connector.Events {
   @Override
   public void lost(String reason, boolean notEnrolled) {
     end();
+    if (answeredAt > connectedAt) {
+      long needed = ROUND_TRIPS_OF_A_SYNC * connector.roundTripMillis();
+      briefLinksInARow = loop.nowMillis() - connectedAt < needed ? briefLinksInARow + 1 : 0;
+    }
+    connectedAt = Long.MAX_VALUE;
     droppedSinceFetch = fetchedAny;
     droppedSinceAnswer = wasAnswered;
     events.lost(reason, notEnrolled);

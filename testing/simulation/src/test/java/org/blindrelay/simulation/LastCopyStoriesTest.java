@@ -15,6 +15,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.MapCodec;
@@ -23,8 +24,11 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.simulation.check.Edits;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import org.blindrelay.sync.AttachmentCache.Policy;
 import org.blindrelay.sync.FileReceipts;
+import org.blindrelay.sync.PrivateRow;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +153,63 @@ class LastCopyStoriesTest {
     quay.upToDate(quay.ben);
     annaFrees();
     assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+    restore();
+    quay.upToDate(quay.ben);
+
+    assertThat(quay.upToDate(quay.anna).warnings()).anyMatch(one -> one.contains("freed here"));
+  }
+
+  // K16
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aRestoreBetweenBriefLinksLosesNoEditThatTheSyncHadAcked(int atLink) {
+    quay.world.network.place(quay.anna.run().program.host(), 2200 * MILLI);
+    Runnable beforeTheEdit = quay.backUp();
+    report(quay.anna, "deck").put("{}");
+    int[] links = {0};
+    quay.loses =
+        (from, frame) -> {
+          if (frame.hasHello() && Quay.sends(quay.anna, from) && ++links[0] < atLink) {
+            quay.scheduler.after(
+                6 * SECOND, () -> quay.world.network.hangUp(quay.anna.run().program));
+          }
+          return false;
+        };
+    List<Object> results = new ArrayList<>();
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), results::add);
+    while (links[0] < atLink - 1) {
+      quay.scheduler.sleep(100 * MILLI);
+    }
+    quay.scheduler.sleep(6 * SECOND);
+    assertThat(results).isEmpty();
+    quay.world.rolledBackAt = quay.scheduler.now();
+    beforeTheEdit.run();
+    quay.scheduler.sleep(120 * SECOND);
+
+    quay.upToDate(quay.ben);
+    assertThat(report(quay.ben, "deck").exists()).isTrue();
+  }
+
+  // tiller-4
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsThatOfAPhotoWhichAnEarlierReleaseFreed(boolean freesAgain) {
+    setBudget(quay.ben, 0);
+    quay.upToDate(quay.ben);
+    var anna = core(quay.anna);
+    Hash text = anna.transact(() -> List.of(anna.lastOwnBundle(space))).get(0);
+    annaFrees();
+    byte[] row = new Encoder().ids(List.of(text)).toBytes();
+    Batch asBefore = new Batch().put(Engine.Table.PRIVATE, PrivateRow.FREED_HEADS.key(space), row);
+    anna.run(() -> anna.workspace().engine.write(asBefore));
+    if (freesAgain) {
+      annaFrees();
+    }
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+    List<Frame> sent = new ArrayList<>();
+    quay.loses = (from, frame) -> Quay.sends(quay.anna, from) && !sent.add(frame);
+    assertThat(quay.upToDate(quay.anna).warnings()).isEmpty();
+    assertThat(sent).noneMatch(frame -> frame.hasList() || frame.hasGet());
     restore();
     quay.upToDate(quay.ben);
 

@@ -157,6 +157,26 @@ class ThinLinkStoriesTest {
     assertThat(frames).noneMatch(frame -> frame.hasRefusal() || frame.getRead().getLeaseMs() > 1);
   }
 
+  // K16
+  @Test
+  void aSlowLinkThatLastsForOneQuestionStillEndsCurrentAsOfARound() {
+    setRoundTrip(4400 * MILLI);
+    quay.edit(quay.anna, space, 1);
+    quay.loses =
+        (from, frame) -> {
+          if (frame.hasHello() && sends(quay.anna, from)) {
+            quay.scheduler.after(
+                6 * SECOND, () -> quay.world.network.hangUp(quay.anna.run().program));
+          }
+          return false;
+        };
+
+    SyncResult result = quay.syncPatiently(quay.anna);
+
+    assertThat(result.problems()).containsExactly(ClusterSync.SLOW_LINK);
+    assertThat(result.currentAsOf()).isNotNull();
+  }
+
   @Test
   void aLinkThatIsSlowerThanItsHandshakeDoesNotWaitForALeaseThatIsRefused() {
     quay.loses =

@@ -2,6 +2,7 @@ package org.blindrelay.client.auth;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +115,52 @@ public final class Approvals {
         && usable.stream().anyMatch(note -> isBeyondDoubt(auth, access, note))) {
       record(auth, space, auth.recorder.epochsToHandOn(access).get(0), device, true);
     }
+  }
+
+  /** Notes whether {@link #renewNames} may have work, as after a rename by 0.4.0. */
+  static void reviewNames(AuthContext auth, SpaceAccess access, Batch batch) {
+    if (auth.keyring.approvals().open(access).stream()
+        .anyMatch(note -> !isNamedAsNow(auth.keyring, access.space(), note))) {
+      batch.put(PRIVATE, PrivateRow.APPROVER_RENAMED.key(access.space()), new byte[0]);
+    }
+  }
+
+  /**
+   * Repeats this admin's own appointments in their approvers' present names, and returns whether
+   * there were any. Call it only when the space has just been read from the cluster.
+   */
+  public static boolean renewNames(AuthContext auth, Hash space) {
+    SpaceState state = auth.spaces.current(space);
+    byte[] due = PrivateRow.APPROVER_RENAMED.key(space);
+    if (state == null
+        || state.role() != Role.ADMIN
+        || auth.engine.get(PRIVATE, due) == null
+        || state.lacksKeys() // It could miss a withdrawal, and so undo it.
+        || auth.verifiedStore.isAccessDamaged(space)) {
+      return false;
+    }
+    SpaceAccess access = auth.verifiedStore.access(space);
+    if (!auth.trust.unremoved(access).isEmpty()) {
+      return false; // The name may be a thief's work.
+    }
+    Set<PublicKey> devices = renamed(auth, access);
+    devices.forEach(
+        device -> record(auth, space, auth.recorder.epochsToHandOn(access).get(0), device, true));
+    auth.engine.write(new Batch().delete(PRIVATE, due));
+    return !devices.isEmpty();
+  }
+
+  private static Set<PublicKey> renamed(AuthContext auth, SpaceAccess access) {
+    Approvals approvals = auth.keyring.approvals();
+    Set<PublicKey> devices = approvals.noted(access);
+    devices.removeIf(
+        device -> {
+          List<Noted> usable = approvals.usable(access, device);
+          return usable.stream()
+                  .noneMatch(note -> access.record(note.id).author().equals(auth.identity.id()))
+              || usable.stream().anyMatch(note -> isNamedAsNow(auth.keyring, access.space(), note));
+        });
+    return devices;
   }
 
   private static boolean isBeyondDoubt(AuthContext auth, SpaceAccess access, Noted note) {

@@ -246,6 +246,9 @@ public final class Spaces {
       name = claimName(access, batch);
     }
     name = takeNameFromImpostor(space, name, batch);
+    if (role == Role.ADMIN && !space.equals(auth.organization.directory())) {
+      Approvals.reviewNames(auth, access, batch);
+    }
     auth.revokedMembers.review(access, batch);
     SpaceState state =
         new SpaceState(

@@ -22,6 +22,7 @@ import org.blindrelay.client.documents.changes.BundleReader;
 import org.blindrelay.client.documents.changes.DocumentKeys;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.OpenBundle;
+import org.blindrelay.client.documents.changes.SealedTwice;
 import org.blindrelay.client.documents.changes.UnsignedChanges;
 import org.blindrelay.client.documents.snapshots.DocumentCache;
 import org.blindrelay.client.documents.snapshots.Preview;
@@ -195,7 +196,11 @@ public final class Documents {
   public List<String> describe(Bundle bundle) {
     Map<Topic, String> names = new HashMap<>();
     List<String> lines = new ArrayList<>();
+    Set<Hash> inEffect = sealedTwice(bundle.space()).in(bundle.id()).changes();
     for (Change change : bundle.changes()) {
+      if (inEffect.contains(change.id())) {
+        continue;
+      }
       Address address = new Address(bundle.space(), change.document());
       DocumentKeys keys = new DocumentSource(shared, address).keys;
       DocumentKey key = keys.key(change.context().epoch());
@@ -209,6 +214,10 @@ public final class Documents {
       lines.add(name + ": " + (key == null ? "no key yet" : ChangeSummary.describe(plaintext)));
     }
     return lines;
+  }
+
+  public SealedTwice sealedTwice(Hash space) {
+    return new SealedTwice(shared, space);
   }
 
   private Optional<String> nameOf(Address address) {

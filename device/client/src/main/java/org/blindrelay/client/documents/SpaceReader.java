@@ -24,6 +24,7 @@ import org.blindrelay.client.documents.attachments.AttachmentStatuses;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.LogView;
+import org.blindrelay.client.documents.changes.SealedTwice;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.client.documents.changes.StoredPast;
@@ -105,6 +106,9 @@ public final class SpaceReader {
   private final Documents documents;
   private final DocumentSource.Shared shared;
   private final Hash space;
+
+  private @Nullable SealedTwice sealedTwice;
+  private @Nullable LogView sealedTwiceIn;
 
   /** The view in which the space was last searched for any attachment, and the result. */
   private @Nullable LogView searchedIn;
@@ -505,7 +509,10 @@ public final class SpaceReader {
     Set<Topic> topics = new LinkedHashSet<>();
     PrimitiveIterator.OfInt positions = view.held().stream().iterator();
     while (topics.size() < limit && positions.hasNext()) {
-      topics.addAll(documentsAt(positions.nextInt()));
+      int position = positions.nextInt();
+      documentsAt(position).stream()
+          .filter(document -> isHeldAt(position, document, view))
+          .forEach(topics::add);
     }
     List<String> names = new ArrayList<>();
     topics.stream()
@@ -544,7 +551,22 @@ public final class SpaceReader {
         || isAmong(document, view.unsaved())) {
       return DocumentStatus.ON_DEVICE;
     }
-    return isAmong(document, view.held()) ? DocumentStatus.HELD : DocumentStatus.SAVED;
+    boolean isHeld =
+        isAmong(document, view.held())
+            && store().positions(document, 0, Integer.MAX_VALUE).stream()
+                .anyMatch(position -> isHeldAt(Math.toIntExact(position), document, view));
+    return isHeld ? DocumentStatus.HELD : DocumentStatus.SAVED;
+  }
+
+  private boolean isHeldAt(int position, Topic document, LogView view) {
+    if (!view.held().get(position)) {
+      return false;
+    }
+    if (sealedTwice == null || !view.equals(sealedTwiceIn)) {
+      sealedTwice = documents.sealedTwice(space);
+      sealedTwiceIn = view;
+    }
+    return !sealedTwice.in(store().entry(position).id()).documents().contains(document);
   }
 
   /** Leaps between the set and the document's positions, so it costs the smaller of the two. */

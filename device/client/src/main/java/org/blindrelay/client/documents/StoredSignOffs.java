@@ -246,6 +246,12 @@ final class StoredSignOffs implements SignOffs {
         && entry.seal().version().equals(version);
   }
 
+  private boolean namesAnotherPerson(Appointment own) {
+    return documents.shared.keyring().personOf(space, own.device()) != null
+        && !own.name().equals(Names.base(nameOf(own.device())))
+        && !own.name().equals(signatory());
+  }
+
   private Hash commit(Hash version, Hash content, String reason) {
     Seals known = seals();
     List<Seals.Entry> standing = known.standing();
@@ -268,6 +274,11 @@ final class StoredSignOffs implements SignOffs {
     PublicKey self = host.signer().publicKey();
     Approvals approvals = documents.shared.keyring().approvals();
     Appointment appointment = approvals.appointmentIn(space, authority());
+    if (appointment != null && namesAnotherPerson(appointment)) {
+      throw refusal(
+          ("would be signed as " + appointment.name() + ", and not as " + signatory())
+              + "; have an admin run 'approver add' again, and sync");
+    }
     List<Hash> heads = document.viewWhole(merged -> merged.heads());
     Set<Hash> held = documents.cache.with(address, loaded -> Set.copyOf(loaded.held()));
     Seal seal =

@@ -14,6 +14,7 @@ import org.blindrelay.access.Organization;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.DeviceStatus;
 import org.blindrelay.client.Platform;
+import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.auth.Credentials;
 import org.blindrelay.client.auth.DeviceKeyring;
 import org.blindrelay.client.auth.DirectoryEntry;
@@ -30,6 +31,7 @@ import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.Documents;
+import org.blindrelay.client.documents.EarlierDownloads;
 import org.blindrelay.client.documents.ReadObserver;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.storage.DeviceLock;
@@ -412,6 +414,7 @@ public final class Core implements LoopHost, DocumentHost {
     run(
         () -> {
           workspace().documents.seal(spaces);
+          EarlierDownloads.count(workspace().documents, workspace().coverage);
           workspace().directory.share();
           workspace().spaces.catchUp(); // A grant may need further records for its keys.
         });
@@ -435,7 +438,8 @@ public final class Core implements LoopHost, DocumentHost {
           folder.caughtUp(space);
           boolean upgraded = Upgrades.publishIfDue(parts, space);
           boolean mended = LostWork.mend(parts, space);
-          return parts.membership(space).closeDemotions() || upgraded || mended;
+          boolean renewed = Approvals.renewNames(parts, space);
+          return parts.membership(space).closeDemotions() || upgraded || mended || renewed;
         });
   }
 

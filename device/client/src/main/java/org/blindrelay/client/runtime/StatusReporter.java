@@ -202,7 +202,8 @@ public final class StatusReporter {
       }
     }
     long held = 0;
-    for (HeldEdits edits : workspace.membership(space.id()).held()) {
+    for (HeldEdits edits :
+        workspace.withoutEffect(space.id(), workspace.membership(space.id()).held())) {
       held += space.role() != null || edits.authorId().equals(self) ? edits.changes() : 0;
     }
     if (held > 0 && space.role() == null) {

@@ -1,6 +1,7 @@
 package org.blindrelay.client.runtime;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.blindrelay.access.Organization;
+import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.client.auth.quarantine.StoredBundles;
@@ -18,6 +20,7 @@ import org.blindrelay.client.documents.Documents;
 import org.blindrelay.client.documents.ReadObserver;
 import org.blindrelay.client.documents.WaitingFiles;
 import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.SealedTwice;
 import org.blindrelay.client.maintenance.Erasing;
 import org.blindrelay.client.maintenance.Erasure;
 import org.blindrelay.client.maintenance.ErasureOrders;
@@ -104,6 +107,19 @@ public final class Workspace extends AuthContext {
 
   public Erasure erasure() {
     return new Erasure(this, documents);
+  }
+
+  /** The same bundles, less the edits that another copy has given effect. */
+  public List<HeldEdits> withoutEffect(Hash space, List<HeldEdits> bundles) {
+    SealedTwice twice = documents.sealedTwice(space);
+    List<HeldEdits> held = new ArrayList<>();
+    for (HeldEdits each : bundles) {
+      int changes = each.changes() - twice.in(each.bundle()).changes().size();
+      if (changes > 0) {
+        held.add(new HeldEdits(each.bundle(), each.author(), each.authorId(), changes));
+      }
+    }
+    return held;
   }
 
   /** One line for each change of a stored bundle: its document, and what it does. */

@@ -257,4 +257,13 @@ public final class Office {
         founding.wraps(),
         new Batch());
   }
+
+  /** All that a rename by 0.4.0 left in the space. */
+  public void nameOwnerInSpace(Core device, String person) {
+    Map<Fact, String> owner = Map.of(Fact.owner(device.signer().publicKey()), person);
+    admin.run(
+        () ->
+            Facts.record(
+                admin.workspace(), space, admin.keyring().writeContext(space).epoch(), owner));
+  }
 }

@@ -177,6 +177,29 @@ class OwnPastTest {
     assertThat(office.report(ben).conflicts()).isEmpty();
   }
 
+  // hawser-8
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void aHeldCopyOfAnEditInEffectIsNotReportedAsHeld(int late) {
+    office.report(rita).put("{\"mm\":2}");
+    office.report(rita).edit(edit -> edit.set("/saved", 1));
+    Core restored = tablet.backup().core;
+    office.report(rita).edit(edit -> edit.set("/a", 1));
+    office.settle(rita, office.admin, cy);
+    if (late > 0) {
+      office.report(restored).edit(edit -> edit.set("/late", 1));
+    }
+    office.carry(restored, cy);
+    office.admin.remove(office.space, "rita");
+    office.settle(office.admin, cy);
+
+    var bundle = cy.with(parts -> parts.keyring.heldBundles(office.space)).get(0);
+    List<String> edits = cy.with(parts -> parts.describe(office.space, bundle));
+    assertThat(edits).hasSize(late).allMatch(line -> line.contains("/late"));
+    assertThat(office.report(cy).held()).hasSize(late).allMatch(held -> held.changes() == 1);
+    assertThat(office.report(cy).warnings()).filteredOn(one -> one.contains("held")).hasSize(late);
+  }
+
   // ledger-11
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})

@@ -571,6 +571,37 @@ class SignOffTest {
     }
   }
 
+  // tiller-3
+  @Test
+  void aNameThatAnEarlierReleaseCorrectedIsSignedWithOnceTheAdminHasSynced() {
+    appointBenAndRenameHimAsBefore();
+    assertThatThrownBy(() -> sign(ben, "")).hasMessageContaining("approver add");
+
+    assertThat(office.admin.caughtUp(office.space)).isTrue();
+    assertThat(office.admin.caughtUp(office.space)).isFalse();
+    settle();
+    assertThat(issued(ben, sign(ben, "").id()).signer()).isEqualTo("Smith (ben)");
+  }
+
+  @Test
+  void aSyncRenewsNoAppointmentThatIsWithdrawnOrAnothers() {
+    Core other = office.member("other", Role.ADMIN);
+    appointBenAndRenameHimAsBefore();
+    office.settle(office.admin, other);
+    assertThat(other.caughtUp(office.space)).isFalse();
+
+    appoint(other, "ben", false);
+    office.settle(office.admin, other);
+    assertThat(office.admin.caughtUp(office.space)).isFalse();
+  }
+
+  private void appointBenAndRenameHimAsBefore() {
+    office.nameOwnerInSpace(ben, "Smyth");
+    appoint(office.admin, "ben", true);
+    office.nameOwnerInSpace(ben, "Smith");
+    settle();
+  }
+
   @Test
   void aSealReplacesTheOtherVersionsInItsPastThoughItListsNone() {
     office.report(rita).put("{\"mm\":9}");

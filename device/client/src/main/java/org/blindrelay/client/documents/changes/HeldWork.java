@@ -12,21 +12,28 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
 
-/** What is held of one document. Its cost follows the space's held bundles, not the history. */
+/** What is held of one document. It reads no history unless a held bundle has changes to it. */
 public final class HeldWork {
   private HeldWork() {}
 
   public static List<HeldEdits> of(DocumentSource source) {
 
     List<HeldEdits> held = new ArrayList<>();
+    SealedTwice twice = new SealedTwice(source.shared, source.address.space());
     for (Hash bundle : candidates(source)) {
       Slice slice =
           source.isOfThisDocument(bundle)
               ? source.storedSlice(source.store().position(bundle), bundle)
               : null;
-      if (slice != null && !slice.changes().isEmpty()) {
+      if (slice == null) {
+        continue;
+      }
+      Set<Hash> inEffect = twice.in(bundle).changes();
+      int changes =
+          (int) slice.changes().stream().filter(one -> !inEffect.contains(one.id())).count();
+      if (changes > 0) {
         PublicKey author = slice.header().context().author();
-        held.add(new HeldEdits(bundle, source.nameOf(author), author, slice.changes().size()));
+        held.add(new HeldEdits(bundle, source.nameOf(author), author, changes));
       }
     }
     return held;
