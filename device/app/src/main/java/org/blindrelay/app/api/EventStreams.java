@@ -117,13 +117,13 @@ final class EventStreams {
     /** After the first event, all the documents of a space that is new or renamed are news. */
     private void follow(Space space, boolean isNews) {
       Follower earlier = followers.get(space.id());
-      if (earlier != null && earlier.space.name().equals(space.name())) {
+      if (earlier != null && earlier.name.equals(space.name())) {
         return;
       }
       Follower follower = new Follower(space);
       followers.put(space.id(), follower);
       String token = null;
-      if (!usedNames.add(space.name())) {
+      if (!usedNames.add(follower.name)) {
         Changes first = space.changes(null, 1);
         token = first.token();
         follower.changed(new Changes(first.documents(), token, first.more(), true));
@@ -140,14 +140,16 @@ final class EventStreams {
     /** Listens to a space under one name. */
     private final class Follower implements Listener<Changes> {
       final Space space;
+      final String name;
 
       Follower(Space space) {
         this.space = space;
+        this.name = space.name();
       }
 
       @Override
       public void changed(Changes page) {
-        Changed event = new Changed(space.name(), page.documents(), page.token(), page.restarted());
+        Changed event = new Changed(name, page.documents(), page.token(), page.restarted());
         if (broken || !queue.offer(new Page(this, event))) {
           broken = true;
         }
