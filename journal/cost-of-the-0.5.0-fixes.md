@@ -15,3 +15,10 @@
 | Server CPU for each device, ms | 37.1, 32.2, 34.3 | 32.6, 32.6, 38.7 |
 
 All the ranges overlap. The live acks were not recorded.
+
+`busy-small.json` ran again against 1e6ebce1, which flushes a note after each fsync, with no violation. These ranges overlap too.
+
+| | 629add77 | 1e6ebce1 |
+| --- | --- | --- |
+| p99 to up to date, s | 1.98, 2.04, 1.94 | 2.18, 1.78, 1.96 |
+| Server CPU for each device, ms | 114, 112, 125 | 133, 121, 115 |
