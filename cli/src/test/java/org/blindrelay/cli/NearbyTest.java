@@ -54,7 +54,7 @@ class NearbyTest {
         dir.resolve("ship"),
         """
         ip link set lo up multicast on
-        trap 'kill $(jobs -p)' EXIT
+        trap 'kill $(jobs -p); wait' EXIT
         api() { curl -sf -H @$1/app/header "$(<$1/app/url)/v1/spaces/aurora/documents/survey" "${@:2}"; }
         for home in admin tablet; do
           blindrelay --home $home app --nearby 127.0.0.1 > $home.out &
@@ -163,7 +163,7 @@ class NearbyTest {
         """
         ip link set lo up multicast on
         blindrelay --home admin peer serve --port 7000 --announce > serving &
-        trap "kill $!" EXIT
+        trap "kill $!; wait" EXIT
         until grep -q Listening serving; do kill -0 $!; sleep 0.1; done
         for attempt in 1 2 3; do blindrelay --home tablet sync --nearby 127.0.0.1 && break; done
         """);

@@ -65,7 +65,7 @@ class ServerStartTest {
               blindrelay server --dir c/node-0 &> by-hand.log &
               for i in {1..1200}; do [[ $(cat c/node-0/pid) == $! ]] && break; sleep 0.1; done
               for pid in $(cat c/node-*/pid); do tr '\\0' '\\n' < /proc/$pid/environ; done
-              kill $!
+              kill $!; wait
               """);
       assertThat(environments).contains("MALLOC_ARENA_MAX").doesNotContain("PASSPHRASE");
     } finally {
