@@ -42,7 +42,7 @@ The test is `RestoredClusterTest.threeNodesThatWereOffForADayWaitForTheOperatorB
 
 The script started the copies on the machines that had seen the founders leave, with the real cluster down. So a witness was there, and nobody asked it.
 A node that exits because it has left now notes the map's version beside its mark in memory (`DepartureNote`). A folder with an older map counts as a backup there, and waits to be vouched for or confirmed.
-A confirmation's generation is above that version, so the note needs no clearing.
+A confirmation's generation is above that version, so the note needs no clearing. One such machine [now stops its peers too](binnacle-1-a-node-that-knows-it-left-votes.md).
 
 I weighed letting any three stores wait that are older than their marks. A disk that is put back after a start without it does not fit its mark either, and must not wait.
 

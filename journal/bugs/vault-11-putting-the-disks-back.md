@@ -25,3 +25,6 @@ That also shows a store as old if it lacks only the last minute. The test is `Fs
 A node whose folder hangs, or can be neither written nor cleared of that file, acks nothing.
 
 If the voters have vouched for the node meanwhile, it may have acked on the empty store. Its first disk is then an older one, and counts as such.
+
+**The first script could no longer tell.** It waits for the status to say "put back a newer disk", as 0.4.0 does, and a later change had made that "any newer disk". The nodes behaved rightly.
+The status has its earlier words again, since operators' scripts may look for them too. The script and its control pass unchanged, and `DepartureNoteTest` looks for those words.

@@ -33,7 +33,8 @@ record DepartureNote(NodeDirectory node, ClusterMap map, int self) {
     }
   }
 
-  private long leftAt() {
+  /** Zero if this machine remembers nothing. */
+  long leftAt() {
     try {
       return Long.parseLong(Files.readString(file()));
     } catch (IOException | NumberFormatException unknown) {

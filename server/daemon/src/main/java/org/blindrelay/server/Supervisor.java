@@ -42,6 +42,7 @@ final class Supervisor implements Runnable, NodeEvents {
   private final NodeDirectory directory;
   private final FsyncWatermark fsyncWatermark;
   private final RestoreState restore;
+  private final long leftAt;
   private final ErasureFiles erasures;
   private final NodeSettings settings;
   private final Meters meters = new Meters();
@@ -76,6 +77,7 @@ final class Supervisor implements Runnable, NodeEvents {
     this.reactor = network.reactor();
     this.links = network.budget();
     this.restore = restore;
+    this.leftAt = new DepartureNote(directory, config.map(), config.self()).leftAt();
     this.erasures = new ErasureFiles(directory);
   }
 
@@ -190,6 +192,11 @@ final class Supervisor implements Runnable, NodeEvents {
   @Override
   public boolean wasLostSafely(int number) {
     return restore.wasLostSafely(number);
+  }
+
+  @Override
+  public long leftAt() {
+    return leftAt;
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.blindrelay.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.format.ClusterMap;
@@ -21,6 +22,22 @@ class DepartureNoteTest extends WithRestorableCluster {
     assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
     cluster.up();
     cluster.down();
+    cluster.up();
+  }
+
+  // binnacle-1
+  @Test
+  void oneMachineThatRemembersKeepsTheOtherTwoFromServing() throws IOException {
+    cluster.down();
+    leaveAndGoBack(0);
+    for (int number : FOUNDERS) {
+      loseMark(number);
+    }
+
+    FOUNDERS.forEach(cluster::start);
+    await(dir, now -> now.serving() == 0 && hasTrouble(now, "put back a newer disk"));
+
+    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
     cluster.up();
   }
 

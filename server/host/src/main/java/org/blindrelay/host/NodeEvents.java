@@ -34,6 +34,14 @@ public interface NodeEvents {
     return false;
   }
 
+  /**
+   * The version of the map with which this machine saw the node leave, or zero. Only a generation
+   * that began after that can have taken it back.
+   */
+  default long leftAt() {
+    return 0;
+  }
+
   /** The generation of the map from which the operator has confirmed this store, if any. */
   default long confirmedGeneration() {
     return Long.MAX_VALUE;

@@ -182,8 +182,8 @@ public record Trouble(
       if (!unconfirmed.isEmpty()) {
         return of(
             name(unconfirmed)
-                + " may lack acked changes, since two replicas came from backups, went back or lost their stores, or all three were off for a day by their clocks",
-            "start every node. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back any newer disk, and if they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D' on the host of node "
+                + " may lack acked changes, since two replicas came from backups, went back or lost their stores, all three were off for a day by their clocks, or one had left the cluster",
+            "start every node. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back a newer disk wherever there is one, and if they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D' on the host of node "
                 + Collections.min(unconfirmed)
                 + ". Never do so if the cluster lives on elsewhere",
             "");

@@ -397,6 +397,7 @@ final class Replica implements ColdKeeper.Owner {
         .setInSync(fencing.isInSync())
         .setRevocations(fencing.since() == 0 ? 0 : shard.host.revocations().shortHash())
         .setHistory(restoreRule.own())
+        .setHasLeft(restoreRule.hasLeft())
         .addAllIncarnations(incarnations.known());
   }
 

@@ -21,6 +21,9 @@ import org.blindrelay.wire.ReplicaHeader.History;
  *
  * <p>Three stores that were all idle for a day wait too. They may be the old disks of nodes that
  * were replaced, and no frame tells that from a long power cut.
+ *
+ * <p>If one replica's machine saw it leave, all three wait, whatever their stores are. The epoch is
+ * over, and the other two would be a quorum once they had caught up from that one.
  */
 final class RestoreRule {
   private static final String HISTORY = "history";
@@ -36,6 +39,7 @@ final class RestoreRule {
   private final Map<Integer, History> copied = new HashMap<>();
 
   private History stored;
+  private boolean peerHasLeft;
 
   RestoreRule(Replica replica, boolean fromBackup, boolean empty) {
     this.replica = replica;
@@ -71,6 +75,10 @@ final class RestoreRule {
     return stored == History.INTACT && events.wasIdle() ? History.IDLE : stored;
   }
 
+  boolean hasLeft() {
+    return replica.quorums().generation() < events.leftAt();
+  }
+
   /** Adds what the next process on this store must know. */
   Batch note(Batch batch) {
     History kept = isBlank(own()) ? stored : History.INTACT;
@@ -90,6 +98,7 @@ final class RestoreRule {
 
   void heard(ReplicaHeader peer) {
     heard.put(peer.getSlot(), peer.getHistory());
+    peerHasLeft |= peer.getHasLeft();
   }
 
   /** All that the peer held when it sent this is here. */
@@ -115,7 +124,11 @@ final class RestoreRule {
         : heard.getOrDefault(peer, History.INTACT);
   }
 
-  private static boolean needsOperator(History own, List<History> peers) {
+  private boolean needsOperator(History own, List<History> peers) {
+    return hasLeft() || peerHasLeft || mayLackAcks(own, peers);
+  }
+
+  private static boolean mayLackAcks(History own, List<History> peers) {
     return switch (own) {
       case RESTORED -> peers.stream().anyMatch(RestoreRule::isBlank);
       case NEW -> peers.contains(History.RESTORED);

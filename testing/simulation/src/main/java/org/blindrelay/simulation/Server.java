@@ -271,6 +271,11 @@ final class Server implements Durability.Replica {
     memory = new Memory();
   }
 
+  /** Its machine notes that it has left, as it does when the node exits for that reason. */
+  void rememberLeaving() {
+    memory.leftAt = world.map.nodes().get(node()).changed();
+  }
+
   /** Kills the process and starts it again on another disk, with the machine's memory intact. */
   void swapDisk(Disk disk, long restartAt) {
     kill(restartAt);
@@ -379,6 +384,7 @@ final class Server implements Durability.Replica {
     private final double clockRate = world.soundClockRate();
     private @Nullable Fsync fsync;
     private long leasesEnd;
+    private long leftAt;
 
     @Override
     public @Nullable Fsync get() {
@@ -573,6 +579,11 @@ final class Server implements Durability.Replica {
     @Override
     public boolean cameFromBackup() {
       return restored;
+    }
+
+    @Override
+    public long leftAt() {
+      return memory.leftAt;
     }
 
     @Override

@@ -51,6 +51,8 @@ import org.blindrelay.wire.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One partition on nodes 0, 1 and 2, moved step by step. Anna is at sea throughout. */
 @Tag("slow")
@@ -374,6 +376,41 @@ class MoveStoriesTest {
 
     assertThat(founders).allMatch(one -> one.map().equals(world.map));
     assertThat(quay.upToDate(quay.anna).changesReceived()).isEqualTo(1);
+  }
+
+  // binnacle-1. Each bit is a founder whose machine has not rebooted.
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 5, 7})
+  void formerReplicasWaitForTheOperatorIfAnyMachineRemembersTheirLeaving(int remembering) {
+    List<Server> founders = List.copyOf(world.servers);
+    ClusterConfig before = ClusterConfig.founding(world.map);
+    var backups = founders.stream().map(server -> server.disk().backUp()).toList();
+    List.of(0, 1, 2).forEach(this::replace);
+    quay.edit(quay.ben, space, 1);
+    quay.upToDate(quay.ben);
+    List.of(0, 1, 2).forEach(node -> decide(edit -> edit.setState(node, ClusterMap.State.RETIRED)));
+    world.servers.subList(3, 6).forEach(one -> one.kill(quay.scheduler.now() + 3600 * SECOND));
+    for (Server founder : founders) {
+      founder.rememberLeaving();
+      founder.swapDisk(
+          backups.get(founder.node()), quay.scheduler.now() + quay.scheduler.span(1, 9 * SECOND));
+      if ((remembering >> founder.node() & 1) == 0) {
+        founder.loseMark();
+      }
+    }
+    quay.scheduler.sleep(30 * SECOND);
+
+    assertThat(quay.sync(quay.anna).upToDate()).isFalse();
+    assertThat(founders).flatMap(Server::report).allMatch(one -> one.phase() == Phase.UNCONFIRMED);
+
+    ClusterMap confirmed =
+        new Generation(before, 0, Instant.parse("2027-01-01T00:00:00Z")).build().map();
+    founders.forEach(one -> one.adopt(confirmed));
+    await(
+        () ->
+            founders.stream()
+                .flatMap(one -> requireNonNull(one.report()).stream())
+                .allMatch(one -> one.phase() == Phase.VOTING));
   }
 
   @Test
