@@ -8,3 +8,6 @@ The failure itself did not come again in 14 runs. But a watch on every process's
 **Fix.** A script that signals a process waits for it. `NearbyTest` had the mistake twice, and `ServerStartTest` once. No assertion changed, and the product is as it was.
 
 **Wrong guess.** That an app makes a new file as it stops. An idle one only removes four. CI's output did not name the file that could not be deleted.
+
+**Elsewhere.** The same watch, over a whole run of CI, found two more. `SyncFilesTest` and `StorageControlTest` each started a cluster beside the one that `WithPort` gives them,
+and so never stopped that one. Neither had failed yet.

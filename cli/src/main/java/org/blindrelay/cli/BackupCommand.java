@@ -111,7 +111,7 @@ final class BackupCommand {
     Departed departed = confirmation.departed();
     if (!departed.retired().isEmpty()) {
       Output.warn(
-          "some stores are from before the removal of "
+          "some stores are missing, or from before the removal of "
               + Trouble.name(departed.retired())
               + ", so the cluster waits for those too. Restore and start each that has a backup, and declare the others lost");
     }

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +35,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.TempDir;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("slow")
@@ -45,10 +43,9 @@ class StorageControlTest extends WithPort {
   private static final byte[] FILM = new byte[3_000_000];
 
   @BeforeAll
-  static void start(@TempDir Path dir) {
+  static void makeFiles() {
     new Random(1).nextBytes(PHOTO);
     new Random(2).nextBytes(FILM);
-    port = new Port(dir);
   }
 
   private static byte[] read(Document document, String name) {

@@ -65,9 +65,8 @@ class SyncFilesTest extends WithPort {
   private int files;
 
   @BeforeAll
-  static void start(@TempDir Path dir) {
+  static void makeFiles() {
     new Random(1).nextBytes(FILM);
-    port = new Port(dir);
   }
 
   private Path next() {
