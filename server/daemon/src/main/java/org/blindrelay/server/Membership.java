@@ -4,11 +4,8 @@ import java.io.File;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
@@ -137,7 +134,6 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
 
   @Override
   public Condition.Builder condition(boolean withLag) {
-    noteIfRecovered(); // So that a node which is seen to serve can be backed up.
     File disk = directory.data().toFile();
     return supervisor
         .node()
@@ -184,34 +180,9 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     boolean serving =
         !reports.isEmpty()
             && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
-    noteIfRecovered();
+    supervisor.noteIfRecovered();
     restore.noteRun();
     return serving;
-  }
-
-  /** Copies that are arriving or leaving do not count: no ack rests on them. */
-  private void noteIfRecovered() {
-    if (supervisor
-        .node()
-        .filter(this::votesAsEveryReplica)
-        .filter(Node::knowsRevocations)
-        .isPresent()) {
-      restore.recovered();
-    }
-  }
-
-  private boolean votesAsEveryReplica(Node node) {
-    ClusterMap map = node.map();
-    Set<Integer> voting =
-        node.report().stream()
-            .filter(report -> report.phase() == PartitionReport.Phase.VOTING)
-            .map(PartitionReport::partition)
-            .collect(Collectors.toSet());
-    return map.version() >= restore.votesFromVersion()
-        && supervisor.isServing()
-        && IntStream.range(0, map.partitions().size())
-            .filter(number -> map.partitions().get(number).replicas().contains(config.self()))
-            .allMatch(voting::contains);
   }
 
   @Override
@@ -252,7 +223,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
 
   @Override
   public boolean trustDisk() {
-    noteIfRecovered();
+    supervisor.noteIfRecovered();
     return restore.trustDisk();
   }
 

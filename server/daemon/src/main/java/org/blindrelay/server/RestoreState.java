@@ -20,6 +20,7 @@ final class RestoreState {
   final FsyncNote fsyncNote;
   private final NodeDirectory node;
   private final RestoreMark mark;
+  private final Object recovery = new Object();
   private volatile ClusterConfig clusterConfig;
   private volatile long votesFromVersion;
   private volatile boolean unproven;
@@ -158,18 +159,25 @@ final class RestoreState {
     return known.confirmed().covers(origin);
   }
 
-  /** The node votes in all that it holds, and knows who is revoked. */
+  /**
+   * The node votes in all that it holds, and knows who is revoked. Only the first call after a loss
+   * waits for the disk.
+   */
   void recovered() {
-    if (unproven) {
-      mark.proven();
+    synchronized (recovery) {
+      if (unproven) {
+        mark.proven();
+      }
+      explainEmptiness();
+      fsyncNote.caughtUp();
+      if (lostRows) {
+        Disk.delete(node.lostRows());
+      }
+      unproven = false;
+      lostRows = false;
+      idle = false;
+      origin = origin.toBuilder().setBlank(false).build();
     }
-    explainEmptiness();
-    fsyncNote.caughtUp();
-    unproven = false;
-    lostRows = false;
-    idle = false;
-    origin = origin.toBuilder().setBlank(false).build();
-    Disk.attempt("delete", node.lostRows(), () -> Files.deleteIfExists(node.lostRows()));
   }
 
   /**

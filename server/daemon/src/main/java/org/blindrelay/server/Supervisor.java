@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.host.ErasureCopies;
@@ -18,6 +22,7 @@ import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.replica.FsyncWatermark;
+import org.blindrelay.replica.PartitionReport;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.blindrelay.store.s3.S3Bucket;
@@ -91,7 +96,42 @@ final class Supervisor implements Runnable, NodeEvents {
 
   /** Whether the node votes in all its partitions, has caught up, and is not stopping. */
   boolean isServing() {
-    return !leaving && node().filter(Node::isCaughtUp).isPresent();
+    boolean caughtUp = node().filter(Node::isCaughtUp).isPresent();
+    noteIfRecovered();
+    return caughtUp && !leaving;
+  }
+
+  /** Call it before anybody is told that the node has caught up: a backup may follow at once. */
+  void noteIfRecovered() {
+    try {
+      if (node().filter(this::votesAsEveryReplica).filter(Node::knowsRevocations).isPresent()) {
+        restore.recovered();
+      }
+    } catch (BlindrelayException e) {
+      Log.warn("cannot note that the node has caught up: " + e.getMessage());
+    }
+  }
+
+  /** Copies that are arriving or leaving do not count: no ack rests on them. */
+  private boolean votesAsEveryReplica(Node node) {
+    ClusterMap map = node.map();
+    Set<Integer> voting =
+        node.report().stream()
+            .filter(report -> report.phase() == PartitionReport.Phase.VOTING)
+            .map(PartitionReport::partition)
+            .collect(Collectors.toSet());
+    return map.version() >= restore.votesFromVersion()
+        && node.isCaughtUp()
+        && IntStream.range(0, map.partitions().size())
+            .filter(number -> map.partitions().get(number).replicas().contains(config.self()))
+            .allMatch(voting::contains);
+  }
+
+  @Override
+  public boolean isRecovering() {
+    noteIfRecovered();
+    return (restore.isUnproven() || restore.hasGoneBack())
+        && node().filter(Node::awaitsAdministrator).isEmpty();
   }
 
   /** Completes once the node has first started, or has failed to. */
@@ -286,7 +326,11 @@ final class Supervisor implements Runnable, NodeEvents {
         current = run;
         run.node().adopt(newestMap);
         firstAttempt.complete(null);
-        return stopping ? null : ended.join();
+        Throwable failure = stopping ? null : ended.join();
+        if (failure == null && !superseded) {
+          noteIfRecovered();
+        }
+        return failure;
       } finally {
         current = null;
         run.stop();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.server.ClusterLayout.Host;
@@ -225,6 +226,20 @@ class RestoredClusterTest extends WithRestorableCluster {
     }
     cluster.start(2);
     await(dir, now -> now.serving() == 3);
+  }
+
+  @Test
+  void aRebuiltStoreCanBeBackedUpFromTheMomentThatItIsSeenToServe() {
+    for (IntConsumer loss : List.<IntConsumer>of(cluster::wipe, cluster::loseStore)) {
+      loss.accept(0);
+      cluster.start(0);
+      cluster.awaitServing(0, PATIENCE);
+      cluster.kill(0);
+
+      Backups.Backup made = backups(0).create(node(0), 1, 0);
+
+      assertThat(backups(0).list()).containsExactly(made);
+    }
   }
 
   private void restartOn(int number, Path store) throws IOException {

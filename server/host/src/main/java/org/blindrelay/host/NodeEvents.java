@@ -42,6 +42,14 @@ public interface NodeEvents {
     return 0;
   }
 
+  /**
+   * Whether the owner has yet to note that a restored or old store is whole again, and needs no
+   * administrator for that. It notes so now, if it can.
+   */
+  default boolean isRecovering() {
+    return false;
+  }
+
   /** The generation of the map from which the operator has confirmed this store, if any. */
   default long confirmedGeneration() {
     return Long.MAX_VALUE;

@@ -291,6 +291,9 @@ public final class Shards {
         NodeStatus.Builder status =
             standing.status(frame.getInspect().getVotesInList()).toBuilder()
                 .setRevocationsFromBackup(revocations.doubt() == Revocations.Doubt.RESTORED);
+        if (status.getPartitions() > 0 && environment.events().isRecovering()) {
+          status.setBehind(true);
+        }
         reply.accept(Frame.newBuilder().setNodeStatus(status));
       } else {
         check(frame.hasInspect(), "a node does not take this frame");
