@@ -140,6 +140,16 @@ class MisreadSheetsTest {
     assertThat(survey.json()).contains(text);
   }
 
+  // chandler-2
+  @Test
+  void aLineOfAQuotedCellIsNoHeaderAndHidesNone() {
+    String note = "\"Checked:\nref\nWelds\"";
+    table("ref,serial\nBow," + note, BY_REF);
+    assertThat(survey.json()).contains("Checked:\\nref\\nWelds");
+    assertThatThrownBy(() -> documents(null, "By,ref\nNote," + note + "\nref,a,b\n9,A,B", BY_REF))
+        .hasMessageContaining("line 1 and line 5");
+  }
+
   // deps-6
   @Test
   void whatWouldFillTheHeapIsRefusedButQuotedSeparatorsAreNoCells() {

@@ -4,6 +4,7 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,10 @@ final class RowImport {
   private final String key;
   private final Sheet sheet;
   private final int keyColumn;
+
+  /** The lines of the body that are not inside a quoted cell. */
+  private final BitSet rowStarts = new BitSet();
+
   private long lastFullLine = Long.MAX_VALUE;
 
   /** The first that has as many cells as the header. */
@@ -55,7 +60,10 @@ final class RowImport {
     keys = new Keys(columns.isKeyedByNumber());
     sheet.forEachRow(this::survey); // So a broken quotation refuses the whole file, too.
     String top = sheet.body().substring(0, Math.min(sheet.body().length(), MAX_TITLE_CHARACTERS));
-    Sheet.find(top, cells -> !cells.equals(sheet.header()) && columns.keyIn(cells) >= 0)
+    Sheet.find(
+            top,
+            rowStarts::get,
+            cells -> !cells.equals(sheet.header()) && columns.keyIn(cells) >= 0)
         // Another separator may only have cut a quoted cell apart.
         .filter(
             later ->
@@ -70,6 +78,7 @@ final class RowImport {
   }
 
   private void survey(List<String> cells, long line) {
+    rowStarts.set(Math.toIntExact(line - sheet.firstLine()));
     String cell = keyCell(cells);
     keys.addGiven(Cells.withPoint(Cells.unguard(cell), sheet.separator()).replace('−', '-'));
     if (filled(cells) > 1 && !cell.isEmpty() && !TOTAL.matcher(cell).matches()) {

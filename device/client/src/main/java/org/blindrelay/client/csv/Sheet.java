@@ -13,6 +13,7 @@ import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.apache.commons.csv.CSVFormat;
@@ -51,6 +52,11 @@ public record Sheet(List<String> header, char separator, String body, long first
   }
 
   public static Optional<Sheet> find(String text, Predicate<List<String>> isHeader) {
+    return find(text, line -> true, isHeader);
+  }
+
+  /** Tries only some of the lines, which count from 0. */
+  static Optional<Sheet> find(String text, IntPredicate isTried, Predicate<List<String>> isHeader) {
     // The last of these holds all the lines that no header can reach.
     List<String> lines =
         Arrays.asList(
@@ -58,6 +64,9 @@ public record Sheet(List<String> header, char separator, String body, long first
                 .replaceAll("\r\n?", "\n")
                 .split("\n", MAX_LINES_BEFORE_HEADER + MAX_LINES_IN_HEADER));
     for (int line = 0; line < Math.min(lines.size(), MAX_LINES_BEFORE_HEADER); line++) {
+      if (!isTried.test(line)) {
+        continue;
+      }
       int end = Math.min(lines.size(), line + MAX_LINES_IN_HEADER);
       String ahead = String.join("\n", lines.subList(line, end));
       for (char separator : SEPARATORS) {
