@@ -100,6 +100,12 @@ public final class ClusterSync {
   /** Whether a restore may have come between the last complete sync and this link. */
   private boolean checksFreed;
 
+  /**
+   * A read of all replicas brings no bodies, and a brief link has no time to ask for them. So every
+   * other such link begins with as few replicas as will do, whatever went wrong before.
+   */
+  private boolean asksFewAgain;
+
   /** Seals the device's changes, and connects. {@code done} is called once. */
   public static ClusterSync start(
       SyncHost host, Environment environment, SyncRequest options, Consumer<SyncOutcome> done) {
@@ -235,7 +241,8 @@ public final class ClusterSync {
       if (keptUp.getAsBoolean()) {
         acks.trustSpacesUnread();
       }
-      findings.asksAll |= rounds.pacing.hasStalled();
+      asksFewAgain = !asksFewAgain && rounds.linksLastFewRoundTrips();
+      findings.asksAll = !asksFewAgain && (findings.asksAll || rounds.pacing.hasStalled());
       if (onlyCaches) {
         sendCaches();
       } else {

@@ -19,7 +19,7 @@ final class Findings {
 
   /**
    * Whether a round has fallen short. Until then, reads and offers go to as few replicas as will
-   * do. From then on they go to all.
+   * do. From then on they go to all, except on some brief links.
    */
   boolean asksAll;
 

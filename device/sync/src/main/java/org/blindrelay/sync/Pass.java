@@ -218,6 +218,9 @@ final class Pass implements Download.Events {
       release();
       round.tally.makeDurable();
       List<SyncProblem> problems = settled ? lastingDamage() : unsendableWork(complete);
+      if (problems.isEmpty() && settled && lacksOnlyRefusedSpaces()) {
+        problems = lastingProblems();
+      }
       if (problems.isEmpty()) {
         events.unfinished(round);
       } else {
@@ -364,6 +367,17 @@ final class Pass implements Download.Events {
       }
     }
     return any;
+  }
+
+  /** A space turns the device away for as long as it refuses the records that would let it in. */
+  private boolean lacksOnlyRefusedSpaces() {
+    List<SpaceDownload> unread = download.spaces();
+    unread.removeIf(SpaceDownload::isComplete);
+    return !unread.isEmpty()
+        && unread.stream()
+            .allMatch(one -> one.isTurnedAway() && acks.refused.containsKey(one.space()))
+        && attachments.isComplete()
+        && !leftBacklog;
   }
 
   /** Refused work and missing keys. */

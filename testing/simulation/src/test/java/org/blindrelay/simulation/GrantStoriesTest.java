@@ -124,6 +124,35 @@ class GrantStoriesTest {
   }
 
   @Test
+  void aSyncWhoseNewSpaceIsRefusedGetsAllElseAndEndsWithTheReason() {
+    Quay quay = new Quay(HONEST);
+    Hash known = quay.found(quay.anna);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    quay.edit(quay.anna, known, 1);
+    quay.upToDate(quay.anna);
+    Hash space = quay.found();
+    quay.loses =
+        (from, frame) -> {
+          if (!sends(quay.admin, from) || !isPut(frame, space)) {
+            return false;
+          }
+          Frame.Builder refusal = Wire.refusal(Refusal.Reason.INVALID_ITEM, "upgrade the node");
+          for (int node = 0; node < 3; node++) {
+            from.other().transmit(refusal.setRequest(frame.getRequest()).setNode(node).build());
+          }
+          return true;
+        };
+
+    SyncResult result = quay.sync(quay.admin);
+
+    assertThat(result.problems()).singleElement().asString().contains("upgrade the node");
+    assertThat(result.currentAsOf()).isNull();
+    assertThat(result.changesReceived()).isOne();
+    quay.loses = (from, frame) -> false;
+    quay.upToDate(quay.admin);
+  }
+
+  @Test
   void aGrantThatWasRefusedTakesItsNoticeAlongAfterARestore() {
     Quay quay = new Quay(FORGETFUL);
     Hash space = quay.found();

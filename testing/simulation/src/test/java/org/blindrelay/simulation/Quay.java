@@ -146,8 +146,12 @@ final class Quay {
 
   /** With no timeout. */
   SyncResult syncPatiently(Tablet tablet) {
+    return syncPatiently(tablet, SyncOptions.defaults());
+  }
+
+  SyncResult syncPatiently(Tablet tablet, SyncOptions options) {
     List<SyncResult> results = new ArrayList<>();
-    Uplink.sync(tablet.run(), SyncOptions.defaults(), results::add);
+    Uplink.sync(tablet.run(), options, results::add);
     assertThat(scheduler.await(900 * SECOND, () -> !results.isEmpty())).isTrue();
     return results.get(0);
   }

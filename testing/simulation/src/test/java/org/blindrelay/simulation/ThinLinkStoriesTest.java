@@ -157,24 +157,36 @@ class ThinLinkStoriesTest {
     assertThat(frames).noneMatch(frame -> frame.hasRefusal() || frame.getRead().getLeaseMs() > 1);
   }
 
-  // K16
-  @Test
-  void aSlowLinkThatLastsForOneQuestionStillEndsCurrentAsOfARound() {
+  // K16, capstan-3
+  @ParameterizedTest
+  @CsvSource({"1, 0, 0", "0, 1, 0", "0, 1, 1", "0, 40, 1", "1, 1, 1"})
+  void aSlowLinkThatLastsForOneQuestionStillEndsCurrentAsOfARound(
+      int sent, int received, int stalledLinks) {
+    quay.edit(quay.ben, space, received);
+    quay.upToDate(quay.ben);
+    quay.scheduler.sleep(5 * SECOND);
     setRoundTrip(4400 * MILLI);
-    quay.edit(quay.anna, space, 1);
+    quay.edit(quay.anna, space, sent);
     quay.loses =
         (from, frame) -> {
-          if (frame.hasHello() && sends(quay.anna, from)) {
+          if (frame.hasHello() && sends(quay.anna, from) && ++links > stalledLinks) {
             quay.scheduler.after(
                 6 * SECOND, () -> quay.world.network.hangUp(quay.anna.run().program));
           }
-          return false;
+          return links <= stalledLinks
+              && sends(quay.anna, from)
+              && (frame.hasRead() || frame.hasPut());
         };
 
-    SyncResult result = quay.syncPatiently(quay.anna);
+    // With no timeout, a sync gives up after a minute without progress.
+    SyncOptions options = SyncOptions.defaults();
+    SyncResult result =
+        quay.syncPatiently(
+            quay.anna, stalledLinks == 0 ? options : options.withTimeout(Duration.ofMinutes(5)));
 
     assertThat(result.problems()).containsExactly(ClusterSync.SLOW_LINK);
     assertThat(result.currentAsOf()).isNotNull();
+    assertThat(result.changesReceived()).isEqualTo(received);
   }
 
   @Test
