@@ -10,5 +10,6 @@
 
 **Left.** A bundle that follows a held one is not examined, since every `status` would then read a history for each held bundle. Its copies are still reported if the restored tablet
 got its own later, held bundles back before it sealed, or if an admin admits one copy and not the bundle before it. Admitting them changes nothing.
+`known-bugs/run hawser-8` shows the second case. One read for each document would do, but a removed tablet may have thousands, and `status` keeps nothing between runs.
 
 **Test.** `OwnPastTest.aHeldCopyOfAnEditInEffectIsNotReportedAsHeld` failed before.

@@ -36,3 +36,5 @@ anyway, so a restore in between still shows. Its warning may then speak of withh
 ## What is left
 
 A link must outlast its handshake and one round trip. Notices, and work in spaces that the device does not read, are still offered on each link, since no read covers them. Such a device needs a longer link.
+`known-bugs/run K16` shows that with a notice. Letting those acks stand too is one line, but no read would then notice a rollback between two links, and the sync would still say "saved". We left it.
+A tablet with nothing to send had [a cause of its own](capstan-3-a-brief-link-never-brings-an-edit.md).

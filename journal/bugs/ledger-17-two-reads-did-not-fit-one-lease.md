@@ -10,3 +10,4 @@ The first fix always asked about all. That would hardly fit a lease with thousan
 
 **Cost.** One or more rounds on such a link. The test has 70 spaces, and demands that the quiet ones are never asked about in full; none has run with thousands.
 A device in 1,000 spaces or more still ends "current as of" there if each of nine rounds finds news in yet another space.
+`known-bugs/run ledger-17` shows that on real processes, with 1,000 spaces and a round trip of 2.2 s. With news in one space only, that device is up to date.

@@ -41,6 +41,9 @@ The test is `ConfirmationTest.removedNodesThatWereConfirmedFirstBecomeOneCluster
 **Left.** If all the first nodes are down or out of reach during the second confirmation, nothing tells of them. No fix is possible: each side then has the same files, and hears the same, as in a plain restore whose other nodes are gone for good.
 The manual warns of that. The writer uploads again once it is given the successors' map.
 
+Two more ways were weighed, by reading. A machine that remembers its node's leaving could refuse the first confirmation, but that is also how a cluster comes back whose only backups are that old.
+The second confirmation could wait for every node that was ever removed. Each restore would then declare them all lost, which is the same word of the operator's in another form.
+
 **When the first nodes come back** (restores-6). We ran the script on from there. Each learnt that it had left, and logged "its directory can be deleted", though they held the servers' only copies of the edit.
 A node now notes it if the generation that has it as gone knows nothing of its confirmation. It exits with an error that says to keep the folder, and how to hand it over.
 `ConfirmationTest.aRemovedNodeThatWasConfirmedApartIsNotCalledDeletable` failed without that. Letting such a node take itself back would let any discarded key stop the cluster.

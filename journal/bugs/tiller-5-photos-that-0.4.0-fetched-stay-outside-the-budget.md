@@ -9,6 +9,7 @@
 **Rejected.** Deleting every part that no item names. A part does not tell its document, so a pinned photo would go too.
 
 **Left.** A file that no fetched document shows at that time, as when its snapshot is of 0.4.0, counts only once the space is followed. Freeing again deletes it.
+`known-bugs/run tiller-5` shows that with a photo that a later fetch replaced. No version that the device shows then names its parts.
 
 **Cost.** One read of each such document, at the first sync.
 

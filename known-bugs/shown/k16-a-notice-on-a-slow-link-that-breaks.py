@@ -1,0 +1,18 @@
+#!/usr/bin/env python3
+"""K16, the rest. An administrator adds a member, and syncs over a round trip of 4.4 s on a link that breaks every 10 s.
+The sync must end within 150 s, with "current as of". Control: it has made an edit instead, which needs no notice."""
+from relays import *
+
+with Rig() as rig:
+    rig.enrol("ada")
+    rig.admin.sync()
+    if CONTROL:
+        rig.admin.put("survey", {"hull": "CRACKED"})
+    else:
+        rig.admin("space", "add", rig.space, "ada", "--role", "writer")
+    links = SlowLinks(rig.admin, round_trip=4.4)
+    sync = rig.admin.start("sync", "--json", "--timeout", 150)
+    while not until(lambda: sync.poll() is not None, 10):
+        links.cut()
+    result = json.loads(sync.stdout.read())
+    verdict(result.get("current_as_of"), f"current as of {result.get('current_as_of')}; {result['problems'][:2]}")
