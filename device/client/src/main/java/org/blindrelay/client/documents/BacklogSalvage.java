@@ -1,10 +1,8 @@
 package org.blindrelay.client.documents;
 
-import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,8 +23,6 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
-import org.blindrelay.format.Decoder;
-import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
@@ -257,16 +253,16 @@ public final class BacklogSalvage {
         .add(Leftover.spellOut(toSpellOut));
     rescues.forEach(Runnable::run);
     for (Content content : withdrawn.values()) {
-      discard(content.parts);
+      new WaitingFiles(documents).discard(space, content.parts);
       notes.accept(aFileOf(topic) + " was detached or replaced later, and is not attached again");
     }
   }
 
   /** An earlier file that this device attached again, as by an undo, if it is whole here. */
   private @Nullable Content broughtBack(Attachments.File file, Orphan by) {
-    Attachment earlier = Attachment.decodeOrNull(file.reference());
-    return earlier != null && by.change().context().author().equals(self) && isWhole(earlier)
-        ? new Content(earlier.parts(), false)
+    List<Hash> parts = new WaitingFiles(documents).partsIfWhole(space, file);
+    return parts != null && by.change().context().author().equals(self)
+        ? new Content(parts, false)
         : null;
   }
 
@@ -274,28 +270,21 @@ public final class BacklogSalvage {
     return "a file of " + names.getOrDefault(topic, NAMELESS);
   }
 
-  /** The eraser spares what an item needs, but knows nothing of unsealed changes. */
-  private void discard(List<Hash> roots) {
-    if (Collections.disjoint(roots, shared.backlog().roots(space))) {
-      shared.verifiedStore().eraser().discard(space, roots);
-    }
-  }
-
   /** Such a change may have the only key to its file, so that is kept until it can be attached. */
   private void rescue(Change orphan, Attachments.File file, Content content) {
     String name = names.get(orphan.document());
-    byte[] plaintext = Leftover.attaching(file);
     WaitingFiles waiting = new WaitingFiles(documents);
     if (!content.isNew || name == null) {
-      waiting.add(orphan, name, plaintext, content.parts);
+      waiting.add(orphan, name, Leftover.attaching(file), content.parts);
       notes.accept(aFileOf(orphan.document()) + " is kept for the next complete sync");
-    } else if (waiting.attachNow(space, name, plaintext, content.parts)) {
+    } else if (waiting.attachNow(space, name, file, content.parts)) {
       notes.accept("a file that followed a lost edit is attached again; check " + name);
     } else {
-      byte[] row = new Encoder().string(name).bytes(plaintext).ids(content.parts).toBytes();
-      byte[] key = PrivateRow.RESCUED.begin(space).id(new Encoder().raw(row).hash()).toBytes();
-      engine.write(new Batch().put(PRIVATE, key, row));
+      new RescuedFiles(documents, space).add(name, file, content.parts);
       notes.accept("a file of " + name + " is kept; salvage again once this device may write");
+    }
+    if (!waiting.lostRoots(space, file).isEmpty()) {
+      askToAttachAgain(orphan.document(), file.name());
     }
   }
 
@@ -309,21 +298,6 @@ public final class BacklogSalvage {
       shared.backlog().seal(space);
     }
     return damaged;
-  }
-
-  /** Attaches the files that an earlier salvage had to keep, and returns how many it could. */
-  public int attachRescued() {
-    int attached = 0;
-    for (byte[] key : keys(engine, PrivateRow.RESCUED.key(space))) {
-      Decoder in = new Decoder(requireNonNull(engine.get(PRIVATE, key)));
-      String name = in.string();
-      if (new WaitingFiles(documents).attachNow(space, name, in.bytes(), in.hashes())) {
-        engine.write(new Batch().delete(PRIVATE, key));
-        notes.accept("a file that an earlier salvage kept is attached to " + name);
-        attached++;
-      }
-    }
-    return attached;
   }
 
   /** Whether a salvage has kept files of a space, which deleting its chunks would destroy. */

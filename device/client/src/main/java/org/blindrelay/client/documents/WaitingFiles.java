@@ -11,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.UnsealedAttachment;
@@ -29,6 +30,7 @@ import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.edit.Leftover;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
@@ -129,22 +131,29 @@ public final class WaitingFiles {
         known.equals(NAME_IS_LOST)
             ? source.firstName().orElse(standInFor(source.address.topic()))
             : known;
-    if (!attachNow(space, name, row.bytes(), row.hashes())) {
+    Attachments.File file = ChangeSummary.attachedFile(row.bytes()).orElse(null);
+    if (file == null || !attachNow(space, name, file, row.hashes())) {
       return false;
     }
-    notes.add("A file that a salvage kept is now attached to " + Names.shown(name) + ".");
+    notes.add(
+        ("A file that a salvage kept is now attached to " + Names.shown(name) + ".")
+            + (lostRoots(space, file).isEmpty()
+                ? ""
+                : " Some of it is lost: check '"
+                    + Names.shown(file.name())
+                    + "', and attach it again."));
     return true;
   }
 
   /**
    * Attaches the file that a change brought. It replaces none, and spells that out if another has
-   * the name. Returns false if this device may not write.
+   * the name. The edit goes without a file or preview that lacks chunks, since no sync could finish
+   * sending that. Returns false if this device may not write.
    */
-  boolean attachNow(Hash space, String name, byte[] plaintext, List<Hash> parts) {
-    Attachments.File file = ChangeSummary.attachedFile(plaintext).orElse(null);
-    if (file == null) {
-      return false;
-    }
+  boolean attachNow(Hash space, String name, Attachments.File file, List<Hash> parts) {
+    List<Hash> lost = lostRoots(space, file);
+    List<Hash> toSend = new ArrayList<>(parts);
+    toSend.removeAll(lost);
     long before = documents.committer.written();
     try {
       Address address = new Address(space, shared.keyring().topic(space, name));
@@ -154,8 +163,12 @@ public final class WaitingFiles {
             listedAs[0] = Attachments.attachBeside(edit, file);
             edit.name(name);
           };
-      documents.committer.commit(new Committer.Request(address, attach, parts, true, null));
-      if (!listedAs[0].equals(file.name())) {
+      documents.committer.commit(new Committer.Request(address, attach, toSend, true, null));
+      if (!lost.isEmpty()) {
+        discard(space, lost);
+        new SpelledOutEdits(engine, address, name)
+            .addIfNew(Leftover.spellOutIncomplete(file, listedAs[0]));
+      } else if (!listedAs[0].equals(file.name())) {
         new SpelledOutEdits(engine, address, name)
             .addIfNew(Leftover.spellOutAttaching(file, listedAs[0]));
       }
@@ -165,6 +178,38 @@ public final class WaitingFiles {
         throw e;
       }
       return false;
+    }
+  }
+
+  /**
+   * Those of a file and its preview that lack a chunk. One that is only damaged may yet be read.
+   */
+  List<Hash> lostRoots(Hash space, Attachments.File file) {
+    SpaceStore stored = shared.verifiedStore().store().space(space);
+    List<Hash> lost = new ArrayList<>();
+    for (Attachment each = Attachment.decodeOrNull(file.reference());
+        each != null;
+        each = each.preview()) {
+      List<Hash> roots = each.content().roots();
+      if (!shared.verifiedStore().missingParts(space, roots).stream().allMatch(stored::isDamaged)) {
+        lost.addAll(roots);
+      }
+    }
+    return lost;
+  }
+
+  @Nullable List<Hash> partsIfWhole(Hash space, Attachments.File file) {
+    Attachment decoded = Attachment.decodeOrNull(file.reference());
+    return decoded != null
+            && shared.verifiedStore().missingParts(space, decoded.content().roots()).isEmpty()
+        ? decoded.parts()
+        : null;
+  }
+
+  /** The eraser spares what an item needs, but knows nothing of unsealed changes. */
+  void discard(Hash space, List<Hash> roots) {
+    if (Collections.disjoint(roots, shared.backlog().roots(space))) {
+      shared.verifiedStore().eraser().discard(space, roots);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.client.documents.BacklogSalvage;
+import org.blindrelay.client.documents.RescuedFiles;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.documents.SpelledOutEdits;
 import org.blindrelay.client.documents.StrandedFiles;
@@ -196,7 +197,9 @@ public final class Salvage {
       mendSpaces(core, sealed);
     }
     for (Hash space : spaces) {
-      otherFaults += backlogOf(core, space).attachRescued();
+      otherFaults +=
+          new RescuedFiles(parts.documents, space)
+              .attach(core.identity().id(), notesOn(core, space));
       for (UnsealedAttachment file :
           StrandedFiles.in(parts.documents, space, core.identity().id())) {
         parts.outbox.publish(file.sign(core.signer(), parts.verifiedStore), new Batch());

@@ -47,6 +47,12 @@ public final class Attachments {
       return !listedName.equals(name);
     }
 
+    /** The same file, to be attached under the name that it would have as a rival. */
+    public File aside() {
+      String aside = rivalName(this);
+      return new File(aside, aside, aside, value, node);
+    }
+
     public byte[] reference() {
       return value.toBytes();
     }

@@ -56,6 +56,18 @@ public final class Leftover {
             + "; detach any other file that it was to replace";
   }
 
+  /** The same of a file that lacks some of its chunks, or of its preview's. */
+  public static String spellOutIncomplete(Attachments.File file, String listedAs) {
+    return (spellOutAttaching(file, null) + ": it is listed as " + quoted(listedAs))
+        + ", but some of it is lost; check it, and attach it again";
+  }
+
+  /** The same of a file that may be older or newer than another of its name. */
+  public static String spellOutUnordered(Attachments.File file, String keptAs) {
+    return (spellOutAttaching(file, null) + ": it is kept as " + quoted(keptAs))
+        + "; which file of that name came last is not known, so look at each";
+  }
+
   static String quoted(String text) {
     return Json.print(Value.string(text).toJson());
   }

@@ -1,0 +1,216 @@
+package org.blindrelay.client.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.store.Engine.Table.BODIES;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntPredicate;
+import org.blindrelay.access.Role;
+import org.blindrelay.client.AttachmentInfo;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SalvageReport;
+import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.documents.attachments.Attachment;
+import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.salvage.Salvage;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
+import org.blindrelay.merge.Change;
+import org.blindrelay.merge.crdt.ChangeSummary;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.store.PositionSet;
+import org.blindrelay.sync.PrivateRow;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of the files that a salvage could not attach at once. */
+class KeptFilesTest {
+  private static final int FILE_BYTES = 20_000;
+  private static final int PREVIEW_BYTES = 10_000;
+  private static final int LOG_BYTES = 40_000;
+
+  private final Office office = new Office(1);
+  private final Hash space = office.space;
+  private Core tablet = office.member("tablet", Role.WRITER);
+  private final Engine engine = tablet.verifiedStore().store().engine();
+
+  // capstan-1
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void allOfAnEditThatAnEarlierReleaseKeptIsAttachedOrSpelledOutOnce(boolean mayWrite) {
+    Document draft = document("draft");
+    draft.put("{\"verdict\":\"unsafe\"}");
+    draft.attach("bow", new byte[100]);
+    draft.attach("crack", new byte[200]);
+    List<Hash> before = draft.heads();
+    draft.edit(edit -> edit.set("/verdict", "sound"));
+    draft.edit(edit -> List.of("bow", "crack").forEach(edit::detach));
+    draft.attach("stern", new byte[300]);
+    draft.edit(draft.backToDespiteConflicts(before));
+    List<Change> edits = fileEditsOfDraft();
+    keepAsBefore(edits.subList(edits.size() - 1, edits.size()));
+    List<String> expected =
+        List.of("report: set \"/verdict\" \"unsafe\"", "report: detach \"stern\"");
+
+    if (!mayWrite) {
+      giveRole(Role.READER);
+      assertThat(salvage().toEnterAgain()).isEqualTo(expected);
+      giveRole(Role.WRITER);
+    }
+
+    assertThat(salvage().toEnterAgain()).isEqualTo(expected);
+    assertThat(report().attachments()).containsExactly("bow", "crack");
+    assertThat(report().attachment("bow", new ByteArrayOutputStream())).isEqualTo(100);
+    assertThat(report().attachment("crack", new ByteArrayOutputStream())).isEqualTo(200);
+    assertThat(salvage()).isEqualTo(new SalvageReport(0, List.of(), expected));
+  }
+
+  // capstan-4
+  @Test
+  void noneOfTheTakesThatAnEarlierReleaseKeptPassesForTheLast() {
+    for (int take = 1; take <= 3; take++) {
+      document("draft").attach("bow", new byte[100 * take]);
+    }
+    keepAsBefore(fileEditsOfDraft());
+
+    String spelledOut = String.join("\n", salvage().toEnterAgain());
+
+    assertThat(report().attachmentInfo().stream().map(AttachmentInfo::bytes))
+        .containsExactlyInAnyOrder(100L, 200L, 300L);
+    assertThat(report().attachments())
+        .doesNotContain("bow")
+        .allMatch(name -> spelledOut.contains("kept as \"" + name + "\""));
+    assertThat(spelledOut).contains("check the order").doesNotContain("detach");
+  }
+
+  // capstan-5
+  @ParameterizedTest
+  @CsvSource({
+    "true,true,true",
+    "true,true,false",
+    "true,false,true",
+    "true,false,false",
+    "false,false,true",
+    "false,false,false"
+  })
+  void aKeptFileThatLacksAChunkIsNamedAndOnlyWhatIsWholeIsSent(
+      boolean isSealed, boolean isLostWhileItWaits, boolean losesThePreview) {
+    report().put("{}");
+    tablet.seal();
+    byte[] noise = new byte[LOG_BYTES];
+    new Random(1).nextBytes(noise);
+    report().edit(edit -> edit.set("/log", Base64.getEncoder().encodeToString(noise)));
+    tablet.seal();
+    report().attach("bow", new ByteArrayInputStream(new byte[FILE_BYTES]), new byte[PREVIEW_BYTES]);
+    if (isSealed) {
+      tablet.seal();
+    }
+    lose(bytes -> bytes > LOG_BYTES);
+    if (isLostWhileItWaits) {
+      salvage();
+    }
+    lose(bytes -> bytes / 1000 == (losesThePreview ? PREVIEW_BYTES : FILE_BYTES) / 1000);
+
+    List<String> told = new ArrayList<>(salvage().notes());
+    if (isLostWhileItWaits) {
+      told.addAll(tablet.with(parts -> parts.attachWaitingFiles()));
+    }
+    tablet.with(parts -> parts.attachWaitingFiles());
+
+    assertThat(told).anyMatch(note -> note.contains("'bow'") && note.contains("attach it again"));
+    assertThat(report().attachments()).containsExactly("bow");
+    List<Item> items = Office.items(tablet, space);
+    assertThat(items)
+        .filteredOn(
+            item -> item instanceof AttachmentHeader && tablet.outbox().contains(space, item.id()))
+        .singleElement()
+        .matches(this::isWhole);
+    PositionSet sent = new PositionSet();
+    items.stream()
+        .filter(this::isWhole)
+        .forEach(item -> sent.add(tablet.verifiedStore().store().space(space).position(item.id())));
+    tablet.run(() -> tablet.outbox().erase(space));
+    tablet.run(() -> tablet.outbox().saved().vouch(space, sent));
+    assertThat(report().status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+  }
+
+  private boolean isWhole(Item item) {
+    return tablet.verifiedStore().missingParts(item).isEmpty();
+  }
+
+  private void lose(IntPredicate bytes) {
+    Batch batch = new Batch();
+    engine.scan(
+        BODIES,
+        new byte[1],
+        new byte[] {-1},
+        (key, row) -> {
+          if (bytes.test(row.length)) {
+            batch.delete(BODIES, key);
+          }
+          return true;
+        });
+    assertThat(batch.writes()).hasSize(1);
+    engine.write(batch);
+  }
+
+  private List<Change> fileEditsOfDraft() {
+    Address draft = new Address(space, tablet.keyring().topic(space, "draft"));
+    DocumentSource source = new DocumentSource(tablet.workspace().documents.shared, draft);
+    List<Change> edits = new ArrayList<>();
+    for (Item item : Office.items(tablet, space)) {
+      if (item instanceof Bundle bundle) {
+        edits.addAll(source.keys.decryptKnown(bundle.changes(), false));
+      }
+    }
+    edits.removeIf(edit -> ChangeSummary.attached(edit.plaintext()).isEmpty());
+    return edits;
+  }
+
+  /** Writes the rows that 0.4.0 would have, had these been orphaned edits of the report. */
+  private void keepAsBefore(List<Change> edits) {
+    for (Change edit : edits) {
+      Attachment file = Attachment.decode(ChangeSummary.attached(edit.plaintext()).orElseThrow());
+      byte[] key = PrivateRow.RESCUED.begin(space).id(edit.id()).toBytes();
+      Encoder row = new Encoder().string("report").bytes(edit.plaintext()).ids(file.parts());
+      engine.write(new Batch().put(PRIVATE, key, row.toBytes()));
+    }
+  }
+
+  private void giveRole(Role role) {
+    office.carry(tablet, office.admin);
+    office.admin.grant(space, Map.of("tablet", role));
+    office.carry(office.admin, tablet);
+  }
+
+  private SalvageReport salvage() {
+    engine.sync();
+    SalvageReport report = Salvage.run(engine, office.fork(), false);
+    tablet = Core.open(engine, office.fork(), 1000);
+    return report;
+  }
+
+  private Document report() {
+    return office.report(tablet);
+  }
+
+  private Document document(String name) {
+    return tablet.documents().document(tablet, space, name);
+  }
+}
