@@ -267,6 +267,32 @@ class UpheldWorkTest {
     }
   }
 
+  // capstan-2
+  @Test
+  void theWordOfAWitnessWhoIsRevokedLaterSpoilsAHistoryOnlyWhileItsCaseIsOpen() {
+    Core reader = office.member("reader", Role.READER);
+    office.report(rita).put("{\"fit\":false}");
+    office.carry(rita, ben);
+    office.carry(rita, admin);
+    Office.revoke(admin, "rita");
+    Office.inform(admin, reader);
+    office.carry(rita, reader);
+    office.carry(reader, ben);
+    Office.inform(admin, ben);
+    assertThat(office.report(ben).exists()).as("the reader's word holds a true edit").isFalse();
+    office.report(ben).put("{\"fit\":true}");
+    office.carry(reader, admin);
+    Office.finishSync(admin);
+    ByteArrayOutputStream honest = new ByteArrayOutputStream();
+    office.report(admin).exportHistory(honest);
+
+    Office.revoke(admin, "reader");
+    Office.finishSync(admin);
+
+    assertThat(value(honest)).isEqualTo("{\"fit\":false}");
+    assertThatThrownBy(() -> history(ben)).hasMessageContaining(reader.identity().id().brief());
+  }
+
   // windlass-2
   @Test
   void anAdmittedReportVerifiesThoughItsSignersGrantFellAndNoOtherDoes() {
@@ -289,6 +315,10 @@ class UpheldWorkTest {
   private String history(Core exporter) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     office.report(exporter).exportHistory(out);
+    return value(out);
+  }
+
+  private String value(ByteArrayOutputStream out) {
     return VerifiedHistory.read(new ByteArrayInputStream(out.toByteArray()), publicFile())
         .value()
         .toString();

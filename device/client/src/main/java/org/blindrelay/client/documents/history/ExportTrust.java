@@ -13,6 +13,8 @@ import org.blindrelay.access.Credential;
 import org.blindrelay.access.PublicFile;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.auth.keys.Recorder;
+import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -49,17 +51,39 @@ final class ExportTrust {
             .orElse(List.of(exporter)));
     Stream.concat(
             inEffect.stream().flatMap(context -> doubted(context.author(), context.grant())),
-            access.records().stream()
-                .filter(ExportTrust::bearsOnWhatIsHeld)
-                .flatMap(record -> doubtedIn(record.id())))
+            bearingOnWhatIsHeld().flatMap(record -> doubtedIn(record.id())))
         .distinct()
         .filter(right -> !isKnownToBeOver(right))
         .forEach(right -> disowned.add(right.device));
     return disowned;
   }
 
-  private static boolean bearsOnWhatIsHeld(AccessRecord record) {
-    return record.action().requires() == Role.ADMIN || record.action() instanceof Action.Witness;
+  /**
+   * A witness's word holds nothing once its case is closed. But an admin's open case can discount a
+   * record, and so open any suspension or demotion again.
+   */
+  private Stream<AccessRecord> bearingOnWhatIsHeld() {
+    List<OpenCase> shown = OpenCase.in(access, access.rights());
+    boolean mayDiscount =
+        access.records().stream()
+            .anyMatch(
+                record ->
+                    record.action() instanceof Action.Testifies word
+                        && mayBeOpen(word, shown)
+                        && Recorder.everHad(access, word.device(), Role.ADMIN));
+    return access.records().stream()
+        .filter(
+            record ->
+                record.action() instanceof Action.Witness word
+                    ? mayBeOpen(word, shown) || (mayDiscount && access.has(word.decision()))
+                    : record.action().requires() == Role.ADMIN);
+  }
+
+  /** A decision that is no record is a revocation, which only a removal settles. */
+  private boolean mayBeOpen(Action.Testifies word, List<OpenCase> shown) {
+    return access.has(word.decision())
+        ? shown.stream().anyMatch(open -> word.decision().equals(open.record()))
+        : access.isMember(word.device()) || access.rights().suspension(word.device()) != null;
   }
 
   /** Of a device's right and those that it comes from, the ones that a thief may have used. */
