@@ -75,6 +75,16 @@ class MisreadSheetsTest {
     "2027-03-04 09:30,2027-03-04 09:30:00,2027-03-04 09:30:20",
     "14:30:15,14:30,14:30:16",
     "14:30:15.250,14:30:15,14:30:15.5",
+    "14:30:15.678,14:30:16,14:30:17",
+    "14:30:15.678,14:30:15.68,14:30:16.0",
+    "14:30:59.7,2:31:00 PM,14:31:01",
+    "2027-03-04 14:30:15.678,30:15.7,30:15.8",
+    "2027-03-04 14:30:59.678,2027-03-04 14:31:00,2027-03-05 14:31:00",
+    "5:30.25,05:30.3,5:30.2",
+    "1:5,01:05,1:50",
+    "3:01,03:01,3:1",
+    "1:2:3,1:02:03,1:2:4",
+    "125:30,125:30:00,25:30",
     "09:30,9:30,9:30 PM",
     "14:30,2:30:00 PM,14:30:15",
     "2027-03,01/03/2027,02/03/2027",
@@ -82,6 +92,7 @@ class MisreadSheetsTest {
     "March 1998,1-Mar-98,3-Jan-98",
     "03/2027,3/1/27,04/2027",
     "2.30,Feb-30,1.2.30",
+    "12.20,12.1.20,12.2.20",
     "2027-01-05 22:30,1/5/2027 10:30 PM,1/5/2027 10:31 PM"
   })
   void aRespelledDateIsRefusedAndACorrectedOneIsNot(
@@ -92,10 +103,26 @@ class MisreadSheetsTest {
     assertThat(table(file.formatted(corrected), BY_REF).refused()).isZero();
   }
 
+  // porthole-3
+  @ParameterizedTest
+  @CsvSource({
+    "15.20,15.1.20",
+    "45-60,45-1-60",
+    "2024.35,2024.35.1",
+    "0-20,1-0-20",
+    "13/27,1/13/27"
+  })
+  void aNumberThatIsNoMonthGainsNoFirstDay(String stored, String cell) {
+    rows("{'ref':'%s'},{'ref':'Bow','serial':'%s'}".formatted(stored, stored));
+    assertThat(table("ref,serial\n%1$s,x\nBow,%1$s".formatted(cell), BY_REF).refused()).isZero();
+  }
+
   // pennant-3
   @ParameterizedTest
   @CsvSource({
     "HH:mm:ss|H:mm:ss|h:mm:ss a, HH:mm:ss|H:mm:ss|HH:mm|H:mm|h:mm a|hh:mm:ss a",
+    "H:m|H:m:s, HH:mm|H:mm",
+    "HH:mm:ss.678|yyyy-MM-dd H:mm:ss.71, mm:ss.7",
     "HH:mm|H:mm|h:mm a|h:mma, HH:mm|H:mm|HH:mm:00|h:mm a|h:mm:00 a",
     "yyyy-MM|MM/yyyy|MMMM yyyy, 01/MM/yyyy|M/1/yyyy|01.MM.yy|yyyy-MM-01|MMM-yy|1-MMM-yy",
     "yyyy-MM-dd, M/d/yyyy|dd/MM/yy|dd.MM.yyyy|d-MMM-yy|yyyy/M/d|yyyy-MM-dd 00:00:00",

@@ -3,6 +3,8 @@ package org.blindrelay.client.csv;
 import static java.util.Collections.disjoint;
 import static java.util.stream.Collectors.toList;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -20,11 +22,16 @@ final class DateSpellings {
   private static final String GAP = "[-/., ]{1,2}";
   private static final String DAY = "(" + PART + "(?:" + GAP + PART + "){1,2})\\.?";
   private static final String TIME =
-      "([0-9]{1,2}):([0-9]{2})(?::([0-9]{2}(?:[.,][0-9]{1,9})?))?(?:\\p{Zs}?([ap])m)?";
+      "([0-9]{1,4}):([0-9]{1,2})(?::([0-9]{1,2}(?:[.,][0-9]{1,9})?))?(?:\\p{Zs}?([ap])m)?";
+
+  /** Minutes and seconds, which a spreadsheet tells from hours and minutes by their fraction. */
+  private static final Pattern WITHOUT_HOUR = Pattern.compile("[0-9]{1,2}:[0-9]{1,2}[.,][0-9]+");
 
   /** Its groups are the day, hour, minute, seconds and half of the day. Any may be missing. */
   private static final Pattern DATE =
       Pattern.compile("(?:" + DAY + ")?(?:(?:^|[ t])" + TIME + ")?");
+
+  private static final BigDecimal SIXTY = BigDecimal.valueOf(60);
 
   private DateSpellings() {}
 
@@ -33,7 +40,24 @@ final class DateSpellings {
    * of these. Other text has none.
    */
   static Set<String> readings(String text) {
-    return readings(text, false);
+    Set<String> readings = readings(text, false);
+    Stream.concat(roundings(text, 0), roundings(text, 1))
+        .forEach(rounded -> readings.addAll(readings(rounded, false)));
+    return readings;
+  }
+
+  /** A time with a fraction, to so many decimals. With one, a spreadsheet may show no hour. */
+  private static Stream<String> roundings(String text, int decimals) {
+    Matcher date = matcher(text);
+    if (!date.matches() || secondsOf(date).scale() < Math.max(decimals, 1)) {
+      return Stream.empty();
+    }
+    BigDecimal[] carried =
+        secondsOf(date).setScale(decimals, RoundingMode.HALF_UP).divideAndRemainder(SIXTY);
+    int minutes = minutesOf(date) + carried[0].intValue();
+    String rest = minutes % 60 + ":" + carried[1].setScale(decimals, RoundingMode.HALF_UP);
+    String whole = (date.group(1) == null ? "" : date.group(1) + " ") + minutes / 60 + ":" + rest;
+    return decimals == 1 ? Stream.of(whole, rest) : Stream.of(whole);
   }
 
   /**
@@ -49,18 +73,21 @@ final class DateSpellings {
   /** The cell without a 1 that may be its day. 1.2.30 is more likely a section's number. */
   private static Stream<String> monthsBegunBy(String cell) {
     Matcher date = matcher(cell);
-    List<String> parts = date.matches() && timeOf(date).equals("0:0") ? partsOf(date) : List.of();
+    List<String> parts = date.matches() && minutesOf(date) == 0 ? partsOf(date) : List.of();
     if (parts.size() < 3 || cell.matches("[0-9]\\.[0-9]{1,2}\\.[0-9]{2}")) {
       return Stream.empty();
     }
     int year = parts.get(0).matches("[0-9]{4}") ? 0 : 2;
     return (year == 0 ? Stream.of(2) : Stream.of(0, 1))
         .filter(day -> parts.get(day).matches("0?1") && parts.get(year).matches("(19|20)?[0-9]{2}"))
-        .map(day -> parts.get(3 - year - day) + "-" + parts.get(year));
+        .map(day -> parts.get(3 - year - day))
+        .filter(month -> month.matches("0?[1-9]|1[0-2]|\\p{L}+"))
+        .map(month -> month + "-" + parts.get(year));
   }
 
   private static Matcher matcher(String text) {
-    return DATE.matcher(text.toLowerCase(Locale.ROOT));
+    return DATE.matcher(
+        WITHOUT_HOUR.matcher(text).matches() ? "0:" + text : text.toLowerCase(Locale.ROOT));
   }
 
   private static List<String> partsOf(Matcher date) {
@@ -74,7 +101,7 @@ final class DateSpellings {
       return readings;
     }
     List<String> parts = partsOf(date);
-    Consumer<List<Integer>> add = day -> readings.add(day + " " + timeOf(date));
+    Consumer<List<Integer>> add = day -> readings.add(day + " " + minutesOf(date));
     forEachDay(parts, List.of(), add);
     if (alsoWithoutYear && parts.size() == 3) {
       if (parts.get(0).matches("20[2-9][0-9]")) {
@@ -86,12 +113,12 @@ final class DateSpellings {
     return readings;
   }
 
-  private static String timeOf(Matcher date) {
-    int hour = number(date.group(2));
+  private static int minutesOf(Matcher date) {
+    int hour = date.group(2) == null ? 0 : Integer.parseInt(date.group(2));
     if (date.group(5) != null) {
       hour = hour % 12 + (date.group(5).equals("p") ? 12 : 0);
     }
-    return hour + ":" + number(date.group(3));
+    return hour * 60 + number(date.group(3));
   }
 
   /** A word can be one month in one language and another in the next. */
@@ -108,9 +135,24 @@ final class DateSpellings {
     }
   }
 
-  /** One that is written in the same way as the stored one is someone's correction. */
   static boolean isRespelled(String cell, String stored) {
-    Set<String> meant = readings(stored);
+    Matcher given = matcher(cell);
+    return given.matches()
+        && isPadded(cell)
+        && Stream.concat(Stream.of(stored), roundings(stored, secondsOf(given).scale()))
+            .anyMatch(shown -> isRewritten(cell, shown));
+  }
+
+  /** A spreadsheet never writes the ratio 1:5, or the clause 3:12.1. */
+  private static boolean isPadded(String cell) {
+    return WITHOUT_HOUR.matcher(cell).matches()
+        ? cell.matches("[0-9]{2}:[0-9]{2}[.,][0-9]")
+        : !cell.matches(".*:[0-9](?![0-9]).*");
+  }
+
+  /** One that is written in the same way as the stored one is someone's correction. */
+  private static boolean isRewritten(String cell, String stored) {
+    Set<String> meant = readings(stored, false);
     if (meant.isEmpty() || disjoint(meant, origins(cell))) {
       return false;
     }
@@ -118,17 +160,21 @@ final class DateSpellings {
     Matcher kept = matcher(stored);
     if (given.matches() && kept.matches() && Objects.equals(given.group(1), kept.group(1))) {
       // The minute is the same too, so only other seconds would be news.
-      return (secondsOf(kept) + "00000000000").startsWith(secondsOf(given));
+      BigDecimal seconds = secondsOf(given);
+      return given.group(4) == null
+          || seconds.compareTo(secondsOf(kept).setScale(seconds.scale(), RoundingMode.DOWN)) == 0;
     }
-    boolean hasGainedAPart = disjoint(meant, readings(cell));
+    boolean hasGainedAPart = disjoint(meant, readings(cell, false));
     return hasGainedAPart
         || (mayBeASpreadsheets(cell)
             && !namesAnotherMonth(cell, stored)
             && (!shape(cell).equals(shape(stored)) || shortened(cell).equals(shortened(stored))));
   }
 
-  private static String secondsOf(Matcher date) {
-    return date.group(4) == null ? "" : date.group(4).replaceAll("[.,]", "");
+  private static BigDecimal secondsOf(Matcher date) {
+    return date.group(4) == null
+        ? BigDecimal.ZERO
+        : new BigDecimal(date.group(4).replace(',', '.'));
   }
 
   /** A spreadsheet writes three numbers or a month's name, and leaves 2027-01-31 as it is. */
