@@ -156,6 +156,23 @@ class GuardTest {
         .contains(" 200 ");
   }
 
+  // porthole-4
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "0080"})
+  void soIsOneThatIsCutOffInOrAfterALengthThatStartsWithZero(String length) throws IOException {
+    ship.ours("survey").attach("photo", new byte[] {1});
+    var heads = ship.ours("survey").heads();
+    String start = host + "\r\n" + caller.header + "\r\n";
+    String line = "Content-Length: " + length + "\r\n";
+    for (String request :
+        List.of("PUT " + SURVEY + "/attachments/photo", "POST " + SURVEY + "/undo")) {
+      for (int cut = 0; cut <= line.length(); cut++) {
+        send(request, start + line.substring(0, cut));
+        assertThat(ship.ours("survey").heads()).as("cut at %d", cut).isEqualTo(heads);
+      }
+    }
+  }
+
   // wharf-3
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

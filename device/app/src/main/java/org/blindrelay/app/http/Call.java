@@ -81,11 +81,21 @@ public final class Call {
     return this;
   }
 
+  /** For a request that may be cut off. Only the arrival of its body can show that it is whole. */
+  void requireBody() {
+    if (declaredLength().orElse(0L) == 0 && !isChunked()) {
+      throw HttpError.badRequest(
+          "the request may have been cut off among its headers; send it again");
+    }
+  }
+
+  private boolean isChunked() {
+    return exchange.getRequestHeaders().containsKey("Transfer-Encoding");
+  }
+
   /** The JDK's server takes a request that is cut off among its headers for one without a body. */
-  void requireLength() {
-    if (!mayOmitLength
-        && declaredLength().isEmpty()
-        && !exchange.getRequestHeaders().containsKey("Transfer-Encoding")) {
+  private void requireLength() {
+    if (!mayOmitLength && declaredLength().isEmpty() && !isChunked()) {
       throw HttpError.badRequest(
           "the request has no Content-Length, and may have been cut off; send one, even if it is 0");
     }

@@ -14,15 +14,20 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Relays a listener's connections to the JDK's server, and notes when a caller stops sending. That
- * server takes the end of a stream for the end of the headers, and hides which of the two it saw.
+ * Relays a listener's connections to the JDK's server, and notes when a request may be cut off.
+ * That server takes the end of a stream for the end of the headers, and hides which of the two it
+ * saw.
  */
 final class Door implements AutoCloseable {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int PAUSE_MILLIS = 100;
+
+  /** The bytes CR LF CR LF, which end a request's headers. */
+  private static final int BLANK_LINE = 0x0d0a0d0a;
 
   private final ServerSocketChannel listener;
   private final SocketAddress target;
@@ -32,8 +37,8 @@ final class Door implements AutoCloseable {
   /**
    * Starts relaying.
    *
-   * @param ends by the address that the server sees, whether each caller has stopped sending; that
-   *     is set before the server can find it out
+   * @param ends by the address that the server sees, whether each caller has stopped sending other
+   *     than after a blank line; that is set before the server can find it out
    */
   Door(ServerSocketChannel listener, SocketAddress target, Map<SocketAddress, AtomicBoolean> ends) {
     this.listener = listener;
@@ -59,30 +64,34 @@ final class Door implements AutoCloseable {
   }
 
   private void relay(SocketChannel caller) {
-    AtomicBoolean hasEnded = new AtomicBoolean();
+    AtomicBoolean mayBeCutOff = new AtomicBoolean();
     try (caller;
         SocketChannel server = SocketChannel.open(target)) {
       server.setOption(StandardSocketOptions.TCP_NODELAY, true);
       if (caller.supportedOptions().contains(StandardSocketOptions.TCP_NODELAY)) {
         caller.setOption(StandardSocketOptions.TCP_NODELAY, true);
       }
-      ends.put(server.getLocalAddress(), hasEnded);
-      threads.execute(() -> copy(caller, server, hasEnded));
+      ends.put(server.getLocalAddress(), mayBeCutOff);
+      threads.execute(() -> copy(caller, server, mayBeCutOff));
       copy(server, caller, new AtomicBoolean());
     } catch (IOException | RejectedExecutionException e) {
       // The caller sees its connection end.
     } finally {
-      ends.values().remove(hasEnded);
+      ends.values().remove(mayBeCutOff);
     }
   }
 
-  private static void copy(SocketChannel from, SocketChannel to, AtomicBoolean hasEnded) {
+  private static void copy(SocketChannel from, SocketChannel to, AtomicBoolean mayBeCutOff) {
     ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    AtomicInteger lastBytes = new AtomicInteger();
     try (Closeable unusedLast = to::shutdownOutput;
-        Closeable unusedFirst = () -> hasEnded.set(true)) {
+        Closeable unusedFirst = () -> mayBeCutOff.set(lastBytes.get() != BLANK_LINE)) {
       while (from.read(buffer.clear()) >= 0) {
         for (buffer.flip(); buffer.hasRemaining(); ) {
           to.write(buffer);
+        }
+        for (int at = Math.max(0, buffer.limit() - Integer.BYTES); at < buffer.limit(); at++) {
+          lastBytes.set((lastBytes.get() << Byte.SIZE) | Byte.toUnsignedInt(buffer.get(at)));
         }
       }
     } catch (IOException e) {

@@ -100,7 +100,7 @@ public final class Routes {
       if (names.isPresent() && route.method.equals(exchange.getRequestMethod())) {
         Call call = new Call(exchange, names.get());
         if (mayBeCutOff && !route.onlyReads()) {
-          call.requireLength();
+          call.requireBody();
         }
         run(route, exchange, call);
         return;
