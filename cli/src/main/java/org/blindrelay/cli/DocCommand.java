@@ -189,8 +189,7 @@ final class DocCommand {
         target,
         document -> {
           if (values) {
-            document.historyWithValues(
-                (revision, found) -> HistoryText.add(listing, revision, found));
+            document.historyWithDisputes(each -> HistoryText.add(listing, each));
           } else {
             document.history(
                 revision -> listing.add(revision, () -> HistoryText.describe(revision)));

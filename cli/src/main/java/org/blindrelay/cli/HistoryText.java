@@ -3,10 +3,11 @@ package org.blindrelay.cli;
 import com.google.gson.Gson;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Revision;
+import org.blindrelay.client.RevisionValues;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class HistoryText {
   static final String WHOSE_WORD =
       "\"Written\" is the author's word, and \"stored by\" the servers'. Neither decides anything.";
 
+  private static final String DISPUTED = "  (disputed, and may be a mix that nobody wrote)";
   private static final Gson GSON = Report.gson();
 
   private HistoryText() {}
@@ -40,15 +42,23 @@ final class HistoryText {
         + (": " + text(difference.before()) + " -> " + text(difference.after()));
   }
 
-  static void add(Listing listing, Revision revision, List<Difference> differences) {
-    JsonObject item = GSON.toJsonTree(revision).getAsJsonObject();
-    item.add("values", GSON.toJsonTree(differences));
+  static void add(Listing listing, RevisionValues change) {
+    JsonObject item = GSON.toJsonTree(change.revision()).getAsJsonObject();
+    item.add("values", GSON.toJsonTree(change.values()));
+    Set<String> disputed = Set.copyOf(change.disputed());
+    if (!disputed.isEmpty()) {
+      item.add("disputed", GSON.toJsonTree(change.disputed()));
+    }
     listing.add(
         item,
         () ->
-            differences.stream()
-                .map(each -> "\n    " + describe(each))
-                .collect(Collectors.joining("", describe(revision), "")));
+            change.values().stream()
+                .map(
+                    each ->
+                        "\n    "
+                            + describe(each)
+                            + (disputed.contains(each.pointer()) ? DISPUTED : ""))
+                .collect(Collectors.joining("", describe(change.revision()), "")));
   }
 
   /** Text from another device, with nothing that a terminal would obey. */

@@ -123,6 +123,9 @@ class PortSyncTest {
             .orElseThrow();
     shell.ok("blindrelay --home t1 doc resolve aurora deck " + id.replaceAll(".* ", "") + " 1");
     assertThat(shell.ok("blindrelay --home t1 doc conflicts aurora deck")).isEmpty();
+    assertThat(shell.ok("blindrelay --home t1 doc history aurora deck --values"))
+        .containsOnlyOnce("disputed")
+        .containsPattern("/paint: .* -> .*  \\(disputed");
     assertThat(shell.ok("blindrelay --home t1 doc get aurora deck"))
         .isNotIn(both.lines().map(line -> line + "\n").toList());
     shell.ok("for home in t1 t2; do blindrelay --home $home sync; done");

@@ -273,4 +273,21 @@ class ConflictsPageTest extends OpenSurvey {
     assertThat(stored("/hull/plating")).isEqualTo(shown);
     assertThat(next.getLocation().y).isBetween(top - 1, top + 1);
   }
+
+  @Test
+  void restoringListsOtherReportsFirst() {
+    ship.ours(SURVEY).edit(edit -> edit.set("/vessel", "MV Borealis"));
+    ship.ours("hull").put("{}");
+    ship.shipmate.space(Ship.SPACE).withoutSync().remove("tablet-1");
+    ship.shipmate.space(Ship.SPACE).add("tablet-1", Role.WRITER);
+    ship.meet();
+    browser.driver.get(ship.serveShipmate().folder().openingPage().toUri().toString());
+    browser.press("Annual survey");
+    browser.press("Restore held edits");
+    browser.driver.switchTo().alert().accept();
+    browser.awaitText(".sheet", "hull: create");
+    assertThat(ship.theirs("hull").held()).isNotEmpty();
+    browser.press("Restore all of these");
+    eventually(() -> assertThat(ship.theirs("hull").held()).isEmpty());
+  }
 }

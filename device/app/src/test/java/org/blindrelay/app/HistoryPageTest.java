@@ -120,4 +120,33 @@ class HistoryPageTest extends OpenSurvey {
   private static JsonElement finding(String id, String text) {
     return JsonParser.parseString("{id: '%s', text: '%s', severity: 'minor'}".formatted(id, text));
   }
+
+  @Test
+  void aVersionNamesItsDisputedPlaces() {
+    ship.theirs(SURVEY).edit(edit -> edit.set("/vessel", "MV Borealis"));
+    ship.ours(SURVEY).edit(edit -> edit.set("/vessel", "MV Castor"));
+    ship.meet();
+    browser.find(".disputed");
+    browser.press("History");
+    browser.tap(".history button");
+    browser.awaitText(".sheet", "a mix that nobody wrote: Vessel.");
+  }
+
+  // cleat-7
+  @Test
+  void aRowSaysThatItsWordsMayBeAMix() {
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/findings/1/text", 0, 7, "Bent"));
+    ship.ours(SURVEY).edit(edit -> edit.splice("/findings/1/text", 0, 7, "Rusty"));
+    ship.meet();
+    ship.ours(SURVEY).edit(edit -> edit.set("/port", "Oslo"));
+    ship.ours(SURVEY)
+        .edit(
+            edit -> {
+              edit.remove("/findings/0");
+              edit.set("/findings/0/text", "Sound weld");
+            });
+    browser.press("History");
+    browser.awaitText(".history", "“Sound” (disputed, and may be a mix that nobody wrote)");
+    assertThat(browser.find(".history").getText()).containsOnlyOnce("disputed");
+  }
 }

@@ -22,6 +22,7 @@ import org.blindrelay.client.Space;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
@@ -156,6 +157,33 @@ class OwnFormsTest extends OpenSurvey {
     assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05");
     assertThat(stored("/date")).isEqualTo("2027-01-05");
     assertThat(ship.ours(SURVEY).history()).hasSize(2);
+  }
+
+  // porthole-6
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "00", "040", "0\t152027", "00152027"})
+  void aZeroIsNotTakenForTheFirstMonthOrDay(String keys) {
+    ship.ours(SURVEY).edit(edit -> edit.set("/date", "2027-03-05"));
+    eventually(() -> assertThat(value(browser.field("/date"))).isEqualTo("2027-03-05"));
+    holdTimers();
+    browser.field("/date").sendKeys(keys);
+    rest();
+    typeAndAwait();
+    assertThat(stored("/date")).isEqualTo("2027-03-05");
+    browser.awaitText(".unsent-list", "It is still 2027-03-05");
+
+    browser.field("/date").sendKeys("01012020");
+    leaveField();
+    eventually(() -> assertThat(stored("/date")).isEqualTo("2020-01-01"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1001, 2027-10-01", "0110, 2027-01-10", "02292020, 2020-02-29", "00<04, 2027-04-05"})
+  void otherZerosMakeADate(String keys, String date) {
+    holdTimers();
+    browser.field("/date").sendKeys(keys.replace("<", Keys.LEFT));
+    leaveField();
+    eventually(() -> assertThat(stored("/date")).isEqualTo(date));
   }
 
   // wharf-2

@@ -57,4 +57,37 @@ class WithheldVersionTest extends OpenSurvey {
     eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo("Bow cracked."));
     assertThat(browser.find(".sign-off").getText()).doesNotContain("what was signed");
   }
+
+  // porthole-1
+  @Test
+  void theWarningOutlastsTheApp() {
+    browser.field("/date").sendKeys(Keys.BACK_SPACE);
+    Document theirs = ship.theirs(SURVEY);
+    theirs.edit(edit -> edit.set("/notes", "Bow cracked."));
+    theirs.signOffs().sign(theirs.heads(), "");
+    ship.meet();
+    browser.awaitText(".sign-off", "may not be what was signed");
+
+    ship.stop();
+    // The page ends any wait for an undo once it has dealt with a read, even one that failed.
+    browser.driver.executeAsyncScript(
+        """
+        import('/js/editor.js').then(({ Editor }) => {
+          Editor.prototype.endUndo = () => requestAnimationFrame(() => setTimeout(arguments[0]));
+          document.activeElement.blur();
+        })""");
+    assertThat(browser.find(".sign-off").getText()).contains("may not be what was signed");
+  }
+
+  @Test
+  void anAmendmentShowsAsOneBeforeTheDeviceHasIt() {
+    ship.theirs(SURVEY).signOffs().sign(ship.theirs(SURVEY).heads(), "");
+    ship.meet();
+    browser.press("Amend report");
+    ship.stop();
+    browser.field("/notes").sendKeys(" Keel bent.");
+    browser.awaitText(".sign-off", "edits that nobody has signed");
+    ship.serve();
+    eventually(() -> assertThat(stored("/notes")).endsWith("Keel bent."));
+  }
 }

@@ -214,6 +214,9 @@ public interface Document {
   /** The same, with what each change did to the version that it was made in. */
   void historyWithValues(BiConsumer<Revision, List<Difference>> reader);
 
+  /** The same, and which of those values were in conflict. */
+  void historyWithDisputes(Consumer<RevisionValues> reader);
+
   /**
    * At most {@code limit} of those changes, the latest first, after skipping so many. Unless some
    * are held or unreadable, it reads the log only as far back as the page reaches.

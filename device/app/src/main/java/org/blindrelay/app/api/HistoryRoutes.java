@@ -33,13 +33,15 @@ final class HistoryRoutes {
    * @param heads the version that showed just before it was read
    * @param tips the changes that no other in that very history follows, held ones too
    * @param values what each of the revisions changed, by its id, if that was asked for
+   * @param disputed the pointers of those values that were in conflict, for revisions that have any
    */
   private record Past(
       List<Revision> revisions,
       int total,
       List<Hash> heads,
       List<Hash> tips,
-      Map<Hash, List<Difference>> values) {}
+      Map<Hash, List<Difference>> values,
+      Map<Hash, List<String>> disputed) {}
 
   private final Targets targets;
 
@@ -60,11 +62,20 @@ final class HistoryRoutes {
     List<Hash> heads = targets.document(call).heads();
     HistoryPage page = targets.document(call).historyPage(skip, limit);
     Map<Hash, List<Difference>> values = new LinkedHashMap<>();
+    Map<Hash, List<String>> disputed = new LinkedHashMap<>();
     if (wanted.number("values", 0, 1, 0) == 1) {
       page.revisions().forEach(revision -> values.put(revision.id(), List.of()));
-      targets.document(call).historyWithValues((each, found) -> values.replace(each.id(), found));
+      targets
+          .document(call)
+          .historyWithDisputes(
+              each -> {
+                Hash id = each.revision().id();
+                if (values.replace(id, each.values()) != null && !each.disputed().isEmpty()) {
+                  disputed.put(id, each.disputed());
+                }
+              });
     }
-    return new Past(page.revisions(), page.total(), heads, page.tips(), values);
+    return new Past(page.revisions(), page.total(), heads, page.tips(), values, disputed);
   }
 
   private Object version(Call call) {

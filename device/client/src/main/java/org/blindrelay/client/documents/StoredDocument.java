@@ -35,6 +35,7 @@ import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.HistoryPage;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.Revision;
+import org.blindrelay.client.RevisionValues;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.Version;
@@ -521,8 +522,18 @@ final class StoredDocument implements Document {
 
   @Override
   public void historyWithValues(BiConsumer<Revision, List<Difference>> reader) {
-    ValueHistory values = new ValueHistory(() -> locked(() -> History.of(withHistory())).inOrder());
-    readHistory(entry -> reader.accept(entry.revision(), values.apply(entry)));
+    readValues(false, each -> reader.accept(each.revision(), each.values()));
+  }
+
+  @Override
+  public void historyWithDisputes(Consumer<RevisionValues> reader) {
+    readValues(true, reader);
+  }
+
+  private void readValues(boolean findsDisputes, Consumer<RevisionValues> reader) {
+    ValueHistory values =
+        new ValueHistory(() -> locked(() -> History.of(withHistory())).inOrder(), findsDisputes);
+    readHistory(entry -> reader.accept(values.apply(entry)));
   }
 
   private void readHistory(Consumer<HistoryReader.Entry> reader) {

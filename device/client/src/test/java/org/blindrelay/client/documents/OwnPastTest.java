@@ -107,6 +107,50 @@ class OwnPastTest {
     return figures;
   }
 
+  // cleat-7
+  @Test
+  void theHistoryMarksEveryMixAndOnlyWhatWasDisputedThen() {
+    Random random = new Random(5);
+    office.report(ben).put("{\"t\":\"Bow 0.\",\"rows\":[\"Bow 0.\",\"Bow 0.\"]}");
+    office.settle(ben, rita);
+    Set<String> written = new HashSet<>(Set.of("Bow 0."));
+    List<String> mixes = new ArrayList<>();
+    List<String> disputed = new ArrayList<>();
+    for (int step = 0; step < 120; step++) {
+      if (random.nextInt(4) == 0) {
+        office.settle(ben, rita);
+      }
+      Document report = office.report(random.nextBoolean() ? ben : rita);
+      String at = List.of("/t", "/rows/0", "/rows/1").get(random.nextInt(3));
+      String figure = String.valueOf(1000 + step);
+      boolean isMix = !written.contains(report.get(at).orElseThrow().getAsString());
+      boolean wasDisputed = isDisputed(report, at);
+      Hash made =
+          random.nextInt(4) == 0
+              ? report.edit(edit -> edit.set(at, "Bow " + figure + "."))
+              : report.edit(edit -> edit.splice(at, 4, 1, figure));
+      written.add(report.get(at).orElseThrow().getAsString());
+      if (isMix) {
+        mixes.add(made + at);
+      }
+      if (wasDisputed || isDisputed(report, at)) {
+        disputed.add(made + at);
+      }
+    }
+    office.settle(ben, rita);
+    List<String> told = new ArrayList<>();
+    office
+        .report(ben)
+        .historyWithDisputes(
+            each -> each.disputed().forEach(at -> told.add(each.revision().id() + at)));
+    assertThat(mixes).isNotEmpty();
+    assertThat(told).containsAll(mixes).isSubsetOf(disputed);
+  }
+
+  private static boolean isDisputed(Document report, String pointer) {
+    return report.conflicts().stream().anyMatch(each -> each.pointer().equals(pointer));
+  }
+
   @Test
   void aPastVersionNamesThePlacesThatWereDisputedThen() {
     Random random = new Random(5);

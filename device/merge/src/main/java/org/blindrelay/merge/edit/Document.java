@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Conflict;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Past;
+import org.blindrelay.merge.Pointer;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
@@ -309,6 +311,16 @@ public final class Document {
    */
   public List<Conflict> conflicts() {
     return conflictsWith(null);
+  }
+
+  /** The same for the top-level places that have these pointers. */
+  public List<Conflict> conflictsUnder(Set<String> places) {
+    Predicate<Path> within =
+        path -> places.contains(Pointer.child("", String.valueOf(path.prefix(1).key)));
+    List<Conflict> conflicts = new ArrayList<>();
+    ConflictFinder.find(state(), history, null, within)
+        .forEach(found -> conflicts.add(found.conflict()));
+    return conflicts;
   }
 
   /** Its conflicts, with those that its deletion hides. */

@@ -17,8 +17,15 @@ export function dateInput(editor, place, label) {
   let hasChanged = false;
   /** How many were typed in a row. Any others may have gone twice into one part. */
   let digits = 0;
+  /** Whether the latest key to set a part was a zero, and whether the latest change left no date. */
+  let [isZero, wasBlank] = [false, false];
+  /** Whether the browser has put 01 for a month or day that was left as 0 or 00. */
+  let hasMadeUp = false;
   let timer;
-  const isWhole = () => /^([1-9]\d{3}-|$)/.test(input.value) && !input.validity.badInput;
+  const hasFirst = () => /^[1-9].*-01/.test(input.value);
+  const isMadeUp = () => hasMadeUp && hasFirst();
+  const isWhole = () =>
+    /^([1-9]\d{3}-|$)/.test(input.value) && !input.validity.badInput && !isMadeUp();
   const hasCaret = () => document.activeElement === input;
 
   // Like a word that is being composed, the date will be an edit of the version before it.
@@ -38,7 +45,7 @@ export function dateInput(editor, place, label) {
   const finish = () => {
     clearTimeout(timer);
     if (hasChanged && isWhole() && input.value !== entry.value) entry.set(input.value);
-    hasChanged = isTyping = false;
+    hasChanged = isTyping = isZero = wasBlank = hasMadeUp = false;
     digits = 0;
     editor.setComposing(false);
   };
@@ -56,12 +63,15 @@ export function dateInput(editor, place, label) {
     type: 'date',
     onchange: () => {
       hasChanged = true;
+      hasMadeUp ||= isZero && wasBlank && hasFirst();
+      wasBlank = input.value === '';
       // While the caret moves on to the date's next part, it is nowhere.
-      if (isTyping || (hasCaret() && !isWhole())) wait();
+      if (isTyping || isMadeUp() || (hasCaret() && !isWhole())) wait();
       else finish();
     },
     onkeydown: ({ key, ctrlKey, metaKey }) => {
       if (key.length > 1 && key !== 'Shift') digits = 0;
+      if (/^(\d|ArrowUp|ArrowDown)$/.test(key)) isZero = key === '0';
       if (key === 'Enter' || ctrlKey || metaKey) {
         finishIfWhole();
       } else if (/^(\d|Backspace|Delete)$/.test(key)) {

@@ -4,8 +4,12 @@ import { captionOf, fieldAt, hasRows, isSharedText, labelOf, rowLabel, wordsOf }
 import { childOf, isObject } from './patch.js';
 import { clip, differingWords } from './text.js';
 
-/** A line for each difference. A version has a `value`, `attachments` and `deleted`. */
+const DISPUTED = ' (disputed, and may be a mix that nobody wrote)';
+
+/** A line for each difference. A version has a `value`, `attachments`, `deleted` and any `disputed`. */
 export function differences(before, after) {
+  const mark = (origin, pointer) =>
+    isDisputed(before, origin) || isDisputed(after, pointer) ? DISPUTED : '';
   const photos = (verb, from, without) => {
     const others = new Set(without.attachments);
     const names = from.attachments.filter((name) => !others.has(name));
@@ -13,26 +17,35 @@ export function differences(before, after) {
   };
   return [
     before.deleted !== after.deleted && `${after.deleted ? 'Deleted' : 'Restored'} the report`,
-    ...between('', before.value, after.value, after.value),
+    ...between(['', ''], before.value, after.value, { report: after.value, mark }),
     ...photos('Added', after, before),
     ...photos('Removed', before, after),
   ].filter(Boolean);
 }
 
-function between(pointer, was, is, report) {
+function isDisputed({ disputed = [] }, pointer) {
+  const isIn = (inner, outer) => `${inner}/`.startsWith(`${outer}/`);
+  return pointer !== null && disputed.some((each) => isIn(each, pointer) || isIn(pointer, each));
+}
+
+/** A place has the pointer `origin` in the earlier version, and `pointer` in the later. */
+function between([origin, pointer], was, is, versions) {
+  const { report, mark } = versions;
   const both = (test) => [was, is].every((value) => value === undefined || test(value));
   if (JSON.stringify(was) === JSON.stringify(is)) return [];
   const field = fieldAt(pointer, report);
-  if (hasRows(field) && both(Array.isArray)) return rows(pointer, was ?? [], is ?? [], report);
+  if (hasRows(field) && both(Array.isArray)) {
+    return rows([origin, pointer], was ?? [], is ?? [], versions);
+  }
   if (both(isObject)) {
     const [a, b] = [was, is].map((object) => new Map(Object.entries(object ?? {})));
     return [...new Set([...a.keys(), ...b.keys()])].flatMap((key) =>
-      between(childOf(pointer, key), a.get(key), b.get(key), report),
+      between([childOf(origin, key), childOf(pointer, key)], a.get(key), b.get(key), versions),
     );
   }
   const isText = isSharedText(pointer, report) && both((value) => typeof value === 'string');
   const change = isText ? rewording(was ?? '', is ?? '') : replacement(was, is, field);
-  return change ? [`${labelOf(pointer, report)}: ${change}`] : [];
+  return change ? [`${labelOf(pointer, report)}: ${change}${mark(origin, pointer)}`] : [];
 }
 
 function replacement(was, is, field) {
@@ -46,17 +59,20 @@ function rewording(was, is) {
   return (to && `added “${to}”`) || (from && `removed “${from}”`);
 }
 
-function rows(pointer, before, after, report) {
+function rows([from, pointer], before, after, versions) {
+  const { report, mark } = versions;
   const list = fieldAt(pointer, report);
   const origins = pair(before, after);
   const kept = new Set(origins);
   const stayed = origins.filter((origin) => origin !== undefined);
   return [
-    ...before.flatMap((item, i) => (kept.has(i) ? [] : `Removed ${rowLabel(list, i, item)}`)),
+    ...before.flatMap((item, i) =>
+      kept.has(i) ? [] : `Removed ${rowLabel(list, i, item)}${mark(`${from}/${i}`, null)}`,
+    ),
     ...after.flatMap((item, i) =>
       origins[i] === undefined
-        ? `Added ${rowLabel(list, i, item)}`
-        : between(`${pointer}/${i}`, before[origins[i]], item, report),
+        ? `Added ${rowLabel(list, i, item)}${mark(null, `${pointer}/${i}`)}`
+        : between([`${from}/${origins[i]}`, `${pointer}/${i}`], before[origins[i]], item, versions),
     ),
     stayed.some((origin, i) => origin < stayed[i - 1]) && `Reordered the ${list.title.toLowerCase()}`,
   ];

@@ -1,14 +1,15 @@
 // Edits of a report that are stored but have no effect, because their author had been removed.
 
-import { button, count, h, redraw } from './dom.js';
+import { call } from './api.js';
+import { button, count, h, redraw, reportSheet } from './dom.js';
 
 const WHY = 'Their author was removed from this space, or made a reader, before they arrived.';
-const SURE =
-  'Restore them for everyone? Edits of other reports that were sent with them return too.';
+const SURE = 'Restore them for everyone?';
+const LIST_IN_REFUSAL = /other edits would take effect too: \[(.*)\]; see /s;
 
 export function heldNotice(editor, isAdmin) {
   const element = h('div.note.held-work', { role: 'status' });
-  const restore = () => confirm(SURE) && editor.admit();
+  const restore = () => confirm(SURE) && admit(editor);
   const update = () => {
     element.hidden = editor.held.length === 0;
     redraw(element, [editor.held, isAdmin()], () => [
@@ -22,6 +23,31 @@ export function heldNotice(editor, isAdmin) {
     ]);
   };
   return { element, update };
+}
+
+/** The device refuses if other edits would return too. Only the user can then go on. */
+async function admit(editor) {
+  const bundles = editor.held.map(({ bundle }) => bundle);
+  try {
+    await call('POST', editor.path('admit'), { bundles });
+    editor.refresh();
+  } catch (error) {
+    const [, edits] = error.message.match(LIST_IN_REFUSAL) ?? [];
+    if (edits) offerAll(editor, bundles, edits);
+    else editor.remark(`The edits may still be held: ${error.message}`);
+  }
+}
+
+function offerAll(editor, bundles, edits) {
+  const dialog = reportSheet(
+    'Other edits would return too',
+    h('p', {}, 'Nothing has been restored. These edits can only return together:'),
+    h('p.note', {}, edits),
+    button('primary', 'Restore all of these', () => {
+      editor.admit(bundles);
+      dialog.close();
+    }),
+  );
 }
 
 function tally(held) {

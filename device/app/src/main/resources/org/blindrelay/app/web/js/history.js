@@ -10,6 +10,7 @@ import { Timeline } from './timeline.js';
 
 const REVISIONS = 1000;
 const ROWS = 30;
+const DISPUTED = 'This version had conflicts, and may show a mix that nobody wrote';
 const VERBS = { 'edit text': 'Typed in', set: 'Set', remove: 'Removed', 'insert into': 'Added to' };
 
 export function showHistory(editor, mayEdit) {
@@ -95,6 +96,7 @@ export function showHistory(editor, mayEdit) {
     };
     const mayGoBack = mayEdit() && !isPresent && !present.deleted;
     const effects = first(8, differences(present, { ...version, deleted: false }));
+    const disputed = version.disputed?.map((pointer) => labelOf(pointer, version.value));
     const actions = [
       button('plain', 'All changes', () => showList().catch(fail), 'back'),
       row.revisions.length > 1 && button('plain', `List its ${row.revisions.length} edits`, split),
@@ -112,6 +114,7 @@ export function showHistory(editor, mayEdit) {
           h('strong', {}, 'Going back would be this change:'),
           effects.map((line) => h('p', {}, line)),
         ),
+      disputed && h('p.problem', {}, `${DISPUTED}: ${disputed.join('; ')}.`),
       form.element,
     );
     form.update();

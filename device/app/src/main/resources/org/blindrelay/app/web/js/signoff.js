@@ -44,13 +44,15 @@ export function signOffSection(editor, canWrite) {
   };
   let wasSigned = false;
   const update = (isShown) => {
-    const { signOffs, signedAsShown, isSigned } = editor;
+    const { signOffs, signedAsShown, isSigned, isAhead } = editor;
     const isSplit = signOffs.filter(stands).some((each) => !isOfShown(editor, each));
-    const state = editor.signOff === 'signed' && isSplit ? 'split' : editor.signOff;
+    const ifSigned = isAhead ? 'amended' : isSplit ? 'split' : 'signed';
+    const state = editor.signOff === 'signed' ? ifSigned : editor.signOff;
     const isBehind = editor.isBehind && editor.signOff === 'signed';
     element.hidden = !isShown || state === 'unsigned';
     element.dataset.state = state;
-    signer.hidden = !isShown || !editor.maySign || state === 'signed';
+    const isUnconfirmed = isAhead && editor.signOff === 'signed';
+    signer.hidden = !isShown || !editor.maySign || state === 'signed' || isUnconfirmed;
     redraw(element, [state, signOffs, signedAsShown, isSigned, isBehind, canWrite()], () => [
       h('h2', {}, icon(state === 'signed' ? 'lock' : 'alert'), TITLES[state]),
       state === 'amended' && h('p', {}, 'What shows below includes edits that nobody has signed.'),
@@ -81,7 +83,7 @@ function stands({ replaced, withdrawn }) {
 }
 
 function isOfShown(editor, { id }) {
-  return editor.signedAsShown.includes(id);
+  return editor.signedAsShown.includes(id) && !editor.isAhead;
 }
 
 function issue(editor, { id, signer }) {

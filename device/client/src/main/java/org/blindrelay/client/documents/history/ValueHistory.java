@@ -12,7 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.blindrelay.client.Difference;
+import org.blindrelay.client.RevisionValues;
 import org.blindrelay.client.documents.changes.History;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
@@ -41,28 +44,33 @@ public final class ValueHistory {
   private final Deque<Branch> branches = new ArrayDeque<>();
 
   private final Supplier<List<Change>> read;
+  private final boolean findsDisputes;
   private final Map<Hash, Change> changes = new LinkedHashMap<>();
   private final HeldForAuthor heldThen = new HeldForAuthor(() -> changes().values());
 
   /** {@code read} gives the whole history, and is called only if that has branches or held work. */
-  public ValueHistory(Supplier<List<Change>> read) {
+  public ValueHistory(Supplier<List<Change>> read, boolean findsDisputes) {
     this.read = read;
+    this.findsDisputes = findsDisputes;
   }
 
   /**
    * Takes the changes in a causal order. It leaves out values of which it cannot tell whether the
    * author saw them.
    */
-  public List<Difference> apply(HistoryReader.Entry entry) {
+  public RevisionValues apply(HistoryReader.Entry entry) {
     Change change = entry.change();
     if (change.held()) {
       heldThen.noteHeldNow(change);
-      return List.of();
+      return new RevisionValues(entry.revision(), List.of(), List.of());
     }
     List<Set<Hash>> readings = heldThen.of(entry);
-    List<Difference> sure = differences(change, readings.get(0));
-    readings.stream().skip(1).forEach(held -> sure.retainAll(differences(change, held)));
-    return sure;
+    Set<String> disputed = new HashSet<>();
+    List<Difference> sure = differences(change, readings.get(0), disputed);
+    readings.stream().skip(1).forEach(held -> sure.retainAll(differences(change, held, disputed)));
+    Stream<String> places = sure.stream().map(Difference::pointer).filter(disputed::contains);
+    return new RevisionValues(
+        entry.revision(), sure, places.distinct().collect(Collectors.toList()));
   }
 
   /**
@@ -84,7 +92,8 @@ public final class ValueHistory {
     return takeVersion(heads, leftOut);
   }
 
-  private List<Difference> differences(Change change, Set<Hash> held) {
+  /** Adds the pointers of the disputed ones to {@code disputed}. */
+  private List<Difference> differences(Change change, Set<Hash> held, Set<String> disputed) {
     Branch branch = versionFor(change, held);
     Document merged = branch.merged;
     while (branches.size() >= MAX_BRANCHES
@@ -95,11 +104,23 @@ public final class ValueHistory {
     Map<String, Optional<JsonElement>> before = new LinkedHashMap<>();
     ChangeSummary.places(change.plaintext()).forEach(at -> before.put(at, merged.get(at)));
     Map<String, byte[]> files = merged.attachments();
+    Disputes earlier = disputes(merged, before.keySet());
     merged.apply(change);
+    Disputes later = disputes(merged, before.keySet());
     Differences differences = new Differences();
     before.forEach(
         (at, was) -> differences.values(at, was.orElse(null), merged.get(at).orElse(null)));
+    for (Difference each : differences.list()) {
+      String at = each.pointer();
+      if (earlier.concern(at, each.before()) || later.concern(at, each.after())) {
+        disputed.add(at);
+      }
+    }
     return differences.attachments(files, merged.attachments()).list();
+  }
+
+  private Disputes disputes(Document version, Set<String> places) {
+    return findsDisputes ? Disputes.in(version, places) : Disputes.NONE;
   }
 
   private Branch takeVersion(Set<Hash> heads, Set<Hash> held) {
