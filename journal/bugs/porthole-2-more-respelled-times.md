@@ -10,4 +10,4 @@
 
 **Cost.** An import cannot round a stored time, or pad a ratio.
 
-**Left.** A time that rounds up to midnight, and minutes above 59, are not recognized. `known-bugs/run porthole-2` shows it.
+**Left.** A time that rounds up to midnight is not recognized. `known-bugs/run porthole-2` shows it.

@@ -7,7 +7,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "screen"))
 from pages import *
 
-PAIRS = [("23:59:59.7", "00:00:00"), ("1:75", "02:15")]
+PAIRS = [("23:59:59.7", "00:00:00")]
 with Ship() as rig:
     app = App(rig.admin)
     app.put({"t": [{"k": f"r{i}", "v": stored} for i, (stored, _) in enumerate(PAIRS)]})
