@@ -17,5 +17,6 @@ Taking each start for a restore fails likewise: after a kill at sea, no write co
 
 **Tests,** which failed before: `DeviceFolderTest.soDoesAFolderWhoseLogASalvageHasCut` and `anEarlierReleasesFolderIsACopyIfItsKeyFileGotOldTimes`, `LateRetryTest.norDoesTheFirstFolderIfACopyNamedTheVersion`,
 and `TwinsTest.anIncrementCountsOnceAfterAnyWriteThatWasMadeTwice`. A random test there merges twins with different pasts in every order.
+`RolledBackFoldersTest` takes each of the three rollbacks through a sync with a cluster, and finds the row once.
 
-**Cost.** Those writes wait for a sync. A caller that gives one id to equal increments of two concurrent versions of one depth has them counted once.
+**Cost.** Those writes wait for a sync. A caller that gives one id to equal increments of two concurrent versions of one depth had them counted once, until [marlin-1](marlin-1-two-increments-with-one-id-counted-once.md).

@@ -17,7 +17,7 @@ Increments, moves and insertions had no such mark, and now get one. The two othe
 Otherwise it cannot be told: an admission, for one, starts no epoch. The history then works the values out with and without the doubtful work, and gives only those that agree.
 
 **An undo beside a rival figure** follows only its author's writes, so it was told as 198000 to 193000 where the tablet showed 198002 and 193002. Following the rival's increments would cancel them. The undo now names them in a mark, and the history adds them.
-An undo by 0.4.0, or beside over 1,000 increments, is told by the figures that it wrote.
+An undo by 0.4.0, or beside over 1,000 increments, is told by the figures that it wrote. That stays open, with a script in `known-bugs/ledger`.
 
 **Tests.** `OwnPastTest.soItDoesIfAnEarlierReleaseMadeTheIncrementOrItGivesNoFigure`, and the random `soItDoesForIncrementsAndUndos`.
 

@@ -27,6 +27,7 @@ import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
@@ -126,8 +127,12 @@ class SalvageTest {
     }
     List<String> pages = keys(home).stream().filter(key -> key.startsWith("up")).toList();
     assertThat(pages).hasSizeGreaterThan(4);
-    int kept = editsIn(pages.subList(0, 2)) - 1;
-    int firstOrphan = kept + editsIn(pages.subList(2, 3));
+    int kept = editsIn(pages.subList(0, 2)).size() - 1;
+    List<Change> lost = editsIn(pages.subList(2, 3));
+    assertThat(lost).hasSizeBetween(1, 40);
+    assertThat(lost.stream().mapToInt(edit -> edit.ciphertext().length).sum())
+        .isLessThanOrEqualTo(3000);
+    int firstOrphan = kept + lost.size();
     rot(home, pages.get(2));
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
       assertThatThrownBy(tablet::status).hasMessageContaining("device salvage");
@@ -158,7 +163,7 @@ class SalvageTest {
     }
   }
 
-  private int editsIn(List<String> pages) {
+  private List<Change> editsIn(List<String> pages) {
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
       Core core = tablet.core();
       Engine engine = core.verifiedStore().store().engine();
@@ -166,10 +171,11 @@ class SalvageTest {
           parts ->
               pages.stream()
                   .map(key -> engine.get(PRIVATE, key.getBytes(ISO_8859_1)))
-                  .mapToInt(
+                  .flatMap(
                       page ->
-                          OpenBundle.decodePage(core.keyring().writeContext(space), page).size())
-                  .sum());
+                          OpenBundle.decodePage(core.keyring().writeContext(space), page).stream())
+                  .map(OpenBundle.Stored::change)
+                  .toList());
     }
   }
 
@@ -421,9 +427,7 @@ class SalvageTest {
       hull(tablet).attach("crack", new byte[20]);
       tablet.core().seal();
       carry(admin, tablet);
-      sealALargeEdit(tablet);
-      hull(tablet).attach("crack", new byte[3000]);
-      tablet.core().seal();
+      sealAFileAfterALargeEdit(tablet);
     }
     rotOneBody(row -> row.length > 30_000);
 
@@ -535,9 +539,7 @@ class SalvageTest {
     hull(admin).put("{}");
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
       carry(admin, tablet);
-      sealALargeEdit(tablet);
-      hull(tablet).attach("crack", new byte[3000]);
-      tablet.core().seal();
+      sealAFileAfterALargeEdit(tablet);
     }
     rotOneBody(row -> row.length > 30_000);
     Device.salvage(home, KEY, OPTIONS);
@@ -695,6 +697,12 @@ class SalvageTest {
     tablet.core().seal();
   }
 
+  private static void sealAFileAfterALargeEdit(Device tablet) {
+    sealALargeEdit(tablet);
+    hull(tablet).attach("crack", new byte[3000]);
+    tablet.core().seal();
+  }
+
   private void rotFirstPage() {
     rot(home, keys(home).stream().filter(key -> key.startsWith("up")).findFirst().orElseThrow());
   }
@@ -723,22 +731,7 @@ class SalvageTest {
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
       tablet.space("aurora").document("hull").attach("crack", new byte[30_000]);
     }
-    try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
-      Batch batch = new Batch();
-      file.scan(
-          Engine.Table.BODIES,
-          new byte[1],
-          new byte[] {-1},
-          (key, row) -> {
-            if (row.length > 30_000) {
-              row[100] ^= 1;
-              batch.put(Engine.Table.BODIES, key, row);
-            }
-            return true;
-          });
-      assertThat(batch.writes()).hasSize(1);
-      file.write(batch);
-    }
+    rotOneBody(row -> row.length > 30_000);
 
     assertThat(Device.salvage(home, KEY, OPTIONS).notes())
         .anyMatch(note -> note.contains("check attachment 'crack' of hull"));

@@ -126,8 +126,7 @@ class TwinsTest extends TwoDevices {
       merged();
       Set<String> outcomes = new HashSet<>(Device.offers(a.conflicts()));
       outcomes.add("/n " + a.document.value().get("n"));
-      assertThat(outcomes).as("taps: " + taps).containsAll(meant);
-      assertThat(!hasId || outcomes.equals(meant)).isTrue();
+      assertThat(outcomes).as("taps: " + taps).isEqualTo(meant);
       checkOrders(new ArrayList<>(a.log.values()), new Random(taps));
       if (meant.size() > 1) {
         a.choose("510");

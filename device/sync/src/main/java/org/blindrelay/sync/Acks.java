@@ -151,6 +151,7 @@ final class Acks {
       }
     }
     if (!ids.isEmpty()) {
+      host.beforeKeepingAck();
       Receipts.put(batch, ids, pair);
     }
     if (!batch.writes().isEmpty()) {

@@ -135,14 +135,23 @@ public final class Committer {
             ? null
             : SeenVersion.of(document.source, base);
     Set<Hash> held = seen == null ? document.replay().held() : seen.held;
-    Draft draft =
-        (seen == null ? document.replay().merged() : seen.merged)
-            .edit(request.edit().andThen(edit -> mark(edit, tag, held)));
+    Document version = seen == null ? document.replay().merged() : seen.merged;
+    Consumer<Transaction> marks = edit -> mark(edit, tag, held);
+    Draft draft = version.edit(request.edit().andThen(marks));
     if (base != null && base.held() != null) {
-      Hash made =
-          Tries.made(draft, self, seen == null ? document.replay().heldTips() : seen.later());
+      List<org.blindrelay.merge.Change> later =
+          seen == null ? document.replay().heldTips() : seen.later();
+      Hash made = Tries.made(draft, self, later);
       if (made != null) {
         return made;
+      }
+      if (WriteMark.isId(tag)
+          && draft.increments()
+          && Tries.passesForAnother(draft, self, version, later, document)) {
+        List<Hash> heads = draft.heads();
+        draft =
+            version.edit(
+                request.edit().andThen(edit -> WriteMark.setApart(edit, heads)).andThen(marks));
       }
     }
     ChangeContext context = checkWritable(request.address().space());

@@ -233,11 +233,10 @@ final class StoredDocument implements Document {
             throw deleted();
           }
         };
-    boolean hasId = tag != null && !tag.equals(WriteMark.REPEAT);
     return locked(
         () ->
             withId(
-                names -> hasId && names.mayPrecedeRestore(seen),
+                names -> WriteMark.isId(tag) && names.mayPrecedeRestore(seen),
                 () -> commit(request(unlessItStaysDeleted, List.of(), true, base(seen, tag)))));
   }
 

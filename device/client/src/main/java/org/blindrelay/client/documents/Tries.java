@@ -3,8 +3,11 @@ package org.blindrelay.client.documents;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -13,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.StoredPast;
+import org.blindrelay.client.documents.snapshots.LoadedDocument;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -22,6 +26,8 @@ import org.blindrelay.merge.Past;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.Draft;
 import org.blindrelay.merge.crdt.WriteMark;
+import org.blindrelay.merge.edit.Document;
+import org.blindrelay.merge.graph.History;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.sync.PrivateRow;
@@ -60,6 +66,42 @@ final class Tries {
       }
     }
     return null;
+  }
+
+  /**
+   * Whether the merge would take a new write for the twin of one that has its id, but was made in
+   * another version. That is right only if the two versions differ by a write that was made twice.
+   *
+   * @param version the one that the draft edits
+   * @param later as for {@link #made}
+   */
+  static boolean passesForAnother(
+      Draft draft, PublicKey self, Document version, List<Change> later, LoadedDocument present) {
+    Change ours = lastOf(draft, self);
+    String tag = WriteMark.read(ours);
+    History all = present.replay().merged().history;
+    return later.stream()
+            .anyMatch(
+                other ->
+                    other.author().equals(self)
+                        && Objects.equals(tag, WriteMark.read(other))
+                        && WriteMark.doTheSame(ours, other)
+                        && all.depthOf(other.dependencies()) == all.depthOf(draft.heads()))
+        && !hasOneOfTwoTries(version, self, new StoredPast(present.source, false));
+  }
+
+  private static boolean hasOneOfTwoTries(Document version, PublicKey self, Past past) {
+    Set<List<Object>> inside = new HashSet<>();
+    Set<List<Object>> outside = new HashSet<>();
+    past.forEach(
+        change -> {
+          String tag = change.author().equals(self) ? WriteMark.read(change) : null;
+          if (WriteMark.isId(tag)) {
+            (version.contains(change.id()) ? inside : outside)
+                .add(Arrays.asList(tag, change.dependencies()));
+          }
+        });
+    return !Collections.disjoint(inside, outside);
   }
 
   private static Change lastOf(Draft draft, PublicKey self) {

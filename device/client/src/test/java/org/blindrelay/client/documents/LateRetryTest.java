@@ -3,7 +3,11 @@ package org.blindrelay.client.documents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.function.Function;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.auth.Office;
@@ -46,6 +50,61 @@ class LateRetryTest {
     ada.count(2);
     List<Hash> last = ada.report().heads();
     assertThat(sentAgainBeforeASync(doc -> doc.undo(last, "id"))).isEqualTo(1);
+  }
+
+  private static Hash countAfter(Document report, List<Hash> seen, String part) {
+    Hash first = report.editAt(seen, part, edit -> edit.set("/" + part, 7));
+    return report.editAt(List.of(first), "count", edit -> edit.increment("/n", 1));
+  }
+
+  // marlin-1
+  @Test
+  void incrementsOfOtherVersionsAllCountThoughTheyHaveOneId() {
+    List<Hash> seen = ada.report().heads();
+    Tablet restored = ada.backup();
+    List<String> parts = List.of("bow", "stern", "keel");
+    List<Hash> made = parts.stream().map(part -> countAfter(ada.report(), seen, part)).toList();
+    ada.restart();
+    assertThat(parts.stream().map(part -> countAfter(ada.report(), seen, part))).isEqualTo(made);
+    bo.pullFrom(ada);
+    assertThat(bo.report().read().get("n").getAsInt()).isEqualTo(3);
+    assertThat(bo.report().conflicts()).isEmpty();
+    restored.pullFrom(ada);
+    restored.report().undo(made.subList(1, 2));
+    assertThat(restored.report().read().get("n").getAsInt()).isEqualTo(2);
+  }
+
+  @Test
+  void eachIdCountsOnceForEachVersionOfARandomTree() {
+    Random random = new Random(1);
+    Document report = ada.report();
+    List<Hash> versions = new ArrayList<>(report.heads());
+    Map<List<Object>, Hash> made = new HashMap<>();
+    int count = 0;
+    for (int step = 0; step < 80; step++) {
+      List<Hash> seen = List.of(versions.get(random.nextInt(versions.size())));
+      int id = random.nextInt(3);
+      Hash change =
+          report.editAt(seen, "id" + id, id == 0 ? e -> e.set("/x", 1) : e -> e.increment("/n", 1));
+      if (made.putIfAbsent(List.of(seen, id), change) == null) {
+        versions.add(change);
+        count += Integer.signum(id);
+      }
+      assertThat(made).containsEntry(List.of(seen, id), change);
+      assertThat(report.read().get("n").getAsInt()).as("step " + step).isEqualTo(count);
+      ada.keepUp();
+    }
+  }
+
+  @Test
+  void anIncrementAfterAWriteThatWasMadeTwiceCountsOnceAcrossASync() {
+    List<Hash> seen = ada.report().heads();
+    Tablet restored = ada.backup();
+    countAfter(ada.report(), seen, "bow");
+    List<Hash> again = List.of(restored.report().editAt(seen, "bow", edit -> edit.set("/bow", 7)));
+    restored.pullFrom(ada);
+    restored.report().editAt(again, "count", edit -> edit.increment("/n", 1));
+    assertThat(restored.report().read().get("n").getAsInt()).isEqualTo(1);
   }
 
   private static Hash folder(String name) {

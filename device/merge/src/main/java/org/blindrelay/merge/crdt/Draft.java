@@ -44,9 +44,11 @@ public final class Draft {
   private final byte[] plaintext;
   private final boolean empty;
   private final boolean editsValue;
+  private final boolean increments;
   private final boolean onlyIncrements;
 
   public Draft(List<Operation> operations, History history) {
+    increments = operations.stream().anyMatch(each -> each.kind() == Operation.Kind.INCREMENT);
     onlyIncrements =
         operations.stream()
             .allMatch(each -> each.kind() == Operation.Kind.INCREMENT || each.isMark());
@@ -65,6 +67,7 @@ public final class Draft {
     heads.addAll(other.heads);
     empty = other.empty;
     editsValue = other.editsValue;
+    increments = other.increments;
     onlyIncrements = other.onlyIncrements;
     this.plaintext = plaintext;
     Editor.checkSize(plaintext.length);
@@ -83,6 +86,10 @@ public final class Draft {
   /** Whether the transaction wrote nothing. */
   public boolean isEmpty() {
     return empty;
+  }
+
+  public boolean increments() {
+    return increments;
   }
 
   /** Whether it does nothing that its {@link Twins} would do a second time. */

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that are one write with an id, which a restored device made again. They do the same
- * at the same depth, since what they follow may have been made twice too. Undos need only correct
- * the same increments, or twins of those. A {@link Counter} counts them once. Only changes in
- * effect that increment are noted.
+ * at the same depth, since what they follow may have been made twice too. Undos need no id, and
+ * only correct the same increments, or twins of those. A {@link Counter} counts them once. Only
+ * changes in effect that increment are noted.
  */
 public final class Twins {
   private static final int ENTRY_BYTES = 192;
@@ -38,21 +38,27 @@ public final class Twins {
   /** What the newest change shares with its twins, or null if it can have none. */
   public @Nullable Hash writeOfNewest(Change change, List<Operation> operations, History history) {
     List<Operation> increments = new ArrayList<>();
-    boolean hasId = false;
+    boolean countsOnce = false;
+    boolean namesUndone = false; // The undos of earlier releases do not, and keep their sums.
     for (Operation operation : operations) {
       if (operation.kind() == Kind.INCREMENT) {
         increments.add(operation);
       }
-      hasId |=
+      namesUndone |= TakeBackMark.is(operation);
+      countsOnce |=
           WriteMark.countsOnce(operation)
               || (operation.correctsIncrement() && writeOf(Ids.node(operation.subject())) != null);
     }
-    if (increments.isEmpty() || !hasId || change.held()) {
+    if (increments.isEmpty() || change.held()) {
+      return null;
+    }
+    boolean onlyCorrects = increments.stream().allMatch(Operation::correctsIncrement);
+    if (!countsOnce && !(onlyCorrects && namesUndone)) {
       return null;
     }
     Encoder shared = new Encoder().id(change.author()).varint(increments.size());
     increments.forEach(increment -> describe(increment, history, shared));
-    if (!increments.stream().allMatch(Operation::correctsIncrement)) {
+    if (!onlyCorrects) {
       byte[] plaintext = change.plaintext();
       int start = Timestamp.end(plaintext);
       shared

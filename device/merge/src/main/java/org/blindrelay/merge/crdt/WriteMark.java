@@ -3,6 +3,7 @@ package org.blindrelay.merge.crdt;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.IntBinaryOperator;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -33,6 +34,10 @@ public final class WriteMark {
     return tagOf(id) + UndoMark.tag(request);
   }
 
+  public static boolean isId(@Nullable String tag) {
+    return tag != null && !tag.equals(REPEAT);
+  }
+
   public static boolean haveOneId(String tag, @Nullable String other) {
     return other != null && tag.split(" ", -1)[0].equals(other.split(" ", -1)[0]);
   }
@@ -47,6 +52,14 @@ public final class WriteMark {
   /** Marks an edit that is complete, but for its {@link SeenMark}. */
   public static void add(Transaction transaction, String tag) {
     Editor.of(transaction).operations().add(0, Operation.mark(PREFIX + tag));
+  }
+
+  /**
+   * Keeps an edit of these heads from being the twin of one of another version. Its own tag must be
+   * added after this.
+   */
+  public static void setApart(Transaction transaction, List<Hash> heads) {
+    add(transaction, UndoMark.tag(new Encoder().ids(new TreeSet<>(heads)).hash()));
   }
 
   public static boolean is(Operation operation) {

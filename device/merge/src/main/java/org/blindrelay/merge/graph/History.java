@@ -257,6 +257,16 @@ public final class History {
     throw new FormatException("a change refers to something outside its past");
   }
 
+  /** That of the deepest of these changes which is here, or -1. */
+  public int depthOf(List<Hash> changes) {
+    return changes.stream()
+        .mapToInt(id -> ids.find(id, ChangeIds.ABSENT))
+        .filter(node -> node != ChangeIds.ABSENT)
+        .map(graph::depth)
+        .max()
+        .orElse(-1);
+  }
+
   /** The nodes at a depth. */
   public IntStream at(int depth) {
     IntList level = levels.at(depth);
