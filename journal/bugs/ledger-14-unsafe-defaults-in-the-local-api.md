@@ -18,7 +18,7 @@ Cost: programs must send those fields.
 `Space.remove`, `withdrawApprover` and `People.apply` did not sync, so in port they held saved work or voided saved sign-offs. So did the local API's withdrawal.
 They now try to sync for 10 s first, and `withoutSync()` leaves that out. The commands use it, since they sync by their own options.
 
-With no link they go ahead, as `space remove` does, and what they hold is reported and can be admitted.
+With no link a removal goes ahead and says so, as `space remove` does, and what it holds is reported and can be admitted. The others [refuse](purser-5-a-failed-first-sync-was-dropped.md).
 
 | Not built | Why |
 | --- | --- |

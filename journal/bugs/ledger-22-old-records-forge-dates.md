@@ -24,4 +24,4 @@ The two together might close it for revocations in a cluster that was never rest
 **Test.** `WordForLostWorkStoriesTest.suchAWordKeepsNothingInASpaceThatItsReleaseCouldNotOpen` failed before. The other stories there now use a space of 0.3.0. The fix costs nothing.
 
 **An attempt.** A later fixer built the second of the smaller rules, and the script held. Then the forger passed on one more edit, heard of the revocation, and synced with the old copies again,
-so that they would sign a Dating. The reader showed the forged edit as before, with only the ordinary commands. The rule was thrown away.
+so that they would sign a Dating. The reader showed the forged edit as before, with only the ordinary commands. The rule was thrown away. Those steps are the second script of `known-bugs/run ledger-22`.

@@ -7,7 +7,7 @@
 **Cause.** `Membership.grant` recorded nothing for a role that the device had. And a bundle cites one grant: with both recorded, the report still fell if Ben had got the mate's first. The script's verdict missed that half.
 
 **Fix.** For `space add`, and `org promote` in each space, only the admin's own grant saves another, and only if it follows every grant of another role. Rosters go on as before, or each admin would record every role again.
-A bundle cites the newest of its author's grants that are alike, and the others stand in for it (rule 9 of the access rules). Every removal and demotion treats such grants the same, so nothing else had to change.
+A bundle cites the newest of its author's grants that are alike, and the others stand in for it (rule 9 of the access rules). Every removal and demotion treats such grants the same, so nothing else had to change. [purser-1](purser-1-another-role-hid-a-stand-in.md) has since widened that rule.
 
 | Not taken | Why |
 | --- | --- |

@@ -1,6 +1,7 @@
 package org.blindrelay.cli;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.BlindrelayException;
@@ -34,10 +35,13 @@ class SyncFirst {
 
   /** Returns whether the device has now saved and downloaded everything. */
   final boolean trySync(Device device) {
+    return attempt(
+        () -> device.sync(SyncOptions.defaults().withTimeout(timeout)).currentAsOf() != null);
+  }
+
+  final boolean attempt(BooleanSupplier sync) {
     try {
-      synced =
-          !offline
-              && device.sync(SyncOptions.defaults().withTimeout(timeout)).currentAsOf() != null;
+      synced = !offline && sync.getAsBoolean();
       return synced;
     } catch (BlindrelayException e) {
       Output.warn(String.valueOf(e.getMessage()));

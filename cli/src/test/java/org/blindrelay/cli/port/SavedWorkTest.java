@@ -7,19 +7,25 @@ import static org.blindrelay.cli.port.Port.sync;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.BackgroundOptions;
+import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.PeerServer;
+import org.blindrelay.client.People;
 import org.blindrelay.client.Query;
+import org.blindrelay.client.Roster;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncListener;
+import org.blindrelay.client.SyncState;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Statement;
 import org.junit.jupiter.api.Test;
@@ -58,6 +64,85 @@ class SavedWorkTest extends WithPort {
 
     sync(port.admin);
     assertThat(report(port.admin, space).signOffs().state()).isEqualTo(SignOff.State.SIGNED);
+  }
+
+  // purser-3
+  @Test
+  void aRemovalKeepsAckedEditsWithoutUploadingAGrantThatIsYetToBeUndone() {
+    String space = "mistaken";
+    Device writer = port.writer(space);
+    Device guest = port.writer("elsewhere");
+    save(writer, space, CRACKED);
+    Space office = port.admin.space(space);
+    office.add(guest.name(), Role.READER);
+    port.admin.createSpace("unsent").add(guest.name(), Role.READER);
+
+    assertThat(port.admin.syncBeforeRemoval(Duration.ofMinutes(2))).isTrue();
+    office.remove(writer.name());
+    office.remove(guest.name());
+
+    sync(guest);
+    assertThat(guest.spaces()).extracting(Space::name).containsExactly("elsewhere");
+    sync(port.admin);
+    assertThat(office.held()).isEmpty();
+    assertThat(report(port.admin, space).json()).isEqualTo(CRACKED);
+    sync(guest);
+    assertThat(guest.space("unsent").role()).isEqualTo(Role.READER);
+    assertThat(guest.space(space).documents()).isEmpty();
+  }
+
+  @Test
+  void aRemovalOfSeveralGoesOnWhenItsSyncBringsTheRemovalOfOne() {
+    String space = "twice";
+    Device mate = port.newcomer(space, Role.ADMIN);
+    List<String> leavers = List.of(port.writer(space).name(), port.writer(space).name());
+    sync(mate);
+    mate.space(space).withoutSync().remove(leavers.get(0));
+    sync(mate);
+
+    port.admin.space(space).remove(leavers, false);
+
+    assertThat(port.admin.space(space).members()).noneMatch(one -> leavers.contains(one.name()));
+  }
+
+  @Test
+  void aRemovalIsRefusedWhereNoSyncCanRun() {
+    String space = "locked";
+    Device writer = port.writer(space);
+    Space office = port.admin.space(space);
+
+    assertThatThrownBy(() -> port.admin.readTogether(() -> office.remove(writer.name())))
+        .hasMessageContaining("cannot run inside");
+
+    assertThat(office.members()).anyMatch(one -> one.name().equals(writer.name()));
+  }
+
+  // purser-5
+  @Test
+  void withNoSyncARemovalSaysSoAndAWithdrawalOrARosterIsRefused() {
+    String space = "adrift";
+    String writer = port.writer(space).name();
+    Space office = port.admin.space(space);
+    People people = port.admin.organization().people();
+    Roster.Row owner = Roster.device("inspector", writer);
+    Roster listed = new Roster(List.of(owner, Roster.personRole("inspector", space, Role.WRITER)));
+    Roster dropped = new Roster(List.of(owner));
+    office.appointApprover(writer);
+    try (BackgroundSync offline =
+        port.admin.syncInBackground(BackgroundOptions.defaults().withOnline(false))) {
+      assertThat(offline.state().phase()).isEqualTo(SyncState.Phase.OFFLINE);
+      people.apply(listed, people.plan(listed).code());
+
+      assertThatThrownBy(() -> office.withdrawApprover(writer)).hasMessageContaining("not sync");
+      assertThatThrownBy(() -> people.apply(dropped, people.plan(dropped).code()))
+          .hasMessageContaining("not sync");
+      assertThat(office.approvers()).containsExactly(writer);
+
+      office.withoutSync().withdrawApprover(writer);
+      assertThat(office.approvers()).isEmpty();
+      assertThat(office.remove(writer)).isFalse();
+      assertThat(office.members()).noneMatch(one -> one.name().equals(writer));
+    }
   }
 
   @Test

@@ -189,27 +189,28 @@ public final class Rights {
   }
 
   /**
-   * The device's other grants that give the same role as this one, after the same removals of it
-   * and the same grants of other roles. Whatever ends or lowers one of them does so to all.
+   * The standing grants that give the device at least the role that this one does, and that it may
+   * have had when it got this one. Whatever takes that role from one of them reaches this one too.
    */
-  public List<AccessRecord> grantsLike(PublicKey device, AccessRecord grant) {
-    List<AccessRecord> alike = new ArrayList<>();
-    List<AccessRecord> changes = new ArrayList<>(removalsOf(device));
-    for (AccessRecord other : allGrants(device)) {
-      (other.roleOf(device) == grant.roleOf(device) ? alike : changes).add(other);
-    }
-    for (AccessRecord change : changes) {
-      boolean isPast = graph.follows(grant.id(), change.id());
-      alike.removeIf(other -> graph.follows(other.id(), change.id()) != isPast);
-    }
-    alike.removeIf(other -> other.id().equals(grant.id()));
-    return alike;
-  }
-
-  /** Those of them that stand, and that the device may have had when it got this one. */
   public List<AccessRecord> standIns(PublicKey device, AccessRecord grant) {
-    List<AccessRecord> others = grantsLike(device, grant);
-    others.removeIf(other -> !stands(other.id()) || graph.follows(other.id(), grant.id()));
+    Role role = grant.roleOf(device);
+    List<AccessRecord> standing = new ArrayList<>(allGrants(device));
+    standing.removeIf(other -> !stands(other.id()));
+    List<AccessRecord> others = new ArrayList<>(standing);
+    others.removeIf(other -> !other.gives(device, role) || graph.follows(other.id(), grant.id()));
+    for (AccessRecord removal : removalsOf(device)) {
+      if (((Action.Remove) removal.action()).reaches(grant)) {
+        boolean ends = graph.wouldEnd(removal.id(), grant.id());
+        others.removeIf(other -> graph.wouldEnd(removal.id(), other.id()) != ends);
+      }
+    }
+    for (AccessRecord lower : standing) {
+      if (!lower.gives(device, role)
+          && standing.stream().anyMatch(earlier -> lowers(lower, earlier, device))) {
+        boolean isPast = graph.follows(grant.id(), lower.id());
+        others.removeIf(other -> graph.follows(other.id(), lower.id()) != isPast);
+      }
+    }
     return others;
   }
 

@@ -3,9 +3,13 @@ package org.blindrelay.access;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
@@ -139,6 +143,74 @@ class RightsPropertyTest {
           .isEqualTo(verdicts(history, scene.load(scene.records)));
     }
     assertThat(changed).as("admissions that mattered").isGreaterThan(SEEDS / 20);
+  }
+
+  /** Work must neither outlast the role that a stand-in gives, nor fall while that is whole. */
+  @Test
+  void aStandInIsAsGoodAsTheGrantAndAnUntouchedOneIsNeverPassedOver() {
+    int ofHigherRoles = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      History history = new History(seed);
+      Scene scene = history.scene;
+      for (int step = 0; step < 16; step++) {
+        Power power = history.any(history.powers);
+        Statement[] after = {
+          history.any(scene.records), scene.records.get(scene.records.size() - 1)
+        };
+        Role role = history.any(List.of(Role.values()));
+        scene.add(power.device, power.grant, "gus", role, Arrays.copyOf(after, 1 + step % 2));
+        if (history.random.nextInt(12) == 0) {
+          scene.remove(power.device, power.grant, "gus", history.any(scene.records));
+        }
+      }
+      SpaceAccess access = scene.load(scene.records);
+      Rights shuffled = scene.load(scene.shuffled(history.random)).rights();
+      PublicKey gus = scene.id("gus");
+      for (AccessRecord grant : access.rights().allGrants(gus)) {
+        List<AccessRecord> standIns = access.rights().standIns(gus, grant);
+        assertThat(shuffled.standIns(gus, grant).stream().map(AccessRecord::id))
+            .as("seed %d", seed)
+            .containsExactlyInAnyOrderElementsOf(standIns.stream().map(AccessRecord::id).toList());
+        for (AccessRecord other : access.rights().allGrants(gus)) {
+          boolean couldDo =
+              other.gives(gus, grant.roleOf(gus))
+                  && access.rights().stands(other.id())
+                  && !access.follows(other.id(), grant.id());
+          Set<Hash> ofOther = blows(access, gus, other, grant.roleOf(gus));
+          Set<Hash> ofGrant = blows(access, gus, grant, grant.roleOf(gus));
+          if (standIns.contains(other)) {
+            assertThat(couldDo && ofGrant.containsAll(ofOther)).as("seed %d", seed).isTrue();
+            ofHigherRoles += other.roleOf(gus) == grant.roleOf(gus) ? 0 : 1;
+          } else {
+            assertThat(couldDo && ofGrant.isEmpty() && ofOther.isEmpty() && isPlain(access, gus))
+                .as("seed %d", seed)
+                .isFalse();
+          }
+        }
+      }
+    }
+    assertThat(ofHigherRoles).isGreaterThan(SEEDS / 20);
+  }
+
+  /** The removals and the unclosed demotions below a role that bear on work under a grant. */
+  private static Set<Hash> blows(
+      SpaceAccess access, PublicKey device, AccessRecord grant, Role role) {
+    Set<Hash> blows = new HashSet<>();
+    access.rights().endings(device, grant.id()).forEach(removal -> blows.add(removal.id()));
+    Stream.concat(
+            access.rights().unclosedDemotions(device).stream(),
+            access.rights().suspendedDemotions(device).stream())
+        .filter(lower -> !lower.gives(device, role) && !access.follows(grant.id(), lower.id()))
+        .forEach(lower -> blows.add(lower.id()));
+    return blows;
+  }
+
+  /** Whether nobody tried to remove the device, and no grant of it is suspended. */
+  private static boolean isPlain(SpaceAccess access, PublicKey device) {
+    Rights rights = access.rights();
+    List<AccessRecord> standing = new ArrayList<>(rights.allGrants(device));
+    standing.removeIf(grant -> !rights.stands(grant.id()));
+    return rights.removalsOf(device).isEmpty() && rights.liveGrants(device).equals(standing);
   }
 
   private static List<Object> verdicts(History history, SpaceAccess access) {

@@ -3,6 +3,7 @@ package org.blindrelay.client;
 import static java.util.stream.Collectors.toList;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.auth.Administration;
@@ -16,9 +17,9 @@ import org.blindrelay.format.Hash;
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
 public final class OrganizationView {
   private final Core core;
-  private final Runnable syncFirst;
+  private final BooleanSupplier syncFirst;
 
-  OrganizationView(Core core, Runnable syncFirst) {
+  OrganizationView(Core core, BooleanSupplier syncFirst) {
     this.syncFirst = syncFirst;
     this.core = core;
   }

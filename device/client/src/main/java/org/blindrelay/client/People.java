@@ -3,9 +3,11 @@ package org.blindrelay.client;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.BlindrelayException;
 
 /**
  * The organization's people and teams, for its administrators. They are kept in the encrypted
@@ -22,16 +24,16 @@ import org.blindrelay.client.runtime.Core;
  */
 public final class People {
   private final Core core;
-  private final Runnable syncFirst;
+  private final BooleanSupplier syncFirst;
 
-  People(Core core, Runnable syncFirst) {
+  People(Core core, BooleanSupplier syncFirst) {
     this.core = core;
     this.syncFirst = syncFirst;
   }
 
   /** The same view, whose {@link #apply} does not sync first. */
   public People withoutSync() {
-    return new People(core, () -> {});
+    return new People(core, () -> true);
   }
 
   /**
@@ -69,12 +71,18 @@ public final class People {
   }
 
   /**
-   * Applies all of a roster or nothing. It first tries to sync, as {@link Space#remove} does.
+   * Applies all of a roster or nothing. It first tries to sync, as {@link Space#remove} does, and
+   * throws if that fails and the roster removes a device.
    *
    * @param code that of the plan which was confirmed. If the steps now differ, it throws.
    */
   public Applied apply(Roster roster, String code) {
-    syncFirst.run();
+    if (!syncFirst.getAsBoolean()
+        && plan(roster).steps().stream().anyMatch(step -> step.kind() == RosterPlan.Kind.REMOVE)) {
+      throw new BlindrelayException(
+          "this device could not sync, so a removal might hold saved work; nothing was changed."
+              + " Try again, or use withoutSync()");
+    }
     return core.with(parts -> parts.staffing().apply(roster, code));
   }
 

@@ -42,15 +42,29 @@ final class Presence implements AutoCloseable {
     return syncWhile(options, () -> true);
   }
 
-  /** Syncs briefly before a decision that keeps only what is here, unless it is set offline. */
-  void trySync() {
+  /** See {@link Device#syncBeforeRemoval}. */
+  boolean syncBeforeRemoval(Duration timeout) {
+    return core.transact(() -> core.outbox().holdsUnsentGrant())
+        ? syncers.get().download(timeout)
+        : sync(SyncOptions.defaults().withTimeout(timeout)).currentAsOf() != null;
+  }
+
+  /**
+   * The same briefly, unless the device is set offline. Returns false if the cluster may have work
+   * that is not here. Throws on a thread that can never sync.
+   */
+  boolean trySync() {
     BackgroundSync running = background.get();
-    if (running == null || running.state().phase() != SyncState.Phase.OFFLINE) {
-      try {
-        sync(SyncOptions.defaults().withTimeout(FIRST_SYNC));
-      } catch (BlindrelayException e) {
-        // It has no cluster, or may not sync on this thread. The decision must work offline.
-      }
+    if (core.transact(() -> core.identity().clusterJson().isEmpty())) {
+      return true;
+    } else if (running != null && running.state().phase() == SyncState.Phase.OFFLINE) {
+      return false;
+    }
+    core.lock().checkMaySync();
+    try {
+      return syncBeforeRemoval(FIRST_SYNC);
+    } catch (BlindrelayException e) {
+      return false; // A removal must work whatever keeps the device from syncing.
     }
   }
 

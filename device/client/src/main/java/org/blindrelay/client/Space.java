@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.blindrelay.access.Role;
@@ -26,23 +27,25 @@ import org.blindrelay.client.lines.Importer;
 import org.blindrelay.client.query.NameList;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Documents shared by the same devices. Every call works offline, and is durable on this device
- * when it returns; other devices learn of it through syncs. Thread-safe.
+ * Documents shared by the same devices. Every call works offline, {@link #withdrawApprover} only
+ * {@link #withoutSync}, and is durable on this device when it returns; other devices learn of it
+ * through syncs. Thread-safe.
  */
 public final class Space implements Searchable {
   private final Core core;
   private final Queries queries;
   private final Hash id;
   private final Supplier<String> name;
-  private final Runnable syncFirst;
+  private final BooleanSupplier syncFirst;
 
-  Space(Core core, Queries queries, Hash id, Supplier<String> name, Runnable syncFirst) {
+  Space(Core core, Queries queries, Hash id, Supplier<String> name, BooleanSupplier syncFirst) {
     this.core = core;
     this.queries = queries;
     this.id = id;
@@ -232,11 +235,15 @@ public final class Space implements Searchable {
 
   /**
    * Removes a device and starts a key epoch that it cannot read. Those of its edits that this
-   * device has not seen become {@linkplain #held held}, so it first tries to sync, for up to 10 s.
-   * It goes ahead if that fails.
+   * device has not seen become {@linkplain #held held}, so it first tries to {@linkplain
+   * Device#syncBeforeRemoval sync}, for up to 10 s. Where no sync can run, as in a sync listener,
+   * it throws.
+   *
+   * @return false if that sync failed. The device is removed all the same, so look for held edits
+   *     after the next sync.
    */
-  public void remove(String deviceName) {
-    remove(List.of(deviceName), false);
+  public boolean remove(String deviceName) {
+    return remove(List.of(deviceName), false);
   }
 
   /**
@@ -244,28 +251,26 @@ public final class Space implements Searchable {
    *
    * @param erase whether to ask them to erase the space when they learn of it
    */
-  public void remove(Collection<String> deviceNames, boolean erase) {
-    List<String> meant = pinAndSync(deviceNames, erase);
-    core.run(() -> membership().remove(meant, erase));
+  public boolean remove(Collection<String> deviceNames, boolean erase) {
+    return syncAndRemove(deviceNames, erase, false);
   }
 
   /** The same for admins who may backdate removals. Those that they made at sea are ignored too. */
-  public void removeHostile(Collection<String> deviceNames, boolean erase) {
-    List<String> meant = pinAndSync(deviceNames, erase);
-    core.run(() -> membership().remove(meant, erase, true));
+  public boolean removeHostile(Collection<String> deviceNames, boolean erase) {
+    return syncAndRemove(deviceNames, erase, true);
   }
 
   /** The same space, whose removals and withdrawals do not sync first. */
   public Space withoutSync() {
-    return new Space(core, queries, id, name, () -> {});
+    return new Space(core, queries, id, name, () -> true);
   }
 
-  /** Returns names that go on meaning the same devices, whatever the sync has brought. */
-  private List<String> pinAndSync(Collection<String> deviceNames, boolean erase) {
+  private boolean syncAndRemove(Collection<String> deviceNames, boolean erase, boolean areHostile) {
     List<String> meant = new ArrayList<>(deviceNames);
     core.run(() -> meant.replaceAll(each -> membership().pinned(each, erase)));
-    syncFirst.run();
-    return meant;
+    boolean synced = syncFirst.getAsBoolean();
+    core.run(() -> membership().remove(meant, erase, areHostile));
+    return synced;
   }
 
   /** Lets a writer {@linkplain SignOffs sign reports off}, as admins may. The host is not told. */
@@ -275,10 +280,14 @@ public final class Space implements Searchable {
 
   /**
    * Ends that, after a sync like that of {@link #remove}. Its sign-offs that this device has not
-   * seen stop counting.
+   * seen stop counting, and nothing admits them. So it throws if that sync fails.
    */
   public void withdrawApprover(String deviceName) {
-    syncFirst.run();
+    if (!syncFirst.getAsBoolean()) {
+      throw new BlindrelayException(
+          "this device could not sync, so saved sign-offs might stop counting; nothing was changed."
+              + " Try again, or use withoutSync() (in the local API, ?offline=true)");
+    }
     core.run(() -> Approvals.set(core.workspace(), id, deviceName, false));
   }
 

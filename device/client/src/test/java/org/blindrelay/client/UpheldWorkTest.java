@@ -17,6 +17,8 @@ import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpheldWorkTest {
   private final Office office = new Office(1);
@@ -54,6 +56,40 @@ class UpheldWorkTest {
 
     assertThat(issue(rita, "true").disownedBy(file)).isEmpty();
     assertThat(issue(ben, "forged").disownedBy(file)).containsExactly(chief.identity().id());
+  }
+
+  // purser-4
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReportVerifiesThoughARevokedAdminRepeatedItsSignersRole(boolean hadHeard) {
+    admin.grant(office.space, Map.of("ben", Role.ADMIN));
+    office.carry(admin, ben);
+    if (hadHeard) {
+      office.carry(admin, chief);
+    }
+    Office.revoke(admin, "chief");
+    Office.finishSync(admin);
+    PublicFile file = publicFile();
+    chief.grant(office.space, Map.of("ben", Role.ADMIN));
+    office.carry(chief, ben);
+
+    assertThat(issue(ben, "true").disownedBy(file)).isEmpty();
+    office.carry(ben, admin);
+    assertThat(admin.documents().document(admin, office.space, "true").signOffs().state())
+        .isEqualTo(SignOff.State.SIGNED);
+  }
+
+  @Test
+  void aSignerWhoKnowsOfTheRevocationCitesTheGrantThatConfirmedItsRole() {
+    Office.revoke(admin, "chief");
+    PublicFile file = publicFile();
+    chief.grant(office.space, Map.of("ben", Role.ADMIN));
+    office.carry(chief, admin);
+    admin.grant(office.space, Map.of("ben", Role.ADMIN));
+    Office.inform(admin, ben);
+    office.carry(admin, ben);
+
+    assertThat(issue(ben, "true").disownedBy(file)).isEmpty();
   }
 
   @Test
@@ -362,11 +398,11 @@ class UpheldWorkTest {
     try (Queries queries = new Queries(admin)) {
       List<Space> spaces =
           admin.with(parts -> parts.spaces().list()).stream()
-              .map(state -> new Space(admin, queries, state.id(), state::label, () -> {}))
+              .map(state -> new Space(admin, queries, state.id(), state::label, () -> true))
               .toList();
       return PublicFile.fromJson(
           new UpheldWork(admin, gaps::add)
-              .in(new OrganizationView(admin, () -> {}), spaces)
+              .in(new OrganizationView(admin, () -> true), spaces)
               .toJson());
     }
   }

@@ -40,7 +40,7 @@ final class ReportRoutes {
     all.add("GET", SPACE + "/members", call -> Map.of("members", targets.space(call).members()));
     all.add("GET", SPACE + "/approvers", call -> approvers(targets.space(call)));
     all.add("PUT", SPACE + "/approvers/{device}", call -> change(call, Space::appointApprover));
-    all.add("DELETE", SPACE + "/approvers/{device}", call -> change(call, Space::withdrawApprover));
+    all.add("DELETE", SPACE + "/approvers/{device}", this::withdraw);
     // Each may read a whole history or table, and so must not take an edit's turn.
     Routes routes = all.with(Load.HISTORY);
     routes.add(
@@ -67,6 +67,12 @@ final class ReportRoutes {
     Form form = Form.parse(call.json().toString());
     targets.space(call).forms().publish(form);
     return form;
+  }
+
+  private Object withdraw(Call call) {
+    boolean offline = call.parameters("offline").text("offline").orElse("").equals("true");
+    return change(
+        call, (space, name) -> (offline ? space.withoutSync() : space).withdrawApprover(name));
   }
 
   private Object change(Call call, BiConsumer<Space, String> change) {

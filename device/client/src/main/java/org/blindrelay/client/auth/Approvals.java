@@ -112,7 +112,8 @@ public final class Approvals {
     SpaceAccess access = auth.verifiedStore.access(space);
     List<Noted> usable = auth.keyring.approvals().usable(access, device);
     if (usable.stream().noneMatch(note -> isNamedAsNow(auth.keyring, space, note))
-        && usable.stream().anyMatch(note -> isBeyondDoubt(auth, access, note))) {
+        && usable.stream()
+            .anyMatch(note -> auth.keyring.approvals().isBeyondDoubt(access, note.id))) {
       record(auth, space, auth.recorder.epochsToHandOn(access).get(0), device, true);
     }
   }
@@ -163,9 +164,9 @@ public final class Approvals {
     return devices;
   }
 
-  private static boolean isBeyondDoubt(AuthContext auth, SpaceAccess access, Noted note) {
-    return access.lineOf(note.id).stream()
-        .allMatch(each -> each.founds() || !auth.holds.hasOpenCase(access, each.author()));
+  private boolean isBeyondDoubt(SpaceAccess access, Hash record) {
+    return access.lineOf(record).stream()
+        .allMatch(each -> each.founds() || !quarantine.hasOpenCase(access, each.author()));
   }
 
   private static boolean isNamedAsNow(Keyring keyring, Hash space, Noted note) {
@@ -227,14 +228,19 @@ public final class Approvals {
   }
 
   /**
-   * The record by right of which a new change may sign: its own grant if that makes an admin, or
-   * else an appointment, in that name if there is one, that rests on the fewest admins. Null if
-   * there is none.
+   * The record by right of which a new change may sign: for an admin the oldest of its grants that
+   * is beyond doubt, since a public file may not know of later ones, or else an appointment, in
+   * that name if there is one, that rests on the fewest admins. Null if there is none.
    */
   public @Nullable Hash authority(ChangeContext context, String name) {
     SpaceAccess access = verifiedStore.access(context.space());
-    if (access.record(context.grant()).gives(context.author(), Role.ADMIN)) {
-      return context.grant();
+    List<Hash> asAdmin = adminGrantsUpTo(access, context);
+    if (!asAdmin.isEmpty()) {
+      return access.rights().currentGrants(context.author()).stream()
+          .map(AccessRecord::id)
+          .filter(grant -> asAdmin.contains(grant) && isBeyondDoubt(access, grant))
+          .findFirst()
+          .orElse(context.grant());
     }
     return usable(access, context.author()).stream()
         .min(
@@ -242,6 +248,18 @@ public final class Approvals {
                 .thenComparing(note -> access.lineOf(note.id).size()))
         .map(Noted::id)
         .orElse(null);
+  }
+
+  /** If a change is made as an admin: its grant, and the earlier ones of that role. */
+  private static List<Hash> adminGrantsUpTo(SpaceAccess access, ChangeContext context) {
+    if (!access.record(context.grant()).gives(context.author(), Role.ADMIN)) {
+      return List.of();
+    }
+    return access.rights().allGrants(context.author()).stream()
+        .filter(grant -> grant.gives(context.author(), Role.ADMIN))
+        .map(AccessRecord::id)
+        .filter(grant -> access.follows(context.grant(), grant))
+        .collect(toList());
   }
 
   /** What a new seal lists beside the appointment that it cites, in case that one falls. */
@@ -293,9 +311,7 @@ public final class Approvals {
                 .orElse(Standing.COUNTS));
       }
     }
-    if (access.record(context.grant()).gives(context.author(), Role.ADMIN)) {
-      rights.put(context.grant(), Standing.COUNTS);
-    }
+    adminGrantsUpTo(access, context).forEach(grant -> rights.put(grant, Standing.COUNTS));
     return rights;
   }
 

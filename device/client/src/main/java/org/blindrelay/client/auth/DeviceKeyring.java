@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Rights;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.EpochKeys;
@@ -124,12 +125,18 @@ public final class DeviceKeyring implements Keyring {
     return ChangeContext.of(space, self, grant, writeContext(space).epoch());
   }
 
-  /** Of grants that are alike it is the newest, since each of the others can stand in for that. */
+  /** It gives up a grant only for one that loses nothing, since the former can stand in for it. */
   private Hash grantToCite(SpaceAccess access, Role role) {
-    AccessRecord first = access.record(recorder.authority(access, role));
-    List<AccessRecord> later = access.rights().grantsLike(self, first);
-    later.retainAll(access.rights().currentGrants(self));
-    return (later.isEmpty() ? first : later.get(later.size() - 1)).id();
+    Rights rights = access.rights();
+    AccessRecord cited = access.record(recorder.authority(access, role));
+    for (AccessRecord other : rights.currentGrants(self)) {
+      if (other.gives(self, role)
+          && rights.standIns(self, other).contains(cited)
+          && !rights.standIns(self, cited).contains(other)) {
+        cited = other;
+      }
+    }
+    return cited.id();
   }
 
   @Override

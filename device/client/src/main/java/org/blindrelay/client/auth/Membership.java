@@ -339,8 +339,18 @@ public final class Membership {
     return device == null ? reference : Names.qualified(Names.base(reference), device);
   }
 
+  /**
+   * A pinned device is removed even if the sync has brought another admin's removal of it, unless a
+   * member has its name by now. The caller may have meant that one.
+   */
   private @Nullable PublicKey toRemove(String reference, boolean erase) {
-    return auth.keyring.findDevice(space, reference, each -> erase || isWorthRemoving(each));
+    String name = Names.base(reference);
+    PublicKey device =
+        auth.keyring.findDevice(space, reference, each -> erase || isWorthRemoving(each));
+    return device != null || auth.keyring.findDevice(space, name, this::isMemberOrSuspended) != null
+        ? device
+        : auth.keyring.findDevice(
+            space, reference, each -> reference.equals(Names.qualified(name, each)));
   }
 
   /** The held bundles of one device. Throws if another ever had its name in the space. */

@@ -13,6 +13,7 @@ import org.blindrelay.client.runtime.Core;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two admins give Ben the same role, and the removal of one then arrives from sea (shackle-2). */
 class RepeatedGrantTest {
@@ -48,6 +49,47 @@ class RepeatedGrantTest {
     for (Core device : List.of(admin, master, ben)) {
       assertThat(office.fields(device)).containsExactly("cracked");
     }
+  }
+
+  // purser-1
+  @ParameterizedTest
+  @ValueSource(strings = {"READER WRITER", "ADMIN", "ADMIN WRITER", "WRITER READER WRITER"})
+  void workStaysWhateverRolesTheMateGaveOnTheWay(String roles) {
+    Core hire = office.enrol("hire");
+    for (String role : roles.split(" ", -1)) {
+      Grantee grantee = new Grantee("hire", hire.identity().keys(), Role.valueOf(role));
+      mate.run(() -> mate.workspace().membership(office.space).grantOwn(grantee));
+    }
+    admin.grant(office.space, Map.of("hire", Role.WRITER));
+    office.carry(mate, hire);
+    office.carry(admin, hire);
+    office.write(hire, "cracked");
+    office.carry(hire, admin);
+
+    removeMate();
+
+    assertThat(office.fields(admin)).containsExactly("cracked");
+  }
+
+  @Test
+  void workOnAnAdminsGrantOutlastsADemotionToWriterButNotLaterWorkOneToReader() {
+    give(mate, Role.WRITER);
+    give(admin, Role.ADMIN);
+    office.carry(mate, ben);
+    office.write(ben, "cracked");
+    office.carry(ben, admin);
+    master.remove(office.space, "mate");
+    office.carry(master, admin);
+
+    for (Role role : List.of(Role.WRITER, Role.READER)) {
+      give(admin, role);
+      admin.caughtUp(office.space);
+      assertThat(office.fields(admin)).containsExactly("cracked");
+    }
+    office.write(ben, "late");
+    office.carry(ben, admin);
+
+    assertThat(office.fields(admin)).containsExactly("cracked");
   }
 
   @Test

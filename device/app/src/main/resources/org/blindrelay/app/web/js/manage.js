@@ -75,7 +75,8 @@ function approversSection(space) {
     list.disabled = true;
     try {
       if (!isApprover && !(await isSynced()) && !confirm(WITHDRAW_ANYWAY)) return null;
-      await call(isApprover ? 'PUT' : 'DELETE', path('spaces', space, 'approvers', name));
+      const target = path('spaces', space, 'approvers', name);
+      await (isApprover ? call('PUT', target) : call('DELETE', `${target}?offline=true`));
       return `${name} ${isApprover ? 'may' : 'may no longer'} sign reports off.`;
     } finally {
       await show().finally(() => (list.disabled = false));

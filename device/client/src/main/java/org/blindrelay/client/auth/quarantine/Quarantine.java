@@ -433,9 +433,8 @@ public final class Quarantine {
     }
     for (PublicKey device : rights.regranted()) {
       rights.allGrants(device).stream()
-          .filter(grant -> !rights.stands(grant.id()))
-          .flatMap(grant -> rights.standIns(device, grant).stream())
-          .forEach(other -> inEffect.add(other.id()));
+          .filter(grant -> !rights.stands(grant.id()) && !rights.standIns(device, grant).isEmpty())
+          .forEach(grant -> inEffect.add(new Encoder().id(device).id(grant.id()).hash()));
     }
     if (verifiedStore.isAccessDamaged(access.space())) {
       access.records().forEach(record -> inEffect.add(record.id()));
