@@ -199,7 +199,7 @@ public final class Backups {
       stores.restore(backup.id, partial);
       List<Integer> gone = goneIn(partial);
       Disk.sync(partial);
-      new RestoreMark(node).set(gone);
+      new RestoreMark(node).setFor(partial, gone);
       // The keys go last: with them, the folder is taken for a node's.
       saved.keySet().stream()
           .sorted(Comparator.comparing(NodeDirectory.IDENTITY_FILE::equals))

@@ -39,14 +39,19 @@ final class FsyncNote {
     }
   }
 
+  /** While the file cannot be written, one fsync in this many tries again. */
+  private static final int FSYNCS_PER_RETRY = 64;
+
+  private final NodeDirectory node;
   private final Path file;
   private volatile boolean storeIsOld;
   private volatile boolean isCopy;
   private long inode;
   private Fsync latest = Fsync.NONE;
-  private boolean hasFailed;
+  private long fsyncsUnnoted;
 
   FsyncNote(NodeDirectory node) {
+    this.node = node;
     this.file = node.path().resolve("last-fsync");
   }
 
@@ -56,7 +61,11 @@ final class FsyncNote {
     return noted == null || noted.fsync.equals(Fsync.NONE) ? null : noted.fsync;
   }
 
+  /** An earlier release keeps no note, so one from before its run says nothing. */
   private @Nullable Content read() {
+    if (Files.exists(node.lastRunOfEarlierRelease())) {
+      return null;
+    }
     try {
       return Content.decode(Files.readAllBytes(file));
     } catch (IOException absentOrDamaged) {
@@ -73,8 +82,12 @@ final class FsyncNote {
     inode = noted == null ? 0 : noted.inode;
     isCopy = noted != null && inode != presentInode();
     storeIsOld = isAheadOf(engine);
-    hasFailed = false;
-    note(Fsync.NONE); // The run's first fsync replaces the row that has the last run's.
+    fsyncsUnnoted = 0;
+    Fsync made = noted == null || storeIsOld ? Fsync.NONE : noted.fsync;
+    if (!made.equals(Fsync.NONE)) {
+      MarkedEngine.keepProof(engine, made);
+    }
+    note(made);
     return new Noting(memory);
   }
 
@@ -112,11 +125,15 @@ final class FsyncNote {
 
   private synchronized void note(Fsync fsync) {
     latest = fsync;
-    if (storeIsOld || hasFailed) {
+    if (storeIsOld) {
+      return;
+    } else if (fsyncsUnnoted > 0 && fsyncsUnnoted % FSYNCS_PER_RETRY != 1) {
+      fsyncsUnnoted++;
       return;
     }
     try {
       write();
+      fsyncsUnnoted = 0;
     } catch (IOException | BlindrelayException e) {
       giveUp(e);
     }
@@ -140,8 +157,10 @@ final class FsyncNote {
     } catch (BlindrelayException e) {
       throw new StoreException(String.valueOf(e.getMessage()), cause);
     }
-    hasFailed = true;
-    Log.warn("cannot write " + file + " (" + cause.getMessage() + "); check its disk");
+    inode = 0;
+    if (fsyncsUnnoted++ == 0) {
+      Log.warn("cannot write " + file + " (" + cause.getMessage() + "); check its disk");
+    }
   }
 
   private long presentInode() {

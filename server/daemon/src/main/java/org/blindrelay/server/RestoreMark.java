@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.replica.FsyncWatermark.Fsync;
@@ -18,10 +19,14 @@ import org.jspecify.annotations.Nullable;
  * A file that says that a node came from a backup or lost its store, and that nobody has vouched
  * for its map since. While it is there the node votes in nothing. It lies outside the store, since
  * the node's keys and map are as old as the backup too.
+ *
+ * <p>It gives the store the name by which a confirmation covers it. The store has a label with the
+ * same name, so that no other store that is mounted in its place passes for it.
  */
 record RestoreMark(NodeDirectory node) {
   private static final String TEXT =
       "This node was restored from a backup, or lost its store. See docs/operations/backup.md.\n";
+  private static final String EMPTY = "The store has yet to be made.\n";
   private static final Pattern NAME = Pattern.compile("Its name is ([0-9a-f]{1,16})\\.");
   private static final Pattern GONE = Pattern.compile("Node (\\d{1,5}) had left");
   private static final Pattern MISSING =
@@ -31,12 +36,64 @@ record RestoreMark(NodeDirectory node) {
     return node.path().resolve("restored");
   }
 
+  private static Path labelIn(Path store) {
+    return store.resolve("restored");
+  }
+
   /** Gives the store a new name. Takes the nodes that had left when its backup was made. */
   void set(List<Integer> gone) {
+    String text = withNewName(gone);
+    if (node.store().exists()) {
+      Disk.write(labelIn(node.data()), text);
+    }
+    String missing =
+        MISSING
+            .matcher(Disk.readIfThere(file()))
+            .results()
+            .map(line -> line.group() + "\n")
+            .collect(Collectors.joining());
+    Disk.write(file(), text + missing + (node.store().isEmpty() ? EMPTY : ""));
+  }
+
+  /** The same for a restored store that is about to move in. */
+  void setFor(Path store, List<Integer> gone) {
+    String text = withNewName(gone);
+    Disk.write(labelIn(store), text);
+    Disk.write(file(), text);
+  }
+
+  private static String withNewName(List<Integer> gone) {
     StringBuilder text = new StringBuilder(TEXT);
     text.append("Its name is ").append(Long.toHexString(unnamed().getName())).append(".\n");
     gone.forEach(number -> text.append("Node ").append(number).append(" had left before.\n"));
-    Disk.write(file(), text.toString());
+    return text.toString();
+  }
+
+  private String text() {
+    String text = Disk.readIfThere(file());
+    return text.isEmpty() ? Disk.readIfThere(unproven()) : text;
+  }
+
+  private String label() {
+    return node.store().exists() ? Disk.readIfThere(labelIn(node.data())) : "";
+  }
+
+  private static String nameIn(String text) {
+    Matcher name = NAME.matcher(text);
+    return name.find() ? name.group(1) : "";
+  }
+
+  private static List<Integer> goneIn(String text) {
+    return GONE.matcher(text).results().map(gone -> Integer.valueOf(gone.group(1))).toList();
+  }
+
+  /** The label is read first, since a running node deletes it last. */
+  private boolean namesAnotherStore() {
+    String labelled = isUnproven() ? nameIn(label()) : "";
+    String text = text();
+    return !nameIn(text).isEmpty()
+        && !nameIn(text).equals(labelled)
+        && !(text.contains(EMPTY) && node.store().isEmpty());
   }
 
   private static Origin.Builder unnamed() {
@@ -47,14 +104,12 @@ record RestoreMark(NodeDirectory node) {
    * Only an {@link #isUnproven unproven} store keeps its name. Any other gets a new one each time.
    */
   Origin origin() {
-    String text = Disk.readIfThere(file());
-    text = text.isEmpty() ? Disk.readIfThere(unproven()) : text;
+    String text = text();
     Origin.Builder origin = unnamed().setBlank(isUnproven() || node.store().isEmpty());
-    NAME.matcher(text)
-        .results()
-        .forEach(name -> origin.setName(Long.parseUnsignedLong(name.group(1), 16)));
-    GONE.matcher(text).results().forEach(gone -> origin.addGone(Integer.parseInt(gone.group(1))));
-    return origin.build();
+    if (!nameIn(text).isEmpty()) {
+      origin.setName(Long.parseUnsignedLong(nameIn(text), 16));
+    }
+    return origin.addAllGone(goneIn(text)).build();
   }
 
   boolean isSet() {
@@ -64,14 +119,15 @@ record RestoreMark(NodeDirectory node) {
   /** Whether it is set, or will be when the node starts. */
   boolean isDue() {
     return isSet()
+        || namesAnotherStore()
         || new Founding(node).isStandIn()
         || (node.store().isEmpty() && (Files.exists(node.started()) || isUnproven()));
   }
 
-  /** Sets it if it is due, and gives one that an earlier release has left a name. */
+  /** Sets it if it is due. The store gets a new name unless it has one of its own. */
   void setIfDue() {
-    if (isDue() && !NAME.matcher(Disk.readIfThere(file())).find()) {
-      set(List.of());
+    if (namesAnotherStore() || (isDue() && nameIn(Disk.readIfThere(file())).isEmpty())) {
+      set(goneIn(label()));
     }
   }
 
@@ -97,6 +153,7 @@ record RestoreMark(NodeDirectory node) {
     } else if (isMissingStoreBack()) {
       new Founding(node).explained();
       Disk.delete(file());
+      Disk.delete(labelIn(node.data()));
       Log.line("the store that was missing is back");
     }
     if (node.store().isEmpty() || new Founding(node).isStandIn()) {
@@ -125,6 +182,12 @@ record RestoreMark(NodeDirectory node) {
   /** From now on, a missing store is a lost one. */
   void storeOpened(int number) {
     new Founding(node).storeOpened(number);
+    String text = text();
+    if (text.contains(EMPTY)) {
+      String named = text.replace(EMPTY, "");
+      Disk.write(labelIn(node.data()), named);
+      Disk.write(isSet() ? file() : unproven(), named);
+    }
     if (!Files.exists(node.started())) {
       Disk.write(node.started(), number + "\n");
     }
@@ -179,6 +242,7 @@ record RestoreMark(NodeDirectory node) {
 
   void proven() {
     Disk.delete(unproven());
+    Disk.delete(labelIn(node.data()));
   }
 
   private Path unproven() {

@@ -1,6 +1,9 @@
 package org.blindrelay.server;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -20,7 +23,7 @@ final class RestoreState {
   final FsyncNote fsyncNote;
   private final NodeDirectory node;
   private final RestoreMark mark;
-  private final Object recovery = new Object();
+  private final Object marking = new Object();
   private volatile ClusterConfig clusterConfig;
   private volatile long votesFromVersion;
   private volatile boolean unproven;
@@ -43,7 +46,17 @@ final class RestoreState {
     this.unexplained = new Founding(node).isUnexplained();
     this.lostRows = Files.exists(node.lostRows());
     this.origin = mark.origin();
+    takeOverFromEarlierRelease();
     this.idle = Files.exists(node.lastRun()) && isIdleAt(Instant.now());
+  }
+
+  private void takeOverFromEarlierRelease() {
+    Path earlier = node.lastRunOfEarlierRelease();
+    if (Files.exists(earlier)) {
+      fsyncNote.forget();
+      Disk.attempt("move", earlier, () -> Files.move(earlier, node.lastRun(), ATOMIC_MOVE));
+      Disk.sync(node.path());
+    }
   }
 
   private boolean isIdleAt(Instant now) {
@@ -64,7 +77,9 @@ final class RestoreState {
 
   /** Lets a node that was restored from a backup vote, once it has this version of the map. */
   void vouchedFor(long version) {
-    mark.clear();
+    synchronized (marking) {
+      mark.clear();
+    }
     votesFromVersion = Math.min(votesFromVersion, version);
   }
 
@@ -85,7 +100,9 @@ final class RestoreState {
   }
 
   void storeOpened(int number) {
-    mark.storeOpened(number);
+    synchronized (marking) {
+      mark.storeOpened(number);
+    }
     unexplained = new Founding(node).isUnexplained();
   }
 
@@ -164,7 +181,7 @@ final class RestoreState {
    * waits for the disk.
    */
   void recovered() {
-    synchronized (recovery) {
+    synchronized (marking) {
       if (unproven) {
         mark.proven();
       }

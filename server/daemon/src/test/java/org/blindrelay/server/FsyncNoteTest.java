@@ -6,12 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.replica.MarkedEngine;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each run ends in a power cut. */
 class FsyncNoteTest {
@@ -123,6 +131,126 @@ class FsyncNoteTest {
       assertThat(new FsyncNote(node).last()).isNull();
     }
     assertThat(run().trustDisk()).isTrue();
+  }
+
+  @Test
+  void aStoreOnWhichAnEarlierReleaseHasRunSinceIsNotOld() throws IOException {
+    run().noteRun();
+    mount("old", "own");
+    try (RocksEngine engine = RocksEngine.open(node.data())) {
+      new MarkedEngine(engine, new Memory(), ++runs).sync();
+    }
+    Disk.write(node.path().resolve("last-run"), Instant.EPOCH + "\n");
+
+    new Backups(dir.resolve("backups")).create(node, 1, 0);
+    RestoreState upgraded = run();
+    assertThat(upgraded.hasGoneBack()).isFalse();
+    assertThat(upgraded.wasIdle()).as("by that release's time").isTrue();
+
+    mount("own", "old");
+    assertThat(run().hasGoneBack()).isTrue();
+  }
+
+  @Test
+  void runsWhoseFirstFsyncsAreNeverNotedLeaveTheNoteInForce() throws IOException {
+    run();
+    for (int crashes = 0; crashes < 2; crashes++) {
+      try (RocksEngine engine = RocksEngine.open(node.data())) {
+        new FsyncNote(node).runBegins(engine, new Memory());
+        new MarkedEngine(engine, new Memory(), ++runs).sync();
+      }
+    }
+
+    mount("old", "own");
+    assertThat(run().hasGoneBack()).isTrue();
+    mount("own", "old");
+    assertThat(run().hasGoneBack()).isFalse();
+  }
+
+  @Test
+  void aNoteThatCouldNotBeWrittenIsGoneUntilItCanBe() throws IOException {
+    FsyncNote note = new FsyncNote(node);
+    try (RocksEngine engine = RocksEngine.open(node.data())) {
+      MarkedEngine marked = new MarkedEngine(engine, note.runBegins(engine, new Memory()), ++runs);
+      note.forget();
+      Files.createDirectory(node.path().resolve("last-fsync"));
+      marked.sync();
+      assertThat(note.last()).isNull();
+      marked.sync();
+    }
+
+    mount("old", "own");
+    assertThat(run().hasGoneBack()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "backup,false,false", "backup,true,false", "backup,true,true",
+    "copy,false,false", "copy,true,false", "copy,true,true"
+  })
+  void aStoresNamePassesToNoOther(String source, boolean ranBare, boolean vouched)
+      throws IOException {
+    Backups backups = new Backups(dir.resolve("backups"));
+    backups.create(node, 1, 0);
+    Disk.deleteTree(node.data());
+    Files.createDirectory(node.data());
+    new RestoreMark(node).setIfDue();
+    if (ranBare) {
+      run();
+    }
+    Files.move(node.data(), dir.resolve("bare"));
+    if (source.equals("backup")) {
+      backups.restore(node, null);
+    } else {
+      Files.move(dir.resolve("old"), node.data());
+    }
+
+    Set<Long> names = new HashSet<>();
+    for (int failedMounts = 0; failedMounts < 2; failedMounts++) {
+      long name = run().origin(false).getName();
+      assertThat(names.add(name)).isTrue();
+      if (vouched) {
+        run().vouchedFor(1);
+      }
+      assertThat(run().origin(false).getName()).isEqualTo(name);
+      mount("bare", "own");
+      assertThat(names.add(run().origin(false).getName())).isTrue();
+      assertThat(new RestoreMark(node).isSet()).isTrue();
+      mount("own", "bare");
+    }
+  }
+
+  @Test
+  void aMissingStoreKeepsItsNameWhenItIsMadeAnew() {
+    Disk.deleteTree(node.data());
+    new RestoreMark(node).setIfDue();
+    long name = new RestoreMark(node).origin().getName();
+
+    assertThat(run().origin(false).getName()).isEqualTo(name);
+    assertThat(run().origin(false).getName()).isEqualTo(name);
+  }
+
+  @Test
+  void noTwoStoresShareANameHoweverTheyAreSwapped() throws IOException {
+    Random random = new Random(1);
+    Map<Long, Integer> storesByName = new HashMap<>();
+    int mounted = 0;
+    for (int step = 0; step < 24; step++) {
+      int next = random.nextInt(8);
+      if (next != mounted) {
+        Files.createDirectories(dir.resolve("disk-" + next));
+        mount("disk-" + next, "disk-" + mounted);
+        mounted = next;
+      }
+
+      RestoreState state = run();
+      assertThat(storesByName.merge(state.origin(false).getName(), next, (first, now) -> first))
+          .as("step " + step)
+          .isEqualTo(next);
+      if (random.nextInt(4) == 0) {
+        state.vouchedFor(1);
+      }
+    }
   }
 
   private void mount(String store, String putAwayAs) throws IOException {

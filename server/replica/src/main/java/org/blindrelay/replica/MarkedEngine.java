@@ -2,6 +2,7 @@ package org.blindrelay.replica;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.stream.Stream;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.store.Batch;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MarkedEngine extends ForwardingEngine {
   private static final byte[] KEY = "fsync".getBytes(UTF_8);
+  private static final byte[] EARLIER_KEY = "fsync-earlier".getBytes(UTF_8);
 
   private final FsyncWatermark fsyncWatermark;
   private final long run;
@@ -45,8 +47,15 @@ public final class MarkedEngine extends ForwardingEngine {
 
   /** Whether a store is the one that made this fsync, and has lost nothing of it. */
   public static boolean hasMade(Engine engine, FsyncWatermark.Fsync fsync) {
-    byte[] row = engine.get(Table.PRIVATE, KEY);
-    return row != null && reaches(new Decoder(row), fsync);
+    return Stream.of(KEY, EARLIER_KEY)
+        .map(key -> engine.get(Table.PRIVATE, key))
+        .anyMatch(row -> row != null && reaches(new Decoder(row), fsync));
+  }
+
+  /** Lets a store that {@link #hasMade} an fsync show so after the next run has begun too. */
+  public static void keepProof(Engine engine, FsyncWatermark.Fsync fsync) {
+    byte[] row = new Encoder().varint(fsync.run()).varint(fsync.count()).toBytes();
+    engine.write(new Batch().put(Table.PRIVATE, EARLIER_KEY, row));
   }
 
   private static boolean reaches(Decoder row, FsyncWatermark.@Nullable Fsync shown) {
