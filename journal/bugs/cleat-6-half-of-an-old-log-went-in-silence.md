@@ -4,10 +4,10 @@
 
 **Cause.** 0.4.0 keeps no [note of the log's end](davit-2-a-log-without-its-start-went-in-silence.md), and a short last frame passed for a torn write.
 
-**Fix.** An earlier release's log that ends inside a page asks for a salvage. A cut at a sector's end is spared, since a write that found no room ends there too: see [marlin-3](marlin-3-a-torn-write-passed-for-a-cut-log.md).
+**Fix.** An earlier release's log that ends inside a page asks for a salvage. A cut at a sector's end with no whole commit before it is spared, since that may be this release's own first write on a full disk.
 
-**What has no fix.** A log of 0.4.0 that is cut between frames, at a sector's end or to nothing is byte for byte the folder that an earlier kill or a failed write would have left. Refusing it would refuse every killed device.
+**What has no fix.** A log of 0.4.0 that is cut between frames, or to nothing, is byte for byte the folder that an earlier kill would have left. Refusing it would refuse every killed device.
 
-**Test.** `LogFileTest.anEarlierReleasesLogThatEndsWhereNoWriteStopsWasCutShort` failed before.
+**Test.** `LogFileTest.anEarlierReleasesLogThatEndsInsideAPageWasCutShort` failed before.
 
-**Cost.** None, unless a limit on file size that is no multiple of 512 bytes tore the write. That asks for a salvage which loses nothing.
+**Cost.** If 0.4.0 crashed in the middle of a page, and 0.5.0 is the next to open the folder, it asks for a salvage that loses nothing.

@@ -1,6 +1,6 @@
-"""A tablet's folder moves to a new disk under 0.4.0, and syncs from there with nothing to upload. It is upgraded at sea, with an edit waiting. That edit must be taken.
+"""A tablet's folder moves to a new disk under 0.4.0, and syncs from there. It is upgraded at sea, with an edit waiting. That edit must be taken.
 
---control gives that sync an edit to upload.
+--control leaves the folder where it was.
 """
 import sys; sys.dont_write_bytecode = True
 from marlinlib import *
@@ -8,12 +8,9 @@ from marlinlib import *
 with Ship(cli=released("629add77")) as rig:
     tablet = rig.admin
     tablet.put("d", {"defects": []})
-    tablet.sync()
-    time.sleep(2)  # A younger key file does not show that it was copied.
-    old, tablet.home = tablet.home, shutil.copytree(tablet.home, rig.dir / "new-disk")
-    shutil.rmtree(old)
-    time.sleep(1)  # Receipts give whole seconds.
-    CONTROL and tablet.put("other", {})
+    if not CONTROL:
+        old, tablet.home = tablet.home, shutil.copytree(tablet.home, rig.dir / "new-disk")
+        shutil.rmtree(old)
     tablet.sync()
     rig.stop_cluster()
     app = App(tablet)

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.blindrelay.client.Device;
@@ -138,36 +137,14 @@ class RolledBackFoldersTest extends WithPort {
 
   // marlin-2
   @Test
-  void aCopyFromWhichAnEarlierReleaseHasSyncedWaitsForNothing() throws IOException {
-    List<Hash> seen = report().heads();
-    String moved = copy();
-    switchTo(moved);
-    uploadInALaterSecond(() -> sync(tablet));
-    dropWhatEarlierReleasesLacked();
-    switchTo(moved);
-    send(seen);
-    assertThat(report().json()).isEqualTo("{\"defects\":[\"crack\"]}");
-  }
-
-  @Test
-  void anUploadByThisReleaseDoesNotPassForSuchASync() throws IOException {
+  void anUploadDoesNotEndACopysWait() throws IOException {
     List<Hash> seen = report().heads();
     dropWhatEarlierReleasesLacked();
     String backup = copy();
     switchTo(backup);
-    uploadInALaterSecond(() -> tablet.sync(SYNC.withAccessOnly(true)));
+    tablet.space(space).document("other").put("{}");
+    tablet.sync(SYNC.withAccessOnly(true));
     switchTo(backup);
     assertThatThrownBy(() -> send(seen)).hasMessageContaining("restored");
-  }
-
-  /** Receipts give whole seconds. */
-  private void uploadInALaterSecond(Runnable upload) {
-    long start = Instant.now().getEpochSecond();
-    int tries = 0;
-    for (boolean isLater = false; !isLater; ) {
-      isLater = Instant.now().getEpochSecond() > start;
-      tablet.space(space).document("other").put("{\"try\": " + ++tries + "}");
-      upload.run();
-    }
   }
 }

@@ -151,7 +151,6 @@ final class Acks {
       }
     }
     if (!ids.isEmpty()) {
-      host.beforeKeepingAck();
       Receipts.put(batch, ids, pair);
     }
     if (!batch.writes().isEmpty()) {

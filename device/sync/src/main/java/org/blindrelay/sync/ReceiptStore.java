@@ -40,7 +40,6 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
-import org.blindrelay.store.Keys;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.wire.Receipt;
 import org.blindrelay.wire.ReceiptQuorum;
@@ -214,30 +213,6 @@ public final class ReceiptStore {
                       .forEach(at -> times.put(log.entry(at).id(), time)));
     }
     return times;
-  }
-
-  /**
-   * Whether the cluster has acked an upload of this store after that time, by every signer's clock.
-   */
-  public static boolean hasAckAfter(Engine engine, Instant time) {
-    List<byte[]> keys = new ArrayList<>();
-    byte[] prefix = PrivateRow.RECEIPT_PAIR.key();
-    engine.scanKeys(PRIVATE, prefix, Keys.after(prefix), keys::add);
-    return keys.stream().anyMatch(key -> isAfter(engine, nameIn(key), time));
-  }
-
-  private static boolean isAfter(Engine engine, Hash name, Instant time) {
-    try {
-      return quorumOf(Receipts.named(engine, name)).getSignedList().stream()
-          .map(
-              signed -> KnownDecisions.timeOf(ReceiptQuorum.newBuilder().addSigned(signed).build()))
-          .map(clock -> clock.orElse(Instant.MIN))
-          .min(Instant::compareTo)
-          .filter(time::isBefore)
-          .isPresent();
-    } catch (DamagedException | FormatException e) {
-      return false;
-    }
   }
 
   /** A log that was freed or salvaged has no proved item, and its positions mean something else. */

@@ -60,9 +60,6 @@ public interface SyncHost {
   /** The latest bundle that this device is known to have made in a space. */
   @Nullable Hash lastOwnBundle(Hash space);
 
-  /** Called before the receipts for an upload are stored. */
-  void beforeKeepingAck();
-
   /** Called when downloads have paused. It may publish key repairs. */
   void afterDownload();
 

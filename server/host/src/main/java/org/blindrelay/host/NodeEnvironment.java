@@ -8,7 +8,7 @@ import org.blindrelay.reconcile.Loop;
 
 /**
  * What a node runs on. Partitions are dealt to the shards' loops; {@code disk} fsyncs. The calendar
- * time, {@code unixSeconds}, goes into receipts, and decides no validity, order or access.
+ * time, {@code unixSeconds}, is for people to read, and decides nothing.
  */
 public record NodeEnvironment(
     Loop gateway,

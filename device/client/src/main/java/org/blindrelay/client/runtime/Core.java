@@ -420,12 +420,6 @@ public final class Core implements LoopHost, DocumentHost {
         });
   }
 
-  /** Only an earlier release's ack shows that a copy has synced, so the folder is judged first. */
-  @Override
-  public void beforeKeepingAck() {
-    run(folder::noteFirstFolder);
-  }
-
   @Override
   public void afterDownload() {
     run(

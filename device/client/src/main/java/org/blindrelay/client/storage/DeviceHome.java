@@ -30,7 +30,6 @@ import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.LogFile;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.blindrelay.sync.PrivateRow;
-import org.blindrelay.sync.ReceiptStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -265,15 +264,11 @@ public final class DeviceHome implements AutoCloseable {
     }
   }
 
-  /**
-   * Whether the key file shows that this is a copy of a store which names no first folder, and no
-   * ack shows that an earlier release has synced from it.
-   */
+  /** Whether the key file shows that this is a copy of a store which names no first folder. */
   public boolean isCopyOfEarlierRelease() {
     try {
       return engine.getUnlessDamaged(PRIVATE, PrivateRow.FIRST_FOLDER.key()) == null
-          && keyFile.isBackdated()
-          && !ReceiptStore.hasAckAfter(engine, keyFile.changed().toInstant());
+          && keyFile.isBackdated();
     } catch (IOException e) {
       throw unusable(directory, e);
     }

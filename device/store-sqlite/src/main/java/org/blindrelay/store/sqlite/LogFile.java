@@ -79,7 +79,7 @@ public final class LogFile {
           noted.salt() == salt
               ? noted.bytes() > soundBytes
               : noted.fileName() == LogStamps.name(fileStamp);
-      cutShort |= version < FIRST_NOTING_VERSION && endsWhereNoWriteStops(of(store).length());
+      cutShort |= version < FIRST_NOTING_VERSION && endsInsideAPage(of(store).length());
       cutShort &= !spent;
     }
   }
@@ -162,11 +162,13 @@ public final class LogFile {
   }
 
   /**
-   * A kill leaves it before or after a frame's header. A power cut, a full disk and SQLite's own
-   * trimming leave it at a sector's end.
+   * A crash can do that too, but only at a sector's end. If no commit came before, it may have torn
+   * this release's first write.
    */
-  private boolean endsWhereNoWriteStops(long length) {
-    return partialBytes != 0 && partialBytes != FRAME_BYTES && length % SECTOR_BYTES != 0;
+  private boolean endsInsideAPage(long length) {
+    return partialBytes != 0
+        && partialBytes != FRAME_BYTES
+        && (soundBytes > 0 || length % SECTOR_BYTES != 0);
   }
 
   private boolean isAnothers() {

@@ -256,7 +256,7 @@ class LogFileTest {
   }
 
   @Test
-  void anEarlierReleasesLogThatEndsWhereNoWriteStopsWasCutShort() throws Exception {
+  void anEarlierReleasesLogThatEndsInsideAPageWasCutShort() throws Exception {
     try (Engine engine = open()) {
       count(engine, 10);
     }
@@ -269,9 +269,8 @@ class LogFileTest {
       }
       byte[] log = Files.readAllBytes(dir.resolve("store-wal"));
       for (int length = 4096; length < log.length; length += 5 * 4096) {
-        // marlin-3: a write that found no room ends here, and so does a log that was trimmed.
-        assertThat(countIn(withLog(Arrays.copyOf(log, length), LogEnd.NONE))).isEqualTo(1);
-        assertRefused(withLog(Arrays.copyOf(log, length + 1), LogEnd.NONE), "device salvage");
+        Path cut = withLog(Arrays.copyOf(log, length), LogEnd.NONE);
+        assertThat(LogFile.isDamaged(cut)).isEqualTo(length > log.length / 3);
       }
       for (int length : List.of(log.length / 2, log.length / 5, log.length - 1)) {
         Path cut = withLog(Arrays.copyOf(log, length), LogEnd.NONE);
