@@ -6,7 +6,7 @@
 
 **Fix.** Of two voters, one that does not say counts as unmet.
 
-**Cost.** Beside a fenced node and a voter on 0.4.0, a rebooted voter waits for the fenced node, or for a vouch.
+**Cost.** Beside a fenced node and a voter on 0.4.0, a rebooted voter waits for the fenced node, or for a vouch. [chandler-3](chandler-3-an-upgrade-beside-a-fenced-node.md) narrowed that to a voter on 0.4.0 that has yet to return.
 
 **Test.** `VoterTest.whatOneOfTwoDecidedWhileTheOtherWasStoppedOutlivesItsDisk`, with a voter that answers as 0.4.0 does. Without the fix, one version is decided twice.
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import org.blindrelay.format.ClusterMap;
@@ -74,6 +75,27 @@ final class ClusterStatusText {
       lines.add(
           ("Syncs go on where partitions have two replicas. Start " + Trouble.name(away))
               + ", or name the dead in 'cluster lost'. After a power cut, see 'cluster vouch'.");
+    }
+    List<Integer> silent =
+        status.nodes().stream()
+            .filter(node -> !node.answers() && !node.standing().isGone())
+            .map(Member::node)
+            .toList();
+    if (!status.canChangeMap()
+        && status.voters().size() == 2
+        && status.waiting() == 0
+        && !silent.isEmpty()
+        && Collections.disjoint(silent, status.voters())) {
+      lines.add(
+          ("If that lasts, the voters have restarted, and wait for " + Trouble.name(silent))
+              + ". Before any other change, start what is down, or see 'cluster vouch'.");
+    }
+    List<Integer> outdated =
+        status.nodes().stream().filter(Member::outdated).map(Member::node).toList();
+    if (!outdated.isEmpty()) {
+      lines.add(
+          ("Upgrade " + Trouble.name(outdated) + ". A release before 0.5.0 does not count")
+              + " as a replica of spaces that an upgraded device has written to.");
     }
     List<Integer> cutOff =
         status.nodes().stream().filter(Member::bucketsFailing).map(Member::node).toList();

@@ -153,7 +153,7 @@ final class MembershipCommands {
                 ? nodes
                     + " cannot all be spared: some partition would be left without a quorum that can ack. Ask about fewer, and see 'cluster status'."
                 : (nodes
-                        + " is needed for a quorum, since another is not ready or cannot ack. Syncs")
+                        + " is needed for a quorum, since another is not ready, not upgraded or cannot ack. Syncs")
                     + " would wait until it is back, and after a reboot perhaps until the other is too."
                     + " See 'cluster status'.");
       }
@@ -296,8 +296,17 @@ final class MembershipCommands {
       name = "begin",
       description = "Tell the nodes that 'init' made that their cluster is new. It works once.")
   static final class Begin extends Waiting {
+    @Option(
+        names = "--never-served",
+        description =
+            "For a folder that 'init' made before 0.5.0. You vouch that no device has ever synced with this cluster.")
+    boolean neverServed;
+
     @Override
     void run(Operator operator, Administration admin) {
+      if (neverServed) {
+        admin.issueMissingPermits();
+      }
       admin.begin();
       Output.note("Every partition serves.");
     }

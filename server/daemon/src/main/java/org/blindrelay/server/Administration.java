@@ -39,6 +39,9 @@ public final class Administration {
   /** For running nodes to hear of a confirmation that was only just given. */
   private static final Duration CONFIRMATION_TAKES = Duration.ofSeconds(10);
 
+  private static final String BEGUN_BEFORE =
+      "this cluster has begun before, and cannot again; see 'cluster status'";
+
   private final Operator operator;
   private final Consumer<String> progress;
   private final Duration limit;
@@ -106,12 +109,34 @@ public final class Administration {
         && node.zone().equals(host.zone());
   }
 
+  /**
+   * Takes the operator's word that a cluster has never served, if its folder has no record and the
+   * nodes show nothing to the contrary.
+   */
+  public void issueMissingPermits() {
+    if (Founding.hasRecord(operator.dir())) {
+      return;
+    }
+    List<Member> nodes = operator.status().nodes();
+    if (operator.clusterConfig().map().generation() > 0
+        || nodes.stream().anyMatch(node -> node.voting() > 0 || node.standing().isGone())) {
+      throw new BlindrelayException(BEGUN_BEFORE);
+    }
+    if (!nodes.stream().allMatch(Member::answers)) {
+      throw new BlindrelayException("a silent node may have served; start every node first");
+    }
+    nodes.forEach(node -> Founding.issue(operator.dir(), node.node()));
+  }
+
   /** Lets a new cluster's nodes vote with empty stores, as they start, and waits until they do. */
   public void begin() {
     if (Founding.pending(operator.dir(), operator.clusterConfig().map().nodes().size()).isEmpty()
         && !Polling.until(CONFIRMATION_TAKES, () -> operator.status().waiting() == 0)) {
       throw new BlindrelayException(
-          "this cluster has begun before, and cannot again; see 'cluster status'");
+          Founding.hasRecord(operator.dir())
+              ? BEGUN_BEFORE
+              : "this folder does not record whether its cluster has begun, as none from before 0.5.0 does."
+                  + " If no device has ever synced with it, add --never-served. Otherwise see 'cluster status'");
     }
     await(status -> operator.begin().isEmpty() && status.waiting() == 0);
   }

@@ -12,12 +12,19 @@ import java.util.stream.IntStream;
  * which is used up when the node starts beside it, or by {@code cluster begin}.
  */
 public record Founding(NodeDirectory node) {
+  private static final String PERMITS = "permits";
+
   private static Path permit(Path cluster, int number) {
-    return cluster.resolve("permits").resolve("node-" + number);
+    return cluster.resolve(PERMITS).resolve("node-" + number);
   }
 
   static void issue(Path cluster, int number) {
     Disk.write(permit(cluster, number), "");
+  }
+
+  /** A folder from before 0.5.0 does not, and nor does a copy of its map and key. */
+  static boolean hasRecord(Path cluster) {
+    return Files.exists(cluster.resolve(PERMITS));
   }
 
   /** The founders that have yet to be told that they are. */

@@ -131,7 +131,8 @@ public final class Operator implements AutoCloseable {
     throw new BlindrelayException(
         ("the voters, " + Trouble.name(clusterConfig().voters()) + ", have not decided:\n  ")
             + String.join("\n  ", reasons)
-            + "\nStart those that are down, or declare them lost, and run this again.");
+            + "\nStart those that are down, or declare them lost, and run this again."
+            + " If one has not yet returned, see 'cluster status' and 'cluster vouch'.");
   }
 
   /** Has a node make new keys. They never leave it, and it takes them up once the map has them. */

@@ -3,6 +3,7 @@ package org.blindrelay.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Three nodes that vote everywhere, of which node 2 has just been restarted. */
 class ClusterStatusTest {
   @TempDir Path dir;
+  private final List<Integer> outdated = new ArrayList<>();
 
   @Test
   void anyOneOfThreeReadyNodesMayStop() {
@@ -38,6 +40,21 @@ class ClusterStatusTest {
     assertThat(status.nodes()).map(Member::mayStop).containsExactly(false, false, true);
     assertThat(status.node(2).state()).isEqualTo(LocalCluster.State.CATCHING_UP);
     assertThat(status.isSettled()).isFalse();
+  }
+
+  @Test
+  void onlyTheLastNodeOfAnEarlierReleaseMayStop() {
+    ClusterStatus status = status(Condition.Builder::clearProcess);
+
+    assertThat(status.nodes()).map(Member::mayStop).containsExactly(false, false, true);
+    assertThat(status.nodes()).map(Member::outdated).containsExactly(false, false, true);
+  }
+
+  @Test
+  void anyNodeMayStopWhileTooFewAreUpgradedToFormAQuorum() {
+    outdated.addAll(List.of(0, 1));
+
+    assertThat(status(condition -> condition).nodes()).allMatch(Member::mayStop);
   }
 
   @Test
@@ -83,6 +100,9 @@ class ClusterStatusTest {
     Calls calls =
         (node, request, timeout, reply) -> {
           Condition.Builder sound = Watch.describe(voting).setSeat(Condition.Seat.READY);
+          if (!outdated.contains(node)) {
+            sound.setProcess(node);
+          }
           reply.accept(
               Note.newBuilder()
                   .setVersion(1)

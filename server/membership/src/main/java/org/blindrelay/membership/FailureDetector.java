@@ -27,6 +27,7 @@ public final class FailureDetector {
   private final Set<Integer> seatsAwaitingVouch = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
   private final Set<Integer> otherKeys = new HashSet<>();
+  private final Set<Integer> outdated = new HashSet<>();
   private final Set<Integer> ofEarlierFormat = new HashSet<>();
 
   public void heard(int node, List<PartitionReport> report) {
@@ -69,6 +70,15 @@ public final class FailureDetector {
   /** Whether no present node was last heard to run a release that knows no fences or weights. */
   boolean allKnowCurrentFormat(ClusterMap map) {
     return ofEarlierFormat.stream().allMatch(map::isGone);
+  }
+
+  public void setOutdated(int node, boolean runsAnEarlierRelease) {
+    set(outdated, node, runsAnEarlierRelease);
+  }
+
+  /** Whether it answers with a release before 0.5.0, which acks no work of upgraded devices. */
+  public boolean isOutdated(int node) {
+    return answers(node) && outdated.contains(node);
   }
 
   public void setUnready(int node, boolean startsOrStops) {

@@ -18,6 +18,7 @@ import org.blindrelay.membership.link.Calls;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.wire.control.Accepted;
+import org.blindrelay.wire.control.Condition;
 import org.blindrelay.wire.control.Condition.Seat;
 import org.blindrelay.wire.control.Note;
 import org.blindrelay.wire.control.Pledge;
@@ -96,6 +97,9 @@ public final class Voter {
   private Set<Integer> answered = Set.of();
   private boolean sure;
   private boolean met;
+
+  /** Whether the other of two voters was seen to have returned under a release before 0.5.0. */
+  private boolean olderHasReturned;
 
   /**
    * The oldest version that a sitting of this process began from. No later one was decided before
@@ -279,9 +283,14 @@ public final class Voter {
     }
   }
 
-  /** A release before 0.5.0 would return from an unmet voter's pledge. */
+  /**
+   * A release before 0.5.0 returns from any pledge. So one of two voters gives it none that could
+   * lack what either has decided alone.
+   */
   private boolean mayAnswer(RollCall call) {
-    return call.hasCaller() || !isUnmet() || diskIsCurrent || hasHeardOutsiders(lastExcused);
+    return call.hasCaller()
+        || voters.size() != 2
+        || (!mayDecideAlone && ((sure && met) || diskIsCurrent || hasHeardOutsiders(lastExcused)));
   }
 
   private Pledge.Builder answer(RollCall call) {
@@ -350,9 +359,12 @@ public final class Voter {
         });
   }
 
-  /** A release before 0.5.0 does not say, and its silence proves nothing. */
+  /**
+   * A release before 0.5.0 does not say. But it never resumes, so one that has returned has met
+   * this node's voter; see {@link #mayAnswer}.
+   */
   private boolean mayBeUnmet(Pledge pledge) {
-    return pledge.hasUnmet() ? pledge.getUnmet() : voters.size() == 2;
+    return pledge.hasUnmet() ? pledge.getUnmet() : voters.size() == 2 && !olderHasReturned;
   }
 
   /** If not, it asks them. A reply brings any newer charter. */
@@ -509,12 +521,16 @@ public final class Voter {
     acceptance.noteUpgraded(node, pledge.hasUnmet());
     if (pledge.hasUnmet() || voters.size() != 2) {
       met |= !pledge.getUnsettled();
-    } else if (!met) {
+    } else if (!olderHasReturned) {
       world.calls.call(
           node,
           Note.newBuilder().setSurvey(true),
           CALL_MILLIS,
-          reply -> met |= RETURNED.contains(reply.getCondition().getSeat()));
+          reply -> {
+            Condition other = reply.getCondition();
+            olderHasReturned |= RETURNED.contains(other.getSeat()) && !other.hasProcess();
+            met |= olderHasReturned;
+          });
     }
   }
 

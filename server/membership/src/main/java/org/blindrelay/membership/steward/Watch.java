@@ -125,6 +125,7 @@ public final class Watch {
           node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
       failureDetector.setRestored(node, reply.getCondition().getRestored());
       failureDetector.setCurrentFormat(node, reply.getCondition().getCurrentFormat());
+      failureDetector.setOutdated(node, !reply.getCondition().hasProcess());
       failureDetector.setUnready(node, reply.getCondition().getUnready());
       failureDetector.setSeatAwaitsVouch(node, reply.getCondition().getSeatAwaitsVouch());
       failureDetector.setUsage(node, reply.getCondition().getUsage());

@@ -93,6 +93,58 @@ class VoterTest {
     }
     Runnable resume = house.interrupt(1);
     Image old = house.disk(0);
+    decideAloneAndDie(house);
+
+    house.start(0, old);
+    resume.run();
+    assertThat(decidesAgain(house)).isFalse();
+    assertThat(house.members.get(0).voter().isSure()).isFalse();
+
+    house.start(2, house.disk(2));
+    assertThat(decidesAgain(house)).isTrue();
+  }
+
+  @Test
+  void twoVotersAreUpgradedInTurnBesideADeadNode() {
+    Parliament house = ofTwo();
+    house.notUpgraded.addAll(List.of(0, 1));
+    house.kill(2);
+    for (int node : List.of(0, 1)) {
+      house.interrupt(node).run();
+      house.notUpgraded.remove(node);
+      assertThat(decidesAgain(house)).isTrue();
+    }
+  }
+
+  @Test
+  void whatOneOfTwoDecidedAloneOutlivesItsDiskWhicheverReleasesTheyThenRun() {
+    for (int seed = 0; seed < SEEDS / 4; seed++) {
+      Parliament house = ofTwo();
+      Random random = new Random(seed * 0x9e3779b97f4a7c15L);
+      house.business = random.nextBoolean();
+      house.loop.run(3000);
+      house.business = true;
+      Runnable resume = house.interrupt(1);
+      Image old = house.disk(0);
+      decideAloneAndDie(house);
+      house.start(0, old);
+      resume.run();
+      for (int step = 0; step < 8; step++) {
+        house.loop.run(random.nextInt(random.nextBoolean() ? 500 : 8000));
+        assertThat(house.members.get(0).voter().isSure()).as("seed %d", seed).isFalse();
+        int node = random.nextInt(2);
+        house.notUpgraded.remove(node);
+        if (house.notUpgraded.isEmpty() && random.nextBoolean()) {
+          house.notUpgraded.add(node);
+        }
+        house.interrupt(node).run();
+      }
+      assertThat(decidesAgain(house)).as("seed %d", seed).isFalse();
+    }
+  }
+
+  /** Node 0 decides without node 1. Node 2 hears of it, and both die. */
+  private static void decideAloneAndDie(Parliament house) {
     house.excused.add(1);
     assertThat(decidesAgain(house)).isTrue();
     house.loop.run(RECOVERY_MILLIS);
@@ -100,13 +152,6 @@ class VoterTest {
     house.kill(0);
     house.members.get(2).configStore.learn(house.decided.lastEntry().getValue());
     house.kill(2);
-
-    house.start(0, old);
-    resume.run();
-    assertThat(decidesAgain(house)).isFalse();
-
-    house.start(2, house.disk(2));
-    assertThat(decidesAgain(house)).isTrue();
   }
 
   @Test
