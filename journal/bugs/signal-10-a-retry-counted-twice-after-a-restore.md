@@ -14,7 +14,7 @@ either cancels both, and only one can be undone. Undos with an id have twins too
 - One node in the graph for both. References are ranks by hash in their author's past, so a change that saw one twin would point elsewhere.
 
 So a restored device now refuses. The store notes when its key file last changed, which no copy preserves (`FolderCopy`). Until a copy has read a space from the cluster, every version and conflict that it
-names there has a mark of that folder. A write with an id that names none may have been sent before. It is refused unless its first try is here, or it only increments.
+names there has a mark of that folder. A write with an id that names none may have been sent before. It is refused unless its first try is here. Increments were let through until [leadline-2](leadline-2-a-replayed-queue-added-its-row-twice.md).
 Refusing every write with an id was simpler, but the app gives each edit one, so a tablet that was restored at sea could not have worked.
 
 **What is left** after [cleat-3](cleat-3-more-rollbacks-leave-no-trace.md). Nothing shows a rollback of the whole disk, a restore that leaves the key file in place, a return from a copy that had synced, or a backup by 0.4.0 that lost its times. A first try that only a shipmate has comes with no sync.

@@ -200,7 +200,10 @@ public interface Document {
    */
   List<Hash> heads();
 
-  /** Those {@link #heads} without the mark that a restored device adds until it has synced. */
+  /**
+   * Those {@link #heads} without the mark that a restored device adds until a sync has read every
+   * replica.
+   */
   static List<Hash> withoutMarks(List<Hash> heads) {
     return VersionNames.withoutMarks(heads);
   }

@@ -26,6 +26,9 @@ final class Findings {
   /** Until a pass has read every space's text, no round takes on a backlog of attachments. */
   boolean textFirst = true;
 
+  /** Whether it has had its one try at {@link EveryReplica}. */
+  boolean triedEveryReplica;
+
   /** What a quorum has listed over the present connection. */
   Covered covered = Covered.NOTHING;
 

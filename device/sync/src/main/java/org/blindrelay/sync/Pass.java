@@ -329,8 +329,12 @@ final class Pass implements Download.Events {
     download.spaces().stream()
         .filter(each -> each.space().equals(Notice.inboxOf(host.signer().publicKey())))
         .forEach(inbox -> new Reminders(host).heard(inbox.incarnations()));
-    if (publishesOnCatchingUp() || goesBackForReceipts()) {
+    List<Hash> caughtUp = spacesCaughtUp();
+    if (publishesOnCatchingUp(caughtUp) || goesBackForReceipts()) {
       goOn();
+      return;
+    }
+    if (readsEveryReplica(caughtUp)) {
       return;
     }
     List<SyncProblem> problems = lastingProblems();
@@ -356,21 +360,48 @@ final class Pass implements Download.Events {
     }
   }
 
-  private boolean publishesOnCatchingUp() {
+  private List<Hash> spacesCaughtUp() {
+    List<Hash> all = new ArrayList<>();
+    download.spaces().stream()
+        .filter(each -> each.ask().getTopic().isEmpty() && !each.isTurnedAway())
+        .forEach(each -> all.add(each.space()));
+    download.unchanged().stream().filter(LevelSpace::inFull).forEach(each -> all.add(each.id()));
+    all.removeIf(acks.refused::containsKey);
+    return all;
+  }
+
+  private boolean publishesOnCatchingUp(List<Hash> caughtUp) {
     boolean any = false;
-    for (SpaceDownload each : download.spaces()) {
-      if (each.ask().getTopic().isEmpty()
-          && !each.isTurnedAway()
-          && !acks.refused.containsKey(each.space())) {
-        any |= host.caughtUp(each.space());
-      }
-    }
-    for (LevelSpace each : download.unchanged()) {
-      if (each.inFull() && !acks.refused.containsKey(each.id())) {
-        any |= host.caughtUp(each.id());
-      }
+    for (Hash space : caughtUp) {
+      any |= host.caughtUp(space);
     }
     return any;
+  }
+
+  /** If so, another round follows, and uploads what one replica alone had. */
+  private boolean readsEveryReplica(List<Hash> caughtUp) {
+    Hash inbox = Notice.inboxOf(host.signer().publicKey());
+    List<Hash> doubted = new ArrayList<>(caughtUp);
+    doubted.removeIf(
+        space ->
+            findings.triedEveryReplica || space.equals(inbox) || !host.mayLackOwnChanges(space));
+    if (doubted.isEmpty()) {
+      return false;
+    }
+    findings.triedEveryReplica = true;
+    release();
+    Round next = rounds.next();
+    ClusterIntake nextIntake = new ClusterIntake(next, findings, rounds.linkHasDropped());
+    Runnable again =
+        () -> {
+          if (nextIntake.isOutdated()) {
+            findings.forgetPositions();
+          }
+          next.tally.makeDurable();
+          events.unfinished(next);
+        };
+    new EveryReplica(next, nextIntake, again).start(doubted);
+    return true;
   }
 
   /**

@@ -69,6 +69,12 @@ public interface SyncHost {
    */
   boolean caughtUp(Hash space);
 
+  /** Whether it may have uploaded changes to the space that it lost in a restore. */
+  boolean mayLackOwnChanges(Hash space);
+
+  /** Called for such a space when the device holds all that each of its replicas listed. */
+  void readEveryReplica(Hash space);
+
   /**
    * Called when an access record is about to go up without some sheets of keys, which the cluster
    * lacks too. Returns whether it published anything in their place.

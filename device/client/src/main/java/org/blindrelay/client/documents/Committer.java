@@ -86,8 +86,9 @@ public final class Committer {
   }
 
   /**
-   * Runs a write with an id. If a restore may have lost its first try, it is refused, unless that
-   * try is found or the merge would count the two once.
+   * Runs an edit with an id. If a restore may have lost its first try, it is refused unless that
+   * try is found. So is an increment: a twin has another id, by which later writes would miss
+   * theirs.
    */
   Hash withId(boolean mayPrecedeRestore, Supplier<Hash> write) {
     mayBeResent = mayPrecedeRestore;
@@ -96,6 +97,19 @@ public final class Committer {
     } finally {
       mayBeResent = false;
     }
+  }
+
+  /** The same as {@link #checkWritable}, for a write of which no other try was found. */
+  ChangeContext checkFirstTry(Hash space, boolean mayPrecedeRestore) {
+    ChangeContext context = checkWritable(space);
+    if (mayPrecedeRestore) {
+      throw new BlindrelayException(
+          "this device's folder was restored or copied, and it cannot tell whether this write was"
+              + " made before that; sync, and send it again. That sync must reach all of the"
+              + " space's servers. If it is a new write, read the document again and make it there,"
+              + " or send it with no id");
+    }
+    return context;
   }
 
   /** Rises with each change that it tries to store. */
@@ -154,7 +168,7 @@ public final class Committer {
                 request.edit().andThen(edit -> WriteMark.setApart(edit, heads)).andThen(marks));
       }
     }
-    ChangeContext context = checkWritable(request.address().space());
+    ChangeContext context = checkFirstTry(request.address().space(), mayBeResent && tag != null);
     if (draft.isEmpty() && !request.evenIfEmpty()) {
       return new VersionNames(document.source).oneFor(document);
     }
@@ -235,12 +249,6 @@ public final class Committer {
 
   private Edit encrypt(Draft draft, ChangeContext context, LoadedDocument document) {
     document.source.requireNotErased();
-    if (mayBeResent && !draft.onlyIncrements()) {
-      throw new BlindrelayException(
-          "this device's folder was restored or copied, and it cannot tell whether this write was"
-              + " made before that; sync, and send it again. If it is a new one, read the document"
-              + " again and make it there, or send it with no id");
-    }
     DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
     Address address = document.source.address;
     return clock.stamp(
@@ -253,7 +261,7 @@ public final class Committer {
       Set<Hash> held,
       LoadedDocument document,
       @Nullable SeenVersion seen) {
-    new VersionNames(document.source).noteEdit(edit.id(), held, document, mayBeResent);
+    new VersionNames(document.source).noteEdit(edit.id(), held, document);
     LoadedDocument current = document;
     for (int i = 0; i < edit.changes().size(); i++) {
       Change change = edit.changes().get(i);

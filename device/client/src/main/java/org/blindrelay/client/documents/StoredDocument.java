@@ -235,13 +235,9 @@ final class StoredDocument implements Document {
         };
     return locked(
         () ->
-            withId(
-                names -> WriteMark.isId(tag) && names.mayPrecedeRestore(seen),
+            documents.committer.withId(
+                WriteMark.isId(tag) && new VersionNames(source()).mayPrecedeRestore(seen),
                 () -> commit(request(unlessItStaysDeleted, List.of(), true, base(seen, tag)))));
-  }
-
-  private Hash withId(Predicate<VersionNames> mayPrecedeRestore, Supplier<Hash> write) {
-    return documents.committer.withId(mayPrecedeRestore.test(new VersionNames(source())), write);
   }
 
   private SeenVersion.Base base(List<Hash> seen, @Nullable String tag) {
@@ -428,9 +424,16 @@ final class StoredDocument implements Document {
   private record Once(Encoder request, Predicate<VersionNames> mayPrecedeRestore) {}
 
   private Hash once(Once once, Function<Consumer<Transaction>, Hash> write) {
-    return withId(
-        once.mayPrecedeRestore,
-        () -> Tries.once(withHistory(), host.signer().publicKey(), once.request, write));
+    return Tries.once(
+        withHistory(),
+        host.signer().publicKey(),
+        once.request,
+        mark -> {
+          // What it names may be absent for the same reason as its first try.
+          documents.committer.checkFirstTry(
+              space, once.mayPrecedeRestore.test(new VersionNames(source())));
+          return write.apply(mark);
+        });
   }
 
   /** In pieces, if the chosen value is too large for one change. */

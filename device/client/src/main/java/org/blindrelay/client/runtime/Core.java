@@ -444,6 +444,16 @@ public final class Core implements LoopHost, DocumentHost {
   }
 
   @Override
+  public boolean mayLackOwnChanges(Hash space) {
+    return transact(() -> folder.ifBehindIn(space) != null);
+  }
+
+  @Override
+  public void readEveryReplica(Hash space) {
+    run(() -> folder.readEveryReplica(space));
+  }
+
+  @Override
   public boolean replaceSheets(Hash space, Hash record) {
     return with(
         parts -> new KeyRepairs(parts, parts.verifiedStore.access(space)).sendToAll(record));

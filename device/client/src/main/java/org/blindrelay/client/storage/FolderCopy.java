@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a device runs from a copy of its folder, as after a restore. It may then have made
- * changes that it no longer holds, until it has read their space from the cluster. The store names
- * the folder in which it began, so a copy shows with no write. Needs the lock.
+ * changes that it no longer holds, until it has read their space from every replica. The store
+ * names the folder in which it began, so a copy shows with no write. Needs the lock.
  */
 public final class FolderCopy {
   private final Engine engine;
@@ -72,6 +72,10 @@ public final class FolderCopy {
   public void caughtUp(Hash space) {
     readSinceOpening.add(space);
     noteFirstFolder();
+  }
+
+  /** A quorum would not do: a change that was never acked may be on one replica alone. */
+  public void readEveryReplica(Hash space) {
     Hash copy = ifBehindIn(space);
     if (copy != null) {
       engine.write(new Batch().put(PRIVATE, PrivateRow.CAUGHT_UP_COPY.key(space), copy.toBytes()));

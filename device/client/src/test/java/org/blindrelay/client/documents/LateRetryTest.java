@@ -159,14 +159,20 @@ class LateRetryTest {
     writes.forEach(Runnable::run);
   }
 
-  // pennant-2
+  // pennant-2, leadline-2
   @Test
-  void norOneThatFollowsAnIncrementWhichItMadeAgain() {
+  void norAnIncrementOrItsUndo() {
     List<Hash> seen = ada.report().heads();
-    Document report = restoredTo(ada, "second").report();
-    List<Hash> next = List.of(report.editAt(seen, "a", edit -> edit.increment("/n", 1)));
-    assertThatThrownBy(() -> report.editAt(next, "b", edit -> edit.set("/grade", "B")))
-        .hasMessageContaining("restored");
+    assertWaitsForASync(doc -> doc.editAt(seen, "a", edit -> edit.increment("/n", 1)));
+    List<Hash> last = ada.report().heads();
+    assertWaitsForASync(doc -> doc.undo(last, "b"));
+  }
+
+  @Test
+  void anUndoOfAnEditThatTheRestoreLostWaitsToo() {
+    Document restored = restoredTo(ada, "second").report();
+    List<Hash> lost = List.of(ada.report().edit(edit -> edit.set("/n", 4)));
+    assertThatThrownBy(() -> restored.undo(lost, "a")).hasMessageContaining("restored");
   }
 
   @Test
@@ -186,7 +192,7 @@ class LateRetryTest {
     Document again = restoredTo(restored, "third").report();
     assertThatThrownBy(() -> again.editAt(seen, "e", edit -> edit.set("/e", 1)))
         .hasMessageContaining("restored");
-    restored.core.caughtUp(office.space);
+    restored.core.readEveryReplica(office.space);
     report.editAt(old, "f", edit -> edit.set("/f", 1));
     assertThat(report.read().keySet()).containsExactlyInAnyOrder("n", "a", "f");
   }

@@ -45,13 +45,9 @@ public final class Draft {
   private final boolean empty;
   private final boolean editsValue;
   private final boolean increments;
-  private final boolean onlyIncrements;
 
   public Draft(List<Operation> operations, History history) {
     increments = operations.stream().anyMatch(each -> each.kind() == Operation.Kind.INCREMENT);
-    onlyIncrements =
-        operations.stream()
-            .allMatch(each -> each.kind() == Operation.Kind.INCREMENT || each.isMark());
     List<Map.Entry<Hash, History.Head>> entries = new ArrayList<>(history.heads().entrySet());
     entries.sort(Comparator.comparingInt(entry -> -entry.getValue().depth()));
     entries.forEach(entry -> heads.add(entry.getKey()));
@@ -68,7 +64,6 @@ public final class Draft {
     empty = other.empty;
     editsValue = other.editsValue;
     increments = other.increments;
-    onlyIncrements = other.onlyIncrements;
     this.plaintext = plaintext;
     Editor.checkSize(plaintext.length);
   }
@@ -90,11 +85,6 @@ public final class Draft {
 
   public boolean increments() {
     return increments;
-  }
-
-  /** Whether it does nothing that its {@link Twins} would do a second time. */
-  public boolean onlyIncrements() {
-    return onlyIncrements;
   }
 
   public boolean editsValue() {

@@ -149,12 +149,12 @@ public final class VersionNames {
   }
 
   /** Lets a new change's id name the version that its author saw, with that change. */
-  public void noteEdit(Hash change, Set<Hash> held, LoadedDocument document, boolean mayBeResent) {
+  public void noteEdit(Hash change, Set<Hash> held, LoadedDocument document) {
     List<Hash> meaning = new ArrayList<>(List.of(change));
     if (!held.isEmpty() || document.replay().merged().hasBlindEdits()) {
       meaning.add(keep(held));
     }
-    if (mark != null && !mayBeResent) {
+    if (mark != null) {
       meaning.add(mark);
     }
     if (meaning.size() > 1) {

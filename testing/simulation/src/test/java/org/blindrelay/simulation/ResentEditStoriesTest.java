@@ -1,0 +1,127 @@
+package org.blindrelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.blindrelay.simulation.Quay.core;
+import static org.blindrelay.simulation.machine.Scheduler.MILLI;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
+
+import com.google.gson.JsonPrimitive;
+import java.util.ArrayList;
+import java.util.List;
+import org.blindrelay.client.Document;
+import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.SyncOptions;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.format.Hash;
+import org.blindrelay.simulation.check.Edits;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A tablet is restored, and an edit with an id is sent to it again. */
+class ResentEditStoriesTest {
+  private static final long NEVER = 100_000 * SECOND;
+
+  private final Quay quay = new Quay(Scenario.Host.HONEST, 3, 10 * MILLI);
+  private final Hash space = quay.found(quay.anna, quay.ben);
+  private final List<Hash> seen;
+  private final Tablet restored;
+
+  ResentEditStoriesTest() {
+    quay.world.tablets.forEach(quay::upToDate);
+    core(quay.anna).setFolder(new Encoder().string("first").hash(), true);
+    seen = List.of(report(quay.anna).put("{\"defects\": []}"));
+    quay.upToDate(quay.anna);
+    quay.scheduler.sleep(5 * SECOND);
+    restored = new Tablet(quay.world, quay.anna.image().copy(), 5 * MILLI, false);
+    quay.world.tablets.add(restored);
+    core(restored).setFolder(new Encoder().string("second").hash(), false);
+  }
+
+  private Document report(Tablet tablet) {
+    return Reader.open(tablet.run(), new Edits.Place(space, "survey"));
+  }
+
+  private Hash send(Tablet tablet, List<Hash> version) {
+    return report(tablet)
+        .editAt(version, "one", edit -> edit.insert("/defects", 0, new JsonPrimitive("crack")));
+  }
+
+  private void assertRefusedAfterASync() {
+    quay.upToDate(restored);
+    assertThatThrownBy(() -> send(restored, seen)).hasMessageContaining("restored");
+  }
+
+  // leadline-1
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aFirstTryThatOneReplicaAloneHasIsNotMadeAgain(int node) {
+    Server holder = quay.world.servers.get(node);
+    List<Server> others = new ArrayList<>(quay.world.servers);
+    others.remove(holder);
+    Hash first = send(quay.anna, seen);
+    others.forEach(server -> server.kill(NEVER));
+    Uplink.sync(quay.anna.run(), SyncOptions.defaults(), result -> {});
+    quay.scheduler.sleep(3 * SECOND);
+    quay.anna.crash(NEVER);
+    holder.kill(NEVER);
+    others.forEach(Server::restartNow);
+
+    assertRefusedAfterASync();
+
+    holder.restartNow();
+    quay.awaitVoting();
+    quay.scheduler.sleep(5 * SECOND); // Until the others have dialled it.
+    quay.upToDate(restored);
+    assertThat(send(restored, seen)).isEqualTo(first);
+    quay.upToDate(restored);
+    quay.upToDate(quay.ben);
+    assertThat(report(quay.ben).json()).isEqualTo("{\"defects\":[\"crack\"]}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatIsDeadOrSilentHoldsUpOnlyTheDoubtfulEdit(boolean isDead) {
+    if (isDead) {
+      quay.world.servers.get(2).kill(NEVER);
+    } else {
+      quay.loses =
+          (from, frame) -> Quay.sends(restored, from) && frame.hasList() && frame.getNode() == 2;
+    }
+    assertRefusedAfterASync();
+
+    report(restored).editAt(report(restored).heads(), "new", edit -> edit.set("/grade", "B"));
+    long start = quay.scheduler.now();
+    quay.upToDate(restored);
+
+    assertThat(quay.scheduler.now() - start).isLessThan((isDead ? 1 : 11) * SECOND);
+    assertThat(report(restored).status()).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  @Test
+  void oneSyncEndsTheDoubtIfAllAnswer() {
+    quay.upToDate(restored);
+
+    send(restored, seen);
+
+    assertThat(core(restored).mayLackOwnChanges(space)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void soItDoesIfOneHasYetToLearnOfTheGrant(int node) {
+    Server late = quay.world.servers.get(node);
+    quay.loses =
+        (from, frame) ->
+            from.other().program().equals(late.program())
+                && !Quay.sends(quay.admin, from)
+                && (frame.hasPut() || frame.hasObjects());
+    Hash young = quay.found(quay.anna);
+    quay.upToDate(quay.admin);
+
+    quay.upToDate(restored);
+
+    assertThat(core(restored).mayLackOwnChanges(young)).isFalse();
+  }
+}
