@@ -248,7 +248,11 @@ class SavedWorkTest extends WithPort {
     assertThat(reader.status().heldChanges()).isEqualTo(2);
 
     admitAll(office);
+    // scuttle-1: the edits are on the servers, but what gives them effect is not.
+    assertThat(report(port.admin, oldShip).status()).isEqualTo(DocumentStatus.ON_DEVICE);
     Port.meet(port.admin, reader);
+    assertThat(report(port.admin, oldShip).status()).isEqualTo(DocumentStatus.SAVED);
+    assertThat(shown.status()).isEqualTo(DocumentStatus.SAVED);
     assertThat(shown.json()).isEqualTo(CRACKED);
     assertThat(shown.attachments()).containsExactly("photo.jpg");
     assertThat(shown.warnings()).isEmpty();

@@ -4,8 +4,8 @@ package org.blindrelay.client;
 public enum DocumentStatus {
   /**
    * One of its edits, this device's or a shipmate's, is not known to be on two replicas. That
-   * includes an edit that was pushed or fetched since the last sync, and one that the host was
-   * found to have lost.
+   * includes an edit that was pushed or fetched since the last sync, one that the host was found to
+   * have lost, and one whose admission is not saved.
    */
   ON_DEVICE,
 

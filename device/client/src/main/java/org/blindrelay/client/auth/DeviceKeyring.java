@@ -263,6 +263,11 @@ public final class DeviceKeyring implements Keyring {
     return quarantine.held(space);
   }
 
+  @Override
+  public Map<Hash, List<Hash>> admissions(Hash space) {
+    return quarantine.admissions(space);
+  }
+
   @Nullable PublicKey findDevice(Hash space, String reference, Predicate<PublicKey> isCandidate) {
     return names.find(verifiedStore.access(space), reference, isCandidate);
   }

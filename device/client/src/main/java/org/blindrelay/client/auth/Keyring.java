@@ -1,6 +1,7 @@
 package org.blindrelay.client.auth;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.BundleHeader;
@@ -54,6 +55,9 @@ public interface Keyring {
 
   /** The stored bundles that are {@linkplain #isHeld held}, in order of arrival. */
   List<Hash> heldBundles(Hash space);
+
+  /** The admissions that count, each with what it admits. */
+  Map<Hash, List<Hash>> admissions(Hash space);
 
   /**
    * Changes whenever {@link #isHeld} may have changed for a stored bundle. It is empty in a space

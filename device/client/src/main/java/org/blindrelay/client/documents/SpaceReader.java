@@ -174,13 +174,26 @@ public final class SpaceReader {
           "an access record of this space is damaged on this device; sync to repair it");
     }
     BitSet held = held();
-    BitSet unsaved = shared.outbox().saved().unsavedPositions(space);
+    BitSet unsaved = unsaved();
     unsaved.andNot(held);
     List<Hash> lacked = shared.keyring().lackedKeys(space);
     List<Change> unsealed = shared.backlog().changes(space);
     Hash last = unsealed.isEmpty() ? null : unsealed.get(unsealed.size() - 1).id();
     int end = Math.toIntExact(store().end().position());
     return new LogView(end, unsaved, held, damaged(), lacked, last, previews(), standing());
+  }
+
+  /** What is admitted has no effect elsewhere until its admission is saved too. */
+  private BitSet unsaved() {
+    BitSet unsaved = shared.outbox().saved().unsavedPositions(space);
+    if (!unsaved.isEmpty()) {
+      shared.keyring().admissions(space).entrySet().stream()
+          .filter(admission -> unsaved.get(position(admission.getKey())))
+          .flatMap(admission -> admission.getValue().stream())
+          .forEach(admitted -> unsaved.set(position(admitted)));
+      unsaved.clear(0);
+    }
+    return unsaved;
   }
 
   private Hash standing() {

@@ -75,6 +75,7 @@ public final class Quarantine {
       byte[] version,
       byte[] settled,
       Set<Hash> admitted,
+      Map<Hash, List<Hash>> admissions,
       Map<Hash, Long> untraced,
       Map<Hash, KeptDigest> digests,
       OpenCases<V> cases) {}
@@ -136,6 +137,12 @@ public final class Quarantine {
             id ->
                 !cases(access).mayBeLate(access.record(id))
                     && KeptRequests.stands(access, cases(access).rights(), id));
+  }
+
+  /** The admissions that count, each with what it admits. */
+  public Map<Hash, List<Hash>> admissions(Hash space) {
+    SpaceAccess access = verifiedStore.access(space);
+    return isPlain(access) ? Map.of() : view(access).admissions;
   }
 
   public boolean isHeld(Hash bundle, BundleHeader header) {
@@ -411,6 +418,7 @@ public final class Quarantine {
     Set<Hash> inEffect = new TreeSet<>(cases.discounted());
     Set<Hash> awaited = new TreeSet<>();
     Set<Hash> admitted = new HashSet<>();
+    Map<Hash, List<Hash>> admissions = new HashMap<>();
     Map<Hash, Long> untraced = new HashMap<>();
     for (AccessRecord record : access.records()) {
       if (record.action() instanceof Action.Remove remove && rights.takesEffect(record.id())) {
@@ -429,6 +437,7 @@ public final class Quarantine {
       } else if (record.action() instanceof Action.Admit admit && cases.counts(record)) {
         inEffect.add(record.id());
         admitted.addAll(admit.bundles());
+        admissions.put(record.id(), admit.bundles());
       }
     }
     for (PublicKey device : rights.regranted()) {
@@ -459,6 +468,7 @@ public final class Quarantine {
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),
         admitted,
+        admissions,
         untraced,
         digests,
         cases);
