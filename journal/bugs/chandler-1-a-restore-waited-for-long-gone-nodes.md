@@ -1,15 +1,14 @@
-# chandler-1: a restore waited for nodes that had left before every backup
+# chandler-1: a restore waits for nodes that had left before every backup
 
-Status: fixed.
+Status: open. My fix lost data, and I took it out. `known-bugs/run chandler-1` shows the wait.
 
-**Found** by the tester of the operator's tools. A node was replaced, and its folder deleted. Later the cluster was restored, and one node had no backup. No device was served until the long gone node was declared lost. 0.4.0 served at once.
+**Found** by the tester of the operator's tools. A node was replaced, and its folder deleted. Later the cluster was restored, and one node had no backup. No device is served until the long gone node is declared lost, as `cluster status` says. 0.4.0 served at once.
 
-**Cause.** The fix of [vault-4](vault-4-a-restore-leaves-out-removed-nodes.md) took a leaver back if any one store did not know that it had left, and an empty store knows nothing. I had recorded that as a cost, but the guide still promised otherwise.
+**Cause.** The fix of [vault-4](vault-4-a-restore-leaves-out-removed-nodes.md) takes a leaver back if any one store does not know that it left, and an empty store knows nothing. That fix stays, since a lost report is worse than a wait.
 
-**Fix.** Two replicas have each item of a node that retires. So it is taken back only if two nodes may have lost that data: their stores are empty, silent or older, or they were declared lost.
+**What failed.** Two replicas have each item of a node that retires. So I took it back only if two nodes might have lost that data, counting empty, silent and older stores, and nodes that were declared lost.
+My test tried all 54 mixes, but against my own rule.
 
-**Nearly wrong.** My first count left out the stores that an earlier confirmation had covered. Two confirmations, each with one empty store, would then have taken back nobody.
-
-**Test.** `DepartedTest` tries every mix of silent, empty and later stores. Both of its tests failed without the fix.
-
-**Cost.** None. A cluster that has ever declared a node lost still waits as before, since the map does not say whether that node held the leaver's data.
+**kedge-1.** The tester of the cluster's fixes then lost a report that lay in a sound backup. The leaver's heirs had retired too, with older backups, and I had not counted them.
+Counting them would not have been enough, by reading: a partition that moves on between two nodes' backups can be in neither, though both know of the leaver.
+The map does not say who held what when. `DepartedTest` now demands the plain rule, and fails with mine.

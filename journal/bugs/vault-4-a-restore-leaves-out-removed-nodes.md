@@ -19,4 +19,4 @@ Nodes that were declared lost are only named. Their keys may be stolen, and the 
 
 **Tests.** `ConfirmationTest.aNodeThatWasRemovedSinceTheBackupsIsReadBeforeAnyReplicaVotes`. It also has a node that left before the backups, for which nobody may wait.
 
-**Cost.** If two nodes have no backup ([one was enough at first](chandler-1-a-restore-waited-for-long-gone-nodes.md)), all nodes that were ever removed are taken back, and take one `cluster lost`, which the status spells out.
+**Cost.** If any node has no backup, all nodes that were ever removed are taken back, and take one `cluster lost`, which the status spells out.

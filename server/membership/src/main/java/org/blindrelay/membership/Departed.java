@@ -16,9 +16,6 @@ import org.blindrelay.wire.control.Origin;
 public record Departed(List<Integer> retired, List<Integer> lost) {
   public static final Departed NONE = new Departed(List.of(), List.of());
 
-  /** So many replicas have each item of a node when it retires. */
-  private static final int HOLDERS = 2;
-
   private static final Origin UNKNOWN = Origin.newBuilder().setBlank(true).build();
 
   /** Takes each node's store, if it is known. One that is confirmed has been judged before. */
@@ -37,23 +34,8 @@ public record Departed(List<Integer> retired, List<Integer> lost) {
     }
     List<Origin> older = blank.stream().map(node -> stores.getOrDefault(node, UNKNOWN)).toList();
     return new Departed(
-        leftSince(older, map, ClusterMap.State.RETIRED).stream()
-            .filter(leaver -> mayLackData(leaver, stores, map) >= HOLDERS)
-            .toList(),
+        leftSince(older, map, ClusterMap.State.RETIRED),
         leftSince(older, map, ClusterMap.State.LOST));
-  }
-
-  /** Counts the nodes that may have taken over a leaver's data, and may not have it now. */
-  private static long mayLackData(int leaver, Map<Integer, Origin> stores, ClusterMap map) {
-    return IntStream.range(0, map.nodes().size())
-        .filter(
-            node -> {
-              Origin store = stores.getOrDefault(node, UNKNOWN);
-              return map.isGone(node)
-                  ? map.nodes().get(node).state() == ClusterMap.State.LOST
-                  : store.getBlank() && !store.getGoneList().contains(leaver);
-            })
-        .count();
   }
 
   private static List<Integer> leftSince(

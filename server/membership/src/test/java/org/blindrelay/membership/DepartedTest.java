@@ -28,15 +28,9 @@ class DepartedTest {
     return number < 3 ? node : node.stamped(number == 3 ? ClusterMap.State.RETIRED : last, 1);
   }
 
-  // chandler-1
+  // kedge-1: the one store that does not know may be that of the leaver's only remaining heir.
   @Test
-  void oneMissingBackupTakesBackNobody() {
-    Map<Integer, Origin> stores = Map.of(0, LATER, 1, LATER, 2, EMPTY);
-    assertThat(Departed.since(stores, cluster(ClusterMap.State.RETIRED))).isEqualTo(Departed.NONE);
-  }
-
-  @Test
-  void aNodeIsTakenBackIfBothHoldersOfItsDataMayHaveLostIt() {
+  void aNodeIsTakenBackIfAnyStoreDoesNotKnowThatItLeft() {
     for (ClusterMap.State last : List.of(ClusterMap.State.RETIRED, ClusterMap.State.LOST)) {
       for (int choice = 0; choice < 27; choice++) {
         Map<Integer, Origin> stores = new HashMap<>();
@@ -45,13 +39,10 @@ class DepartedTest {
             stores.put(node, rest % 3 == 1 ? EMPTY : LATER);
           }
         }
-        List<Integer> holders =
-            last == ClusterMap.State.LOST ? List.of(0, 1, 2, 4) : List.of(0, 1, 2);
-        long without = holders.stream().filter(node -> !LATER.equals(stores.get(node))).count();
 
         assertThat(Departed.since(stores, cluster(last)).retired().contains(3))
-            .as("%s %s", last, stores)
-            .isEqualTo(without >= 2);
+            .as("%s %s", last, choice)
+            .isEqualTo(!stores.equals(Map.of(0, LATER, 1, LATER, 2, LATER)));
       }
     }
   }
