@@ -1,16 +1,24 @@
-# recall-1: a node that was taken back leaves again without a handover
+# recall-1: a node that was taken back left again without a handover
 
-Status: open. `known-bugs/run recall-1` shows it. No fix was built.
+**Found** from a lead, not by its fixer. A confirmation took back the three removed nodes whose backups held a report. They started once with their disks unmounted, left, and logged that their folders could be deleted.
+A tablet was "up to date" without the report, though the operator had restored it.
 
-**Found** from a lead. A confirmation takes back the three removed nodes whose backups hold a report. They start once with their disks unmounted, leave, and log that their folders can be deleted.
-A tablet is "up to date" without the report, though the operator had restored it. The backups still have it, and a new node can hand one over.
+**Cause.** A node that is in no partition told the replicas what it has, going by its store alone (`ReplicaManager.fromReplica`). They voted, so nothing was endangered, and it was retired.
 
-**Cause.** A node that is in no partition tells the replicas that it has nothing, going by its store alone (`ReplicaManager.fromReplica`). They vote, so nothing is endangered, and it is retired.
+**Fix.** A store that begins empty says so in its own `unexplained` file, until it has caught up. A node that a generation keeps only to be read (`ClusterConfig.recalls`) exits with an error if it has such a store, or none.
+The replicas wait as for any silent node, until its disk is back or it is declared lost. The map can reach a node before the charter that names the leavers, so such a store answers no replica in between, and does not count as caught up.
 
-| Option | Verdict, by reading |
+| Wrong guess | Why |
 | --- | --- |
 | No empty node says that it has nothing until it is confirmed | A node with no backup that starts after the confirmation would stop every partition, and the status would not say why. |
-| A recalled node exits if its store began empty | It is the likeliest fix, since the status already says what to do about a silent one. But `unexplained` belongs to the folder, and is copied into whichever store is opened next, so the right disk would be refused too. The node also drops that mark within seconds, having nothing to catch up on. |
+| Go by the folder's `unexplained` | It is copied into whichever store is opened next, so the right disk would be refused too. That copy has no text, which now tells the two apart. |
 | Refuse a first start without the restored store | It misses a node that had started once with its disk. |
+| Go by the label of [fathom-1](fathom-1-empty-stores-inherit-a-confirmation.md) | It is deleted once the node has caught up, and a recalled node has nothing to catch up on. |
+| Hold back only the answer "I have nothing" | With its backup's map the node starts empty replicas. They become leftovers, which answer for themselves. |
 
-The second needs a store that can be told from its stand-in, which is also the cause of [fathom-1](fathom-1.md).
+**Tests.** `ConfirmationTest.anEmptyStoreIsNotReadInItsPlace` failed before. `FsyncNoteTest.noTwoStoresShareANameHoweverTheyAreSwapped` now also checks which stores count as stand-ins.
+
+**Cost.** A leaving node with no backup can no longer be started empty after a confirmation. It must be declared lost, as the manual already said.
+
+**Not covered, by reading.** A node that is not leaving may lose its disk after a confirmation, and still says that it has nothing of other nodes' partitions. It stays in the cluster, and offers its copies once the disk is back.
+A crash between the making of a store and its mark leaves a stand-in unmarked.

@@ -71,6 +71,18 @@ public record Founding(NodeDirectory node) {
             + " began empty, and nobody has said that its cluster is new.\n");
   }
 
+  /** Call it once it is made. A store that is merely mounted meanwhile gets a mark with no text. */
+  void storeMade() {
+    if (isUnexplained()) {
+      Disk.write(markInStore(), "This store began empty.\n");
+    }
+  }
+
+  /** Whether there is no store, or this very one began empty and has yet to catch up. */
+  boolean lacksStore() {
+    return !node.store().exists() || !Disk.readIfThere(markInStore()).isEmpty();
+  }
+
   /** A text that no other store has, or an empty one once it is explained. */
   String unexplainedAs() {
     return Disk.readIfThere(mark());

@@ -80,7 +80,10 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     }
   }
 
-  /** Whether it has stopped the node, because the map says that it has left or has other keys. */
+  /**
+   * Whether it has stopped the node, because it has left, has other keys or lacks a store to hand
+   * over.
+   */
   boolean isOutdated() {
     return outdated;
   }
@@ -122,7 +125,10 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     supervisor.adopt(clusterConfig.map());
     ClusterMap.Node before = config.map().nodes().get(config.self());
     ClusterMap.Node after = clusterConfig.map().nodes().get(config.self());
-    if (!outdated && (after.state().isGone() || !after.isSameHostAs(before))) {
+    if (!outdated
+        && (after.state().isGone()
+            || !after.isSameHostAs(before)
+            || supervisor.mayStandInFor(clusterConfig.map().generation()))) {
       outdated = true;
       new Thread(supervisor::stopGracefully, "stop").start();
     }

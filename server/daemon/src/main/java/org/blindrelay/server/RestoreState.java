@@ -29,6 +29,7 @@ final class RestoreState {
   private volatile boolean unproven;
   private volatile boolean idle;
   private volatile boolean unexplained;
+  private volatile boolean lacksStore;
   private volatile boolean lostRows;
   private volatile long vouchedUntilNanos = System.nanoTime();
 
@@ -44,6 +45,7 @@ final class RestoreState {
     this.votesFromVersion = mark.isSet() ? Long.MAX_VALUE : 0;
     this.unproven = mark.isUnproven();
     this.unexplained = new Founding(node).isUnexplained();
+    this.lacksStore = new Founding(node).lacksStore();
     this.lostRows = Files.exists(node.lostRows());
     this.origin = mark.origin();
     takeOverFromEarlierRelease();
@@ -104,6 +106,13 @@ final class RestoreState {
       mark.storeOpened(number);
     }
     unexplained = new Founding(node).isUnexplained();
+    lacksStore = new Founding(node).lacksStore();
+  }
+
+  /** The map can come before the charter, which alone says who is recalled. */
+  boolean mayStandInFor(long generation, int number) {
+    ClusterConfig known = clusterConfig;
+    return lacksStore && (known.map().generation() < generation || known.recalls(number));
   }
 
   boolean isEmptinessUnexplained() {
@@ -119,6 +128,7 @@ final class RestoreState {
       new Founding(node).explained();
     }
     unexplained = false;
+    lacksStore = false;
   }
 
   boolean wasIdle() {

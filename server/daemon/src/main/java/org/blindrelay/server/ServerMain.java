@@ -68,7 +68,9 @@ public final class ServerMain {
       ClusterConfig clusterConfig = CharterFile.read(path);
       directory.takeUpNextIdentity(clusterConfig.map());
       NodeConfig config = config(directory, clusterConfig.map());
-      if (!clusterConfig.map().isGone(config.self())) {
+      if (clusterConfig.recalls(config.self()) && new Founding(directory).lacksStore()) {
+        requireRelease(directory, clusterConfig, config);
+      } else if (!clusterConfig.map().isGone(config.self())) {
         again = run(directory, clusterConfig, config);
       } else if (new RestoreMark(directory).isSet()) {
         requireRecall(directory, clusterConfig, config);
@@ -88,18 +90,37 @@ public final class ServerMain {
   /** A confirmation may have taken a restored node back. Any node that it calls then says so. */
   private static void requireRecall(
       NodeDirectory directory, ClusterConfig known, NodeConfig config) {
-    ConfigStore configStore =
-        new ConfigStore(known, next -> CharterFile.write(directory.path(), next));
-    try (Enquiries others = new Enquiries(config.self(), config.signer(), configStore)) {
-      others.survey();
-    }
-    if (configStore.clusterConfig().map().isGone(config.self())) {
+    if (newest(directory, known, config).map().isGone(config.self())) {
       throw new BlindrelayException(
           ("node "
                   + config.self()
                   + " has left the cluster, but was restored since. If the other nodes were too,")
               + " keep this folder, run 'backup confirm' on one of them, and do as it says");
     }
+  }
+
+  /**
+   * The replicas wait for a silent node. They would take an empty one's word that it has nothing.
+   */
+  private static void requireRelease(
+      NodeDirectory directory, ClusterConfig known, NodeConfig config) {
+    if (newest(directory, known, config).recalls(config.self())) {
+      throw new BlindrelayException(
+          ("node " + config.self() + " is to hand its store over to the restored cluster, but ")
+              + (directory.data()
+                  + " has none, or one that began empty. Mount its disk, or restore")
+              + " its backup there. If it has neither, and 'cluster status' waits for it, declare it lost");
+    }
+  }
+
+  private static ClusterConfig newest(
+      NodeDirectory directory, ClusterConfig known, NodeConfig config) {
+    ConfigStore configStore =
+        new ConfigStore(known, next -> CharterFile.write(directory.path(), next));
+    try (Enquiries others = new Enquiries(config.self(), config.signer(), configStore)) {
+      others.survey();
+    }
+    return configStore.clusterConfig();
   }
 
   /** Returns whether the node stopped because its entry has changed, or its store has gone. */

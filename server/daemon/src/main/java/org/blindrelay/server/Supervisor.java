@@ -121,6 +121,7 @@ final class Supervisor implements Runnable, NodeEvents {
             .map(PartitionReport::partition)
             .collect(Collectors.toSet());
     return map.version() >= restore.votesFromVersion()
+        && !mayStandInFor(map.generation())
         && node.isCaughtUp()
         && IntStream.range(0, map.partitions().size())
             .filter(number -> map.partitions().get(number).replicas().contains(config.self()))
@@ -255,6 +256,11 @@ final class Supervisor implements Runnable, NodeEvents {
   }
 
   @Override
+  public boolean mayStandInFor(long generation) {
+    return restore.mayStandInFor(generation, config.self());
+  }
+
+  @Override
   public boolean wasIdle() {
     return restore.wasIdle();
   }
@@ -296,12 +302,16 @@ final class Supervisor implements Runnable, NodeEvents {
     CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
     interruption = ended;
     ColdSettings cold = settings.cold();
+    boolean isNew = !directory.store().exists();
     try (S3Bucket first = cold == null ? null : new S3Bucket(cold.first());
         S3Bucket second = cold == null ? null : new S3Bucket(cold.second());
         RocksEngine engine = RocksEngine.open(directory.data());
         Chores chores = new Chores(engine, directory, settings)) {
       usageMeter = chores.usage;
       hadStore = true;
+      if (isNew) {
+        new Founding(directory).storeMade();
+      }
       restore.storeOpened(config.self());
       reportLoss(engine.lostRows());
       FsyncWatermark noting = restore.fsyncNote.runBegins(engine, fsyncWatermark);

@@ -3,10 +3,12 @@ package org.blindrelay.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.MapEdit;
 import org.blindrelay.format.Signer;
@@ -40,6 +42,43 @@ class ConfirmationTest extends WithRestorableCluster {
 
   @Test
   void aNodeThatWasRemovedSinceTheBackupsIsReadBeforeAnyReplicaVotes() throws IOException {
+    restoreAllAfterRemovingNodeThree();
+    CharterFile.write(node(3).path(), CharterFile.read(dir));
+
+    confirm();
+
+    await(dir, now -> now.serving() == 0 && hasTrouble(now, "start node 3, from its backup"));
+    cluster.start(3);
+    await(dir, now -> now.serving() == 3 && now.node(3).standing() == ClusterMap.State.RETIRED);
+  }
+
+  @Test
+  void anEmptyStoreIsNotReadInItsPlace() throws IOException {
+    restoreAllAfterRemovingNodeThree();
+    confirm();
+    await(dir, now -> now.serving() == 0 && hasTrouble(now, "start node 3, from its backup"));
+    Files.move(node(3).data(), elsewhere.resolve("disk"));
+
+    // The first start makes a store before it hears of the recall. The second finds that store.
+    for (int start = 0; start < 2; start++) {
+      Disk.delete(node(3).log());
+      try {
+        cluster.start(3);
+      } catch (BlindrelayException exitedAtOnce) {
+        assertThat(exitedAtOnce).hasMessageContaining("is not running");
+      }
+      assertThat(Polling.until(PATIENCE, () -> !cluster.isRunning(3))).isTrue();
+      assertThat(Disk.read(node(3).log())).contains("Mount its disk");
+      await(dir, now -> now.serving() == 0 && hasTrouble(now, "start node 3, from its backup"));
+    }
+
+    Disk.deleteTree(node(3).data());
+    Files.move(elsewhere.resolve("disk"), node(3).data());
+    cluster.start(3);
+    await(dir, now -> now.serving() == 3 && now.node(3).standing() == ClusterMap.State.RETIRED);
+  }
+
+  private void restoreAllAfterRemovingNodeThree() throws IOException {
     try (Operator operator = new Operator(dir)) {
       Administration admin = new Administration(operator, line -> {}, PATIENCE);
       admin.add(cluster.spareHosts(2), List.of());
@@ -58,13 +97,6 @@ class ConfirmationTest extends WithRestorableCluster {
       cluster.start(node);
     }
     restore(3);
-    CharterFile.write(node(3).path(), CharterFile.read(dir));
-
-    confirm();
-
-    await(dir, now -> now.serving() == 0 && hasTrouble(now, "start node 3, from its backup"));
-    cluster.start(3);
-    await(dir, now -> now.serving() == 3 && now.node(3).standing() == ClusterMap.State.RETIRED);
   }
 
   @Test

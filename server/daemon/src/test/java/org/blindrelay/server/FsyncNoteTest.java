@@ -247,6 +247,7 @@ class FsyncNoteTest {
       assertThat(storesByName.merge(state.origin(false).getName(), next, (first, now) -> first))
           .as("step " + step)
           .isEqualTo(next);
+      assertThat(state.mayStandInFor(1, 0)).as("only disk 0 had a store").isEqualTo(next != 0);
       if (random.nextInt(4) == 0) {
         state.vouchedFor(1);
       }
@@ -262,7 +263,11 @@ class FsyncNoteTest {
     Memory memory = new Memory();
     new RestoreMark(node).beforeStart(memory.get());
     RestoreState state = new RestoreState(node, CharterFile.read(node.path()));
+    boolean isNew = !node.store().exists();
     try (RocksEngine engine = RocksEngine.open(node.data())) {
+      if (isNew) {
+        new Founding(node).storeMade();
+      }
       state.storeOpened(0);
       new MarkedEngine(engine, state.fsyncNote.runBegins(engine, memory), ++runs).sync();
     }

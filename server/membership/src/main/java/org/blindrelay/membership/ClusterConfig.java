@@ -119,6 +119,13 @@ public record ClusterConfig(
     return new ClusterConfig(map, voters, 1, DEFAULT_REPLACE_AFTER_SECONDS, List.of());
   }
 
+  /** Whether a generation has kept or taken back a node only so that its store is read. */
+  public boolean recalls(int node) {
+    return map.nodes().get(node).changed() == map.generation()
+        && departures.stream().anyMatch(each -> each.node == node)
+        && map.partitions().stream().noneMatch(each -> each.members().contains(node));
+  }
+
   /** Throws {@code FormatException} if the update needs another base. */
   public static ClusterConfig apply(@Nullable ClusterConfig base, CharterUpdate update) {
     return new ClusterConfig(
