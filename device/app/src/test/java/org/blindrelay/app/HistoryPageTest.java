@@ -134,6 +134,20 @@ class HistoryPageTest extends OpenSurvey {
 
   // cleat-7
   @Test
+  void anAmendmentSaysThatItMayBeAMix() {
+    ship.theirs(SURVEY).signOffs().sign(ship.theirs(SURVEY).heads(), "");
+    ship.meet();
+    ship.theirs(SURVEY).edit(edit -> edit.splice("/findings/1/text", 0, 7, "Bent"));
+    ship.ours(SURVEY).edit(edit -> edit.splice("/findings/1/text", 0, 7, "Rusty"));
+    ship.ours(SURVEY).edit(edit -> edit.set("/port", "Oslo"));
+    ship.meet();
+    browser.press("See what was signed");
+    browser.awaitText("dialog[open]", "Oslo");
+    assertThat(browser.find("dialog[open]").getText())
+        .containsOnlyOnce("(disputed, and may be a mix that nobody wrote)");
+  }
+
+  @Test
   void aRowSaysThatItsWordsMayBeAMix() {
     ship.theirs(SURVEY).edit(edit -> edit.splice("/findings/1/text", 0, 7, "Bent"));
     ship.ours(SURVEY).edit(edit -> edit.splice("/findings/1/text", 0, 7, "Rusty"));

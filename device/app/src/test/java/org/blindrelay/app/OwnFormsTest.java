@@ -186,6 +186,25 @@ class OwnFormsTest extends OpenSurvey {
     eventually(() -> assertThat(stored("/date")).isEqualTo(date));
   }
 
+  // scuttle-2
+  @ParameterizedTest
+  @CsvSource({
+    "2027-01-15, >0><7, 2027-01-07",
+    "2027-03-01, 0><4, 2027-04-01",
+    "2027-03-15, 0>0><7, 2027-03-15",
+    "2027-03-15, 0>0><<4, 2027-03-15",
+    "2027-01-15, 0>20, 2027-01-15",
+    "2027-01-15, 0>0><7, 2027-01-15"
+  })
+  void onlyThePartThatWasLeftAsZeroMustBeCorrected(String was, String keys, String date) {
+    ship.ours(SURVEY).edit(edit -> edit.set("/date", was));
+    eventually(() -> assertThat(value(browser.field("/date"))).isEqualTo(was));
+    holdTimers();
+    browser.field("/date").sendKeys(keys.replace("<", Keys.LEFT).replace(">", Keys.RIGHT));
+    typeAndAwait();
+    assertThat(stored("/date")).isEqualTo(date);
+  }
+
   // wharf-2
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -6,8 +6,10 @@ import static org.blindrelay.app.api.Targets.SPACE;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.blindrelay.app.http.Call;
 import org.blindrelay.app.http.Fields;
@@ -15,6 +17,8 @@ import org.blindrelay.app.http.Load;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.CsvResult;
+import org.blindrelay.client.Difference;
+import org.blindrelay.client.Document;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.SignOffs;
@@ -50,10 +54,7 @@ final class ReportRoutes {
     routes.add("GET", DOCUMENT + "/sign-offs", call -> Map.of("sign_offs", signOffs(call).list()));
     routes.add("POST", DOCUMENT + "/sign-offs", this::sign);
     routes.add("GET", SIGN_OFF, call -> signOffs(call).read(id(call)));
-    routes.add(
-        "GET",
-        SIGN_OFF + "/amendments",
-        call -> Map.of("amendments", signOffs(call).amendments(id(call))));
+    routes.add("GET", SIGN_OFF + "/amendments", this::amendments);
     routes.addStream(
         "GET", SIGN_OFF + "/issue", call -> signOffs(call).issue(id(call), call.download()));
     routes.addStream("GET", SIGN_OFF + "/attachments/{attachment}", this::attachment);
@@ -89,6 +90,18 @@ final class ReportRoutes {
     body.required("seen");
     List<Hash> seen = Targets.changes(body.texts("seen").orElseThrow());
     return targets.existing(call).signOffs().sign(seen, body.text("reason").orElse(""));
+  }
+
+  /** It lists the conflicts before and after, since a sync may bring or settle one in between. */
+  private Object amendments(Call call) {
+    Document document = targets.document(call);
+    Set<String> disputed = new LinkedHashSet<>();
+    document.conflicts().forEach(each -> disputed.add(each.pointer()));
+    List<Difference> amendments = signOffs(call).amendments(id(call));
+    document.conflicts().forEach(each -> disputed.add(each.pointer()));
+    return disputed.isEmpty()
+        ? Map.of("amendments", amendments)
+        : Map.of("amendments", amendments, "disputed", disputed);
   }
 
   private Object fetch(Call call) {

@@ -143,11 +143,11 @@ final class DateSpellings {
             .anyMatch(shown -> isRewritten(cell, shown));
   }
 
-  /** A spreadsheet never writes the ratio 1:5, or the clause 3:12.1. */
+  /** A spreadsheet never writes the ratios 1:5 and 1:75, or the clause 3:12.1. */
   private static boolean isPadded(String cell) {
     return WITHOUT_HOUR.matcher(cell).matches()
         ? cell.matches("[0-9]{2}:[0-9]{2}[.,][0-9]")
-        : !cell.matches(".*:[0-9](?![0-9]).*");
+        : !cell.matches(".*:[0-9](?![0-9]).*|[^:]*:[6-9].*");
   }
 
   /** One that is written in the same way as the stored one is someone's correction. */

@@ -3,6 +3,7 @@ package org.blindrelay.client.documents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.gson.JsonParser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.RevisionValues;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
@@ -149,6 +151,130 @@ class OwnPastTest {
 
   private static boolean isDisputed(Document report, String pointer) {
     return report.conflicts().stream().anyMatch(each -> each.pointer().equals(pointer));
+  }
+
+  // scuttle-4, scuttle-5
+  @ParameterizedTest
+  @CsvSource({"1", "2", "3", "4"})
+  void soItDoesAmongUndosAndRowsThatShift(int seed) {
+    Random random = new Random(seed);
+    office.report(cy).put("{\"rows\":[" + row(0) + "," + row(1) + "]}");
+    office.settle(cy, ben, rita);
+    Map<Hash, Set<String>> disputed = new HashMap<>();
+    for (int step = 2; step < 120; step++) {
+      if (random.nextInt(4) == 0) {
+        office.settle(ben, rita);
+      }
+      Document report = office.report(random.nextBoolean() ? ben : rita);
+      Set<String> shown = disputedIn(report);
+      editRows(report, random, step)
+          .ifPresent(
+              made -> {
+                shown.addAll(disputedIn(report));
+                disputed.put(made, shown);
+              });
+    }
+    office.settle(ben, rita);
+    List<RevisionValues> told = new ArrayList<>();
+    office.report(ben).historyWithDisputes(told::add);
+    int mixes = 0;
+    for (RevisionValues each : told) {
+      Set<String> shown = disputed.getOrDefault(each.revision().id(), Set.of());
+      Map<String, String> values = new HashMap<>();
+      each.values()
+          .forEach(
+              at -> values.merge(at.pointer(), at.before() + " " + at.after(), String::concat));
+      for (String at : each.disputed()) {
+        assertThat(shown).as("marked: %s", values.get(at)).anyMatch(values.get(at)::contains);
+      }
+      for (String at : values.keySet()) {
+        if (shown.stream().anyMatch(text -> isMix(text) && values.get(at).contains(text))) {
+          mixes++;
+          assertThat(each.disputed()).as("unmarked: %s", values.get(at)).contains(at);
+        }
+      }
+    }
+    assertThat(mixes).isPositive();
+  }
+
+  private static boolean isMix(String text) {
+    return text.matches("\"Bow [0-9]{5,}.*");
+  }
+
+  private static String row(int id) {
+    return "{\"id\":%d,\"gauge\":{\"t\":\"Bow %d.\"}}".formatted(id, 1000 + id);
+  }
+
+  /** As JSON, what shows at each place that has a conflict, or around it if nothing does. */
+  private static Set<String> disputedIn(Document report) {
+    Set<String> shown = new HashSet<>();
+    for (Conflict each : report.conflicts()) {
+      String parent = each.pointer().substring(0, each.pointer().lastIndexOf('/'));
+      if (!each.pointer().endsWith("/-")) {
+        shown.add(report.get(each.pointer()).or(() -> report.get(parent)).orElseThrow().toString());
+      }
+    }
+    return shown;
+  }
+
+  private static Optional<Hash> editRows(Document report, Random random, int step) {
+    int rows = report.read().getAsJsonArray("rows").size();
+    String row = "/rows/" + random.nextInt(Math.max(1, Math.min(rows, 2)));
+    String at = row + "/gauge/t";
+    String figure = String.valueOf(1000 + step);
+    int kind = report.get(at).isEmpty() ? -1 : random.nextInt(12);
+    if (kind >= 10) {
+      return make(report, 2, 0);
+    }
+    int length = report.get(at).map(text -> text.getAsString().length()).orElse(0);
+    return Optional.of(
+        report.edit(
+            edit -> {
+              switch (kind) {
+                case -1 -> edit.insert("/rows", 0, JsonParser.parseString(row(step)));
+                case 0 -> edit.remove(row);
+                case 1 -> edit.remove(row + "/gauge");
+                case 2, 3 -> edit.set(at, "Bow " + figure + ".");
+                default -> edit.splice(at, Math.min(4, length), Math.max(0, length - 5), figure);
+              }
+              if (kind >= 0 && random.nextInt(kind < 2 ? 2 : 8) == 0) {
+                edit.insert("/rows", 0, JsonParser.parseString(row(1000 + step)));
+              }
+            }));
+  }
+
+  // scuttle-5
+  @Test
+  void theMarkFollowsItsRowWhenAnotherIsAddedAbove() {
+    office.report(ben).put("{\"rows\":[" + row(0) + "," + row(1) + "]}");
+    office.settle(ben, rita);
+    office.report(rita).edit(edit -> edit.splice("/rows/1/gauge/t", 4, 4, "8"));
+    office.report(ben).edit(edit -> edit.splice("/rows/1/gauge/t", 4, 4, "9"));
+    office.settle(ben, rita);
+    office
+        .report(ben)
+        .edit(
+            edit -> {
+              edit.remove("/rows/0/gauge");
+              edit.remove("/rows/1/gauge");
+              edit.insert("/rows", 0, JsonParser.parseString(row(2)));
+            });
+    List<String> told = new ArrayList<>();
+    office.report(ben).historyWithDisputes(each -> told.addAll(each.disputed()));
+    assertThat(told).containsExactly("/rows/2/gauge");
+  }
+
+  // scuttle-4
+  @Test
+  void anEditThatWasUndoneDisputesNoOverwrite() {
+    office.report(ben).put("{\"t\":\"Plate 7 mm.\"}");
+    office.settle(ben, rita);
+    office.report(rita).edit(edit -> edit.splice("/t", 6, 1, "8"));
+    office.report(rita).undo();
+    office.report(ben).edit(edit -> edit.set("/t", "Plate 9 mm."));
+    office.settle(ben, rita);
+    office.report(rita).edit(edit -> edit.splice("/t", 6, 1, "5"));
+    office.report(rita).historyWithDisputes(each -> assertThat(each.disputed()).isEmpty());
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.google.gson.JsonObject;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -313,13 +314,26 @@ public final class Document {
     return conflictsWith(null);
   }
 
-  /** The same for the top-level places that have these pointers. */
-  public List<Conflict> conflictsUnder(Set<String> places) {
+  /**
+   * The same for the top-level places that have these pointers. Those over a whole value are judged
+   * again by the past, since the edits behind them may have come to nothing.
+   */
+  public List<Conflict> conflictsUnder(Set<String> places, Past past) {
     Predicate<Path> within =
         path -> places.contains(Pointer.child("", String.valueOf(path.prefix(1).key)));
     List<Conflict> conflicts = new ArrayList<>();
-    ConflictFinder.find(state(), history, null, within)
-        .forEach(found -> conflicts.add(found.conflict()));
+    Set<Path> doubtful = new HashSet<>();
+    for (Finding found : ConflictFinder.find(state(), history, null, within)) {
+      if (found.conflict().kind() == Conflict.Kind.TEXT || found.isOfFile()) {
+        conflicts.add(found.conflict());
+      } else {
+        doubtful.add(found.path());
+      }
+    }
+    if (!doubtful.isEmpty()) {
+      findingsEvenIfDeleted(past, doubtful::contains)
+          .forEach(found -> conflicts.add(found.conflict()));
+    }
     return conflicts;
   }
 

@@ -12,6 +12,9 @@ const REST_MS = 4000;
 const DIGITS = 8;
 const ADVICE = 'Type a real day, with four digits for the year.';
 
+/** Which of a date's parts are 01. */
+const firstsIn = (date) => [1, 2].filter((part) => /^[1-9]/.test(date) && date.split('-')[part] === '01');
+
 export function dateInput(editor, place, label) {
   let isTyping = false;
   let hasChanged = false;
@@ -19,11 +22,22 @@ export function dateInput(editor, place, label) {
   let digits = 0;
   /** Whether the latest key to set a part was a zero, and whether the latest change left no date. */
   let [isZero, wasBlank] = [false, false];
-  /** Whether the browser has put 01 for a month or day that was left as 0 or 00. */
-  let hasMadeUp = false;
+  /** The parts in which the browser may have put 01, since they were left as 0 or 00. */
+  let madeUp = [];
+  /** The latest date that showed in this typing and was not picked, and the one picked since. */
+  let [typed, picked] = [null, null];
   let timer;
-  const hasFirst = () => /^[1-9].*-01/.test(input.value);
-  const isMadeUp = () => hasMadeUp && hasFirst();
+  const isMadeUp = () =>
+    input.value !== picked && firstsIn(input.value).some((part) => madeUp.includes(part));
+  const noteOrigin = () => {
+    if (picked === null && isZero && wasBlank) {
+      const [all, earlier] = [input.value, typed ?? asText(entry.value)].map(firstsIn);
+      const added = all.filter((part) => !earlier.includes(part));
+      madeUp.push(...(added.length > 0 ? added : all));
+    }
+    if (picked === null) typed = input.value || typed;
+    wasBlank = input.value === '';
+  };
   const isWhole = () =>
     /^([1-9]\d{3}-|$)/.test(input.value) && !input.validity.badInput && !isMadeUp();
   const hasCaret = () => document.activeElement === input;
@@ -45,7 +59,8 @@ export function dateInput(editor, place, label) {
   const finish = () => {
     clearTimeout(timer);
     if (hasChanged && isWhole() && input.value !== entry.value) entry.set(input.value);
-    hasChanged = isTyping = isZero = wasBlank = hasMadeUp = false;
+    hasChanged = isTyping = isZero = wasBlank = false;
+    [madeUp, typed, picked] = [[], null, null];
     digits = 0;
     editor.setComposing(false);
   };
@@ -61,10 +76,13 @@ export function dateInput(editor, place, label) {
   const departures = ['beforeunload', 'visibilitychange'];
   const input = h('input', {
     type: 'date',
+    // The calendar may report its change only once it has closed. Escape brings back what was typed.
+    oninput: () => {
+      picked = input.matches(':is(:open)') && input.value !== typed ? input.value : null;
+    },
     onchange: () => {
       hasChanged = true;
-      hasMadeUp ||= isZero && wasBlank && hasFirst();
-      wasBlank = input.value === '';
+      noteOrigin();
       // While the caret moves on to the date's next part, it is nowhere.
       if (isTyping || isMadeUp() || (hasCaret() && !isWhole())) wait();
       else finish();

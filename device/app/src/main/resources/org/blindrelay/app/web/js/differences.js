@@ -8,8 +8,7 @@ const DISPUTED = ' (disputed, and may be a mix that nobody wrote)';
 
 /** A line for each difference. A version has a `value`, `attachments`, `deleted` and any `disputed`. */
 export function differences(before, after) {
-  const mark = (origin, pointer) =>
-    isDisputed(before, origin) || isDisputed(after, pointer) ? DISPUTED : '';
+  const mark = (origin, pointer) => markOf(before, origin) || markOf(after, pointer);
   const photos = (verb, from, without) => {
     const others = new Set(without.attachments);
     const names = from.attachments.filter((name) => !others.has(name));
@@ -23,9 +22,11 @@ export function differences(before, after) {
   ].filter(Boolean);
 }
 
-function isDisputed({ disputed = [] }, pointer) {
+/** What to add to a line that shows this place of a version. */
+export function markOf({ disputed = [] }, pointer) {
   const isIn = (inner, outer) => `${inner}/`.startsWith(`${outer}/`);
-  return pointer !== null && disputed.some((each) => isIn(each, pointer) || isIn(pointer, each));
+  const concerns = (each) => isIn(each, pointer) || isIn(pointer, each);
+  return pointer !== null && disputed.some(concerns) ? DISPUTED : '';
 }
 
 /** A place has the pointer `origin` in the earlier version, and `pointer` in the later. */

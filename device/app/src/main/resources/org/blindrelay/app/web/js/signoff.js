@@ -1,5 +1,6 @@
 // A report's sign-offs: who signed, what was amended since, and signing and issuing it.
 import { call, download } from './api.js';
+import { markOf } from './differences.js';
 import { button, fill, h, icon, moment, redraw, reportSheet, saveAs, sentence } from './dom.js';
 import { pastForm } from './history.js';
 import { captionOf, fieldAt, labelOf, rowLabel, titleOf, wordsOf } from './layout.js';
@@ -105,7 +106,7 @@ function list(heading, lines) {
 }
 
 async function amendmentsOf(editor, signOff) {
-  const { amendments } = await call('GET', editor.path('sign-offs', signOff.id, 'amendments'));
+  const present = await call('GET', editor.path('sign-offs', signOff.id, 'amendments'));
   const line = ({ pointer, before, after }) => {
     const verb = before === null ? 'Added' : after === null ? 'Removed' : 'Replaced';
     if (pointer.startsWith('attachment:')) return `${verb} photo ${captionOf(before ?? after)}`;
@@ -120,7 +121,8 @@ async function amendmentsOf(editor, signOff) {
     const row = rowLabel(field.list, Number(pointer.split('/').at(-1)));
     return `${verb} ${row}: ${before === null ? to : from}`;
   };
-  return list(`Amended since ${signOff.signer} signed:`, amendments.map(line));
+  const marked = (each) => line(each) + (each.after === null ? '' : markOf(present, each.pointer));
+  return list(`Amended since ${signOff.signer} signed:`, present.amendments.map(marked));
 }
 
 async function showSigned(editor, signOff) {

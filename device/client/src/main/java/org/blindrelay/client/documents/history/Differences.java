@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,23 +25,38 @@ import org.jspecify.annotations.Nullable;
 public final class Differences {
   private final List<Difference> found = new ArrayList<>();
 
+  /** Each value's pointer in the earlier version, where its row may have had another index. */
+  private final IdentityHashMap<Difference, String> earlierPointers = new IdentityHashMap<>();
+
   public List<Difference> list() {
     return found;
+  }
+
+  /** Where the {@code before} of one of the listed differences was. */
+  String originOf(Difference listed) {
+    return earlierPointers.getOrDefault(listed, listed.pointer());
   }
 
   /** Compares the values at a place. Null stands for none. */
   public Differences values(
       String pointer, @Nullable JsonElement before, @Nullable JsonElement after) {
+    values(pointer, pointer, before, after);
+    return this;
+  }
+
+  private void values(
+      String origin, String pointer, @Nullable JsonElement before, @Nullable JsonElement after) {
     if (before instanceof JsonObject was && after instanceof JsonObject is) {
       for (String key : union(was.keySet(), is.keySet())) {
-        values(Pointer.child(pointer, key), was.get(key), is.get(key));
+        values(Pointer.child(origin, key), Pointer.child(pointer, key), was.get(key), is.get(key));
       }
     } else if (before instanceof JsonArray was && after instanceof JsonArray is) {
-      rows(pointer, was.asList(), is.asList());
+      rows(origin, pointer, was.asList(), is.asList());
     } else if (before == null ? after != null : after == null || !Json.equal(before, after)) {
-      found.add(new Difference(pointer, before, after));
+      Difference difference = new Difference(pointer, before, after);
+      found.add(difference);
+      earlierPointers.put(difference, origin);
     }
-    return this;
   }
 
   /** Compares attachments by their references. */
@@ -59,7 +75,8 @@ public final class Differences {
   }
 
   /** A row that has moved out of order shows as removed and added. */
-  private void rows(String pointer, List<JsonElement> before, List<JsonElement> after) {
+  private void rows(
+      String origin, String pointer, List<JsonElement> before, List<JsonElement> after) {
     int start = 0;
     int end = 0;
     int shorter = Math.min(before.size(), after.size());
@@ -76,13 +93,17 @@ public final class Differences {
     BitSet kept = new BitSet();
     for (int row = 0; row < is.size(); row++) {
       boolean stays = origins[row] >= kept.length();
-      values(pointer + "/" + (start + row), stays ? was.get(origins[row]) : null, is.get(row));
+      values(
+          origin + "/" + (start + origins[row]),
+          pointer + "/" + (start + row),
+          stays ? was.get(origins[row]) : null,
+          is.get(row));
       if (stays) {
         kept.set(origins[row]);
       }
     }
     for (int row = kept.nextClearBit(0); row < was.size(); row = kept.nextClearBit(row + 1)) {
-      values(pointer + "/" + (start + row), was.get(row), null);
+      values(origin + "/" + (start + row), pointer + "/" + (start + row), was.get(row), null);
     }
   }
 

@@ -21,6 +21,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Footprint;
+import org.blindrelay.merge.Past;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.crdt.TakeBackMark;
 import org.blindrelay.merge.crdt.UndoMark;
@@ -104,23 +105,27 @@ public final class ValueHistory {
     Map<String, Optional<JsonElement>> before = new LinkedHashMap<>();
     ChangeSummary.places(change.plaintext()).forEach(at -> before.put(at, merged.get(at)));
     Map<String, byte[]> files = merged.attachments();
-    Disputes earlier = disputes(merged, before.keySet());
+    Disputes earlier = disputes(branch, before.keySet());
     merged.apply(change);
-    Disputes later = disputes(merged, before.keySet());
+    Disputes later = disputes(branch, before.keySet());
     Differences differences = new Differences();
     before.forEach(
         (at, was) -> differences.values(at, was.orElse(null), merged.get(at).orElse(null)));
     for (Difference each : differences.list()) {
       String at = each.pointer();
-      if (earlier.concern(at, each.before()) || later.concern(at, each.after())) {
+      if (earlier.concern(differences.originOf(each), each.before())
+          || later.concern(at, each.after())) {
         disputed.add(at);
       }
     }
     return differences.attachments(files, merged.attachments()).list();
   }
 
-  private Disputes disputes(Document version, Set<String> places) {
-    return findsDisputes ? Disputes.in(version, places) : Disputes.NONE;
+  private Disputes disputes(Branch branch, Set<String> places) {
+    Past past =
+        action ->
+            changes().forEach((id, each) -> action.accept(each.withHeld(branch.held.contains(id))));
+    return findsDisputes ? Disputes.in(branch.merged, places, past) : Disputes.NONE;
   }
 
   private Branch takeVersion(Set<Hash> heads, Set<Hash> held) {
