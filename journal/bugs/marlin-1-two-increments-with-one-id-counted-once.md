@@ -9,7 +9,7 @@ It is left a twin if its version has one of two tries of an earlier write, as wh
 
 **Rejected.** Comparing dependencies again would count an increment twice after an unnoticed rollback. Noting every write with an id in the merge would keep a hash for each keystroke.
 
-**What is left.** Read from the code, not run: a caller that gives one id to such increments, and also sends writes again after a rollback, can still get a wrong count. No random id is affected.
+**What is left.** Read from the code, not run: a caller that gives one id to such increments, and also sends writes again after a rollback, can still get a wrong count. I thought that no random id was affected, but [one was](gimbal-3-an-increment-after-a-repeat-counted-twice.md).
 
 **Tests,** which failed before: `LateRetryTest.incrementsOfOtherVersionsAllCountThoughTheyHaveOneId` and `eachIdCountsOnceForEachVersionOfARandomTree`.
 

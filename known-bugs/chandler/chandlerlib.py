@@ -21,3 +21,7 @@ def said(done):
 class Ops(Rig):
     def op(self, verb, *args, **kw):
         return run("cluster", verb, "--dir", self.cluster, *args, cli=self.cli, **kw)
+
+    def backups(self, verb, n):
+        where = {"create": ["--to", self.dir / f"backup-{n}"], "restore": ["--from", self.dir / f"backup-{n}"]}
+        return run("backup", verb, "--dir", self.node(n), *where.get(verb, []), cli=self.cli)

@@ -3,10 +3,10 @@ package org.blindrelay.client.documents;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -91,17 +91,35 @@ final class Tries {
   }
 
   private static boolean hasOneOfTwoTries(Document version, PublicKey self, Past past) {
-    Set<List<Object>> inside = new HashSet<>();
-    Set<List<Object>> outside = new HashSet<>();
+    Map<List<Hash>, List<Change>> outside = new HashMap<>();
     past.forEach(
         change -> {
-          String tag = change.author().equals(self) ? WriteMark.read(change) : null;
-          if (WriteMark.isId(tag)) {
-            (version.contains(change.id()) ? inside : outside)
-                .add(Arrays.asList(tag, change.dependencies()));
+          if (change.author().equals(self) && !version.contains(change.id())) {
+            outside.computeIfAbsent(change.dependencies(), unused -> new ArrayList<>()).add(change);
           }
         });
-    return !Collections.disjoint(inside, outside);
+    List<Change> tries = new ArrayList<>();
+    past.forEach(
+        change -> {
+          if (change.author().equals(self)
+              && version.contains(change.id())
+              && outside.getOrDefault(change.dependencies(), List.of()).stream()
+                  .anyMatch(other -> areTwoTries(change, other))) {
+            tries.add(change);
+          }
+        });
+    return !tries.isEmpty();
+  }
+
+  /** Takes two changes of one version. */
+  private static boolean areTwoTries(Change one, Change other) {
+    String tag = WriteMark.read(one);
+    String otherTag = WriteMark.read(other);
+    if (WriteMark.isId(tag) || WriteMark.isId(otherTag)) {
+      return Objects.equals(tag, otherTag);
+    }
+    boolean hasRepeat = tag != null || otherTag != null;
+    return hasRepeat && WriteMark.doTheSame(one, other);
   }
 
   private static Change lastOf(Draft draft, PublicKey self) {

@@ -15,6 +15,8 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write with an id is sent again after a restore, a freeing or a removal. */
 class LateRetryTest {
@@ -94,6 +96,20 @@ class LateRetryTest {
       assertThat(report.read().get("n").getAsInt()).as("step " + step).isEqualTo(count);
       ada.keepUp();
     }
+  }
+
+  // gimbal-3
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void anIncrementAfterARepeatCountsOnceButNotOneAfterAnotherEdit(int bow) {
+    List<Hash> seen = ada.report().heads();
+    Tablet restored = ada.backup();
+    Hash first = ada.report().editAt(seen, edit -> edit.set("/bow", 7));
+    ada.report().editAt(List.of(first), "count", edit -> edit.increment("/n", 1));
+    Hash again = restored.report().repeatEditAt(seen, edit -> edit.set("/bow", bow));
+    restored.pullFrom(ada);
+    restored.report().editAt(List.of(again), "count", edit -> edit.increment("/n", 1));
+    assertThat(restored.report().read().get("n").getAsInt()).isEqualTo(bow == 7 ? 1 : 2);
   }
 
   @Test
