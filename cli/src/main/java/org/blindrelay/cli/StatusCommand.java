@@ -60,9 +60,11 @@ final class StatusCommand implements Runnable {
           + ". Run 'sync'.";
     } else if (!files.isEmpty()) {
       return "Text saved" + files + ". Run 'sync'.";
+    } else if (status.unackedItems() > 0) {
+      return "Every change is saved, but enrolments, grants or keys are not. Run 'sync'.";
     }
-    return status.unackedItems() > 0
-        ? "Every change is saved, but enrolments, grants or keys are not. Run 'sync'."
+    return status.hasLostAttachments()
+        ? "Text saved, but an attachment is lost."
         : "Everything on it is saved.";
   }
 }

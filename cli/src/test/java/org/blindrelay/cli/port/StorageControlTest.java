@@ -310,6 +310,7 @@ class StorageControlTest extends WithPort {
     SyncResult bare = metered.sync(SYNC);
     assertThat(bare.problems()).isEmpty();
     assertThat(bare.warnings()).anyMatch(warning -> warning.contains("has lost an attachment"));
+    assertThat(metered.status().notices()).singleElement().asString().contains("'photo' of log");
     assertThat(bare.leftOut()).contains("some attachments");
     assertThat(bare.upToDate()).isTrue();
     assertThat(metered.space("heal").document("own").status()).isEqualTo(DocumentStatus.SAVED);
@@ -318,6 +319,7 @@ class StorageControlTest extends WithPort {
     sync(author);
     assertThat(author.space("heal").document("own").exists()).isTrue();
     sync(metered);
+    assertThat(metered.status().hasLostAttachments()).isFalse();
     metered.fetchAttachment("heal", "log", "photo", SYNC);
     assertThat(read(metered.space("heal").document("log"), "photo")).isEqualTo(PHOTO);
   }

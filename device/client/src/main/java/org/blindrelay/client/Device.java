@@ -466,6 +466,7 @@ public final class Device implements AutoCloseable {
         status.unackedItems(),
         status.spaces(),
         status.heldChanges(),
+        status.hasLostAttachments(),
         notices);
   }
 

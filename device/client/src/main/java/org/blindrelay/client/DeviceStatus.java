@@ -11,7 +11,15 @@ import java.util.List;
  *     yet saved
  * @param heldChanges edits without effect: all in this device's spaces, and its own in those it
  *     left
+ * @param hasLostAttachments whether a document lists a file that a salvage gave up or the host
+ *     lost, and that is neither here nor saved. No sync can send it. The notices name the first
+ *     few.
  * @param notices what the user should know of removals, held edits and missing keys
  */
 public record DeviceStatus(
-    long unackedChanges, long unackedItems, int spaces, long heldChanges, List<String> notices) {}
+    long unackedChanges,
+    long unackedItems,
+    int spaces,
+    long heldChanges,
+    boolean hasLostAttachments,
+    List<String> notices) {}

@@ -204,6 +204,74 @@ class RandomSalvageTest {
     }
   }
 
+  /** Chunks rot too: of two documents' files, sealed or not, noticed or not, now or later. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRottenChunkCostsOnlyItsFileAndHoldsUpNoSync(long seed) {
+    random = new Random(seed);
+    report(tablet).put("{}");
+    tablet.core().seal();
+    report(tablet).edit(edit -> edit.set("/lost", true));
+    Set<ByteString> rotten = seal();
+    Set<ByteString> rottenLater = new HashSet<>();
+    Set<String> lost = new HashSet<>();
+    for (int number = 0; number < EDITS; number++) {
+      String name = "x" + number;
+      Set<ByteString> earlier = bodies();
+      attach(pick(List.of("report", "deck")), name, 100);
+      files.add(name);
+      if (random.nextInt(3) == 0) {
+        Set<ByteString> chunks = bodies();
+        chunks.removeAll(earlier);
+        (random.nextInt(3) == 0 ? rottenLater : rotten).addAll(chunks);
+        lost.add(name);
+      }
+      if (random.nextInt(3) == 0) {
+        tablet.core().seal();
+      }
+    }
+
+    rot(rotten);
+    if (random.nextBoolean()) {
+      tablet
+          .core()
+          .run(() -> roots.forEach(tablet.core().verifiedStore().store().space(space)::part));
+    }
+    List<String> told = new ArrayList<>(salvage().notes());
+    rot(rottenLater);
+    told.addAll(salvage().notes());
+    told.addAll(tablet.core().with(parts -> parts.attachWaitingFiles()));
+    tablet.core().seal();
+
+    assertThat(tablet.core().verifiedStore().store().damage(1)).isEmpty();
+    SalvageReport last = salvage();
+    assertThat(last.damagedRows()).isZero();
+    Set<String> unlisted = new HashSet<>(files);
+    for (String name : tablet.space("aurora").documents()) {
+      Document document = tablet.space("aurora").document(name);
+      for (String file : document.attachments()) {
+        assertThat(unlisted.remove(file)).isTrue();
+        if (!lost.contains(file)) {
+          assertThat(document.attachment(file, new ByteArrayOutputStream())).isEqualTo(100);
+        }
+      }
+    }
+    assertThat(tablet.attachmentProgress().toSend()).isEqualTo(files.size() - lost.size());
+    for (String file : unlisted) {
+      assertThat(lost.remove(file)).isTrue();
+      assertThat(last.toEnterAgain()).contains("report: attach \"" + file + "\"");
+    }
+    assertThat(namedIn(told)).as("%s", told).containsAll(lost);
+    assertThat(namedIn(tablet.status().notices())).isEqualTo(lost);
+    assertThat(tablet.status().hasLostAttachments()).isEqualTo(!lost.isEmpty());
+  }
+
+  private Set<String> namedIn(List<String> lines) {
+    Set<String> named = new HashSet<>(files);
+    named.removeIf(name -> !lines.toString().contains("'" + name + "'"));
+    return named;
+  }
+
   private static String stem(String name) {
     return name.split("~", -1)[0];
   }
@@ -251,9 +319,13 @@ class RandomSalvageTest {
   }
 
   private void attach(String name, int bytes) {
-    report(tablet).attach(name, new byte[bytes]);
+    attach("report", name, bytes);
+  }
+
+  private void attach(String document, String name, int bytes) {
+    tablet.space("aurora").document(document).attach(name, new byte[bytes]);
     Core core = tablet.core();
-    roots.addAll(core.documents().attachmentRoots(core, space, "report", name));
+    roots.addAll(core.documents().attachmentRoots(core, space, document, name));
   }
 
   private static List<Long> fileSizes(Device device) {
@@ -344,12 +416,23 @@ class RandomSalvageTest {
   }
 
   private SalvageReport salvage(Set<ByteString> rotten) {
+    rot(rotten);
+    SalvageReport report = salvage();
+    assertThat(report.damagedRows()).isEqualTo(rotten.size());
+    return report;
+  }
+
+  private void rot(Set<ByteString> rotten) {
     tablet.close();
     try (Engine file = SqliteEngine.open(home.resolve("store.db"), false)) {
       rotten.forEach(key -> file.write(new Batch().put(BODIES, key.toByteArray(), new byte[100])));
     }
+    tablet = Device.open(home, KEY, OPTIONS);
+  }
+
+  private SalvageReport salvage() {
+    tablet.close();
     SalvageReport report = Device.salvage(home, KEY, OPTIONS);
-    assertThat(report.damagedRows()).isEqualTo(rotten.size());
     tablet = Device.open(home, KEY, OPTIONS);
     return report;
   }

@@ -488,7 +488,10 @@ final class Pass implements Download.Events {
                     + " can be read just now"
                     + (workWaits
                         ? Repairs.OR_SALVAGE
-                        : "; try again, or sync a device that has it")));
+                        : "; try again, or sync a device that has it"
+                            + (one.isPart()
+                                ? ". If it was never saved, run 'device salvage'"
+                                : ""))));
       }
     }
     if (!findings.lacksAgain(lacking)

@@ -255,6 +255,8 @@ public enum PrivateRow {
   LOOSE_FILES_FOUND(tag("Pc"), SPACE, SPACE_ERASED, DELETE),
   /** An attachment that a quorum had and then lacked, while only its header was here. */
   LOST_ATTACHMENT(tag("Px"), SPACE, SPACE_ERASED, BLANK),
+  /** The content of a file that a salvage found lost. */
+  LOST_FILE(tag("Pg"), DOCUMENT, SPACE_ERASED, DELETE),
   /** A document or the whole space, to its policy. */
   ATTACHMENT_POLICY(
       tag("Pp"),

@@ -201,6 +201,13 @@ public final class Saved {
     }
   }
 
+  public boolean isSaved(AttachmentIndex.Row attachment) {
+    State state = outbox.state(attachment.space(), attachment.id());
+    return state == null
+        ? wasVouchedFor(attachment.space(), attachment.id())
+        : state == State.ACKED;
+  }
+
   /** Whether a quorum has ever vouched for the item, whatever has been found out since. */
   public boolean wasVouchedFor(Hash space, Hash item) {
     return vouched(space).contains(stored(space).position(item));

@@ -90,6 +90,8 @@ public final class BacklogSalvage {
   private final List<byte[]> pages = new ArrayList<>();
   private final Map<Topic, String> names = new HashMap<>();
   private final Map<Topic, List<Orphan>> orphans = new LinkedHashMap<>();
+  private final LostFiles lostFiles;
+  private final Set<String> askedFor = new TreeSet<>();
   private int lostPages;
   private int keptChanges;
 
@@ -100,6 +102,7 @@ public final class BacklogSalvage {
     this.space = space;
     this.self = self;
     this.notes = notes;
+    this.lostFiles = new LostFiles(documents, space);
   }
 
   /** The spaces that have unsealed changes, readable or not. */
@@ -283,9 +286,13 @@ public final class BacklogSalvage {
       new RescuedFiles(documents, space).add(name, file, content.parts);
       notes.accept("a file of " + name + " is kept; salvage again once this device may write");
     }
-    if (!waiting.lostRoots(space, file).isEmpty()) {
-      askToAttachAgain(orphan.document(), file.name());
-    }
+    askToAttachAgainIfLost(orphan.document(), file);
+  }
+
+  private void askToAttachAgainIfLost(Topic topic, Attachments.File file) {
+    lostFiles
+        .among(new Address(space, topic), file)
+        .forEach(lost -> askToAttachAgain(topic, file.name(), lost));
   }
 
   /** Returns whether it did. Only a bundle can go up without some of its chunks. */
@@ -293,7 +300,7 @@ public final class BacklogSalvage {
     SpaceStore stored = shared.verifiedStore().store().space(space);
     boolean damaged =
         shared.verifiedStore().reachableParts(space, shared.backlog().roots(space)).stream()
-            .anyMatch(part -> stored.part(part) == null && stored.isDamaged(part));
+            .anyMatch(part -> stored.part(part) == null);
     if (damaged) {
       shared.backlog().seal(space);
     }
@@ -318,9 +325,17 @@ public final class BacklogSalvage {
     if (!change.context().author().equals(self) || !hasWholePast(change)) {
       return false;
     }
-    if (!shared.backlog().append(change, sources(stored), stored.parts())) {
+    List<Hash> parts = lostFiles.sendable(stored.parts());
+    if (!shared.backlog().append(change, sources(stored), parts)) {
       shared.backlog().seal(space);
-      return shared.backlog().append(change, sources(stored), stored.parts());
+      if (!shared.backlog().append(change, sources(stored), parts)) {
+        return false;
+      }
+    }
+    if (!parts.equals(stored.parts()) && !isErased(change.document())) {
+      Optional.ofNullable(decrypt(change))
+          .flatMap(ChangeSummary::attachedFile)
+          .ifPresent(file -> askToAttachAgainIfLost(change.document(), file));
     }
     return true;
   }
@@ -335,14 +350,14 @@ public final class BacklogSalvage {
     return new ArrayList<>(sources);
   }
 
-  /** Names the attachments of these documents that lack chunks, also of their previews. */
+  /** Names the attachments of these documents that are not saved, and lack chunks. */
   public void reportLostAttachments(Set<Topic> topics) {
     for (Topic topic : topics) {
       forEachFileAndPreview(
           topic,
           (name, file) -> {
-            if (!isWhole(file)) {
-              askToAttachAgain(topic, name);
+            if (!isWhole(file) && !lostFiles.isSaved(new Address(space, topic), file.contentId())) {
+              askToAttachAgain(topic, name, file);
             }
           });
     }
@@ -366,7 +381,7 @@ public final class BacklogSalvage {
             notes.accept(
                 describe(lost.document(), name) + " is whole, and goes with the next sync");
           } else {
-            askToAttachAgain(lost.document(), name);
+            askToAttachAgain(lost.document(), name, file);
           }
         });
   }
@@ -402,8 +417,12 @@ public final class BacklogSalvage {
     return shared.verifiedStore().missingParts(space, file.content().roots()).isEmpty();
   }
 
-  private void askToAttachAgain(Topic topic, String name) {
-    notes.accept("check " + describe(topic, name) + ", and attach it again");
+  private void askToAttachAgain(Topic topic, String name, Attachment lost) {
+    lostFiles.note(new Address(space, topic), lost);
+    String file = describe(topic, name);
+    if (askedFor.add(file)) {
+      notes.accept("check " + file + ", and attach it again");
+    }
   }
 
   private String describe(Topic topic, String name) {

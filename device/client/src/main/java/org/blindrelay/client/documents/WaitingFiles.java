@@ -30,7 +30,6 @@ import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.edit.Leftover;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
@@ -135,9 +134,10 @@ public final class WaitingFiles {
     if (file == null || !attachNow(space, name, file, row.hashes())) {
       return false;
     }
+    Address address = new Address(space, shared.keyring().topic(space, name));
     notes.add(
         ("A file that a salvage kept is now attached to " + Names.shown(name) + ".")
-            + (lostRoots(space, file).isEmpty()
+            + (new LostFiles(documents, space).among(address, file).isEmpty()
                 ? ""
                 : " Some of it is lost: check '"
                     + Names.shown(file.name())
@@ -151,9 +151,8 @@ public final class WaitingFiles {
    * sending that. Returns false if this device may not write.
    */
   boolean attachNow(Hash space, String name, Attachments.File file, List<Hash> parts) {
-    List<Hash> lost = lostRoots(space, file);
-    List<Hash> toSend = new ArrayList<>(parts);
-    toSend.removeAll(lost);
+    LostFiles lostFiles = new LostFiles(documents, space);
+    List<Hash> toSend = lostFiles.sendable(parts);
     long before = documents.committer.written();
     try {
       Address address = new Address(space, shared.keyring().topic(space, name));
@@ -163,9 +162,13 @@ public final class WaitingFiles {
             listedAs[0] = Attachments.attachBeside(edit, file);
             edit.name(name);
           };
+      List<Attachment> lost = lostFiles.among(address, file);
       documents.committer.commit(new Committer.Request(address, attach, toSend, true, null));
       if (!lost.isEmpty()) {
-        discard(space, lost);
+        for (Attachment each : lost) {
+          lostFiles.note(address, each);
+          discard(space, each.content().roots());
+        }
         new SpelledOutEdits(engine, address, name)
             .addIfNew(Leftover.spellOutIncomplete(file, listedAs[0]));
       } else if (!listedAs[0].equals(file.name())) {
@@ -179,23 +182,6 @@ public final class WaitingFiles {
       }
       return false;
     }
-  }
-
-  /**
-   * Those of a file and its preview that lack a chunk. One that is only damaged may yet be read.
-   */
-  List<Hash> lostRoots(Hash space, Attachments.File file) {
-    SpaceStore stored = shared.verifiedStore().store().space(space);
-    List<Hash> lost = new ArrayList<>();
-    for (Attachment each = Attachment.decodeOrNull(file.reference());
-        each != null;
-        each = each.preview()) {
-      List<Hash> roots = each.content().roots();
-      if (!shared.verifiedStore().missingParts(space, roots).stream().allMatch(stored::isDamaged)) {
-        lost.addAll(roots);
-      }
-    }
-    return lost;
   }
 
   @Nullable List<Hash> partsIfWhole(Hash space, Attachments.File file) {

@@ -16,6 +16,7 @@ import org.blindrelay.client.auth.KeyGaps;
 import org.blindrelay.client.auth.RevocationNotices;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.auth.SuspensionNotices;
+import org.blindrelay.client.documents.LostFiles;
 import org.blindrelay.client.documents.WaitingFiles;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Hash;
@@ -45,6 +46,8 @@ public final class StatusReporter {
                   + ") that are not saved. A complete sync attaches")
               + " them, if this device follows their space and may write to it.");
     }
+    Set<Hash> withLostFiles = LostFiles.spaces(workspace.documents);
+    boolean hasLostFiles = false;
     Set<Hash> damaged = new HashSet<>();
     workspace
         .verifiedStore
@@ -63,6 +66,9 @@ public final class StatusReporter {
         notices.add(
             (space.label() + " has work on erased documents (" + erased)
                 + "). It is held and never shown. An admin erases it too; see 'erasure plan'.");
+      }
+      if (withLostFiles.contains(space.id())) {
+        hasLostFiles |= reportLostFiles(space, notices);
       }
       notices.addAll(missingKeys(space.id()));
       if (damaged.contains(space.id()) && workspace.verifiedStore.isAccessDamaged(space.id())) {
@@ -85,7 +91,8 @@ public final class StatusReporter {
               + " now. Ask an administrator to repeat them.");
     }
     Saved.Count unsaved = unsaved();
-    return new DeviceStatus(unsaved.changes(), unsaved.items(), spaces, held, notices);
+    return new DeviceStatus(
+        unsaved.changes(), unsaved.items(), spaces, held, hasLostFiles, notices);
   }
 
   /** All that is not saved. Unsealed changes, revocations and enrolments are no items yet. */
@@ -162,6 +169,16 @@ public final class StatusReporter {
       }
     }
     return messages;
+  }
+
+  private boolean reportLostFiles(SpaceState space, List<String> notices) {
+    List<String> files = new LostFiles(workspace.documents, space.id()).stillListed();
+    for (String file : files) {
+      notices.add(
+          ("In " + space.label() + ", " + file + " is not saved, and is not whole here.")
+              + " Sync a device that has it, attach it again, or detach it.");
+    }
+    return !files.isEmpty();
   }
 
   /** Two administrators may choose one name. */

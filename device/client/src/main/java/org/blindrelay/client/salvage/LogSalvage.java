@@ -62,11 +62,16 @@ final class LogSalvage {
   private final List<Long> withUnsentParts = new ArrayList<>();
   private final Set<Topic> withLostChunks = new LinkedHashSet<>();
   private final Set<Hash> damagedPartsOfNoItem = new HashSet<>();
+
+  /** Two headers may name one file. */
+  private final Set<Hash> givenUpParts = new HashSet<>();
+
   private final List<Long> dropped = new ArrayList<>();
 
   /** The end of what is rightly indexed. */
   private Cursor sound = Cursor.START;
 
+  private boolean hasDamagedParts;
   private long last;
   private int faults;
 
@@ -125,6 +130,7 @@ final class LogSalvage {
     stored().damage(Integer.MAX_VALUE).stream()
         .filter(Store.Damage::isPart)
         .forEach(damage -> damagedPartsOfNoItem.add(damage.id()));
+    hasDamagedParts = !damagedPartsOfNoItem.isEmpty();
     for (Item item; (item = log.item(last + 1)) != null || last < stored().end().position(); ) {
       long position = ++last;
       LogEntry entry = log.entry(position);
@@ -156,7 +162,7 @@ final class LogSalvage {
     if (!damagedPartsOfNoItem.isEmpty()) {
       workspace.verifiedStore.reachableParts(item).forEach(damagedPartsOfNoItem::remove);
     }
-    if (isUnsent && !item.parts().isEmpty()) {
+    if ((isUnsent && !item.parts().isEmpty()) || (hasDamagedParts && isAwaitedInVain(item))) {
       withUnsentParts.add(position);
     }
     for (Hash need : item.isCache() ? List.<Hash>of() : item.needs()) {
@@ -168,6 +174,20 @@ final class LogSalvage {
         lacking.putIfAbsent(need, position);
       }
     }
+  }
+
+  /**
+   * An attachment that was given up, or never came whole. Every sync would wait for a chunk of it
+   * that is marked damaged, though nothing shows the cluster to have it.
+   */
+  private boolean isAwaitedInVain(Item item) {
+    if (!(item instanceof AttachmentHeader) || workspace.outbox.contains(space, item.id())) {
+      return false;
+    }
+    List<Hash> missing = workspace.verifiedStore.missingParts(item);
+    return missing.stream().anyMatch(stored()::isDamaged)
+        && missing.stream().anyMatch(part -> stored().partChildren(part) == null)
+        && !workspace.outbox.saved().wasVouchedFor(space, item.id());
   }
 
   private static boolean isBundleOf(Item item, Hash need) {
@@ -275,9 +295,11 @@ final class LogSalvage {
    * leaves out an attachment that lacks some.
    */
   private void giveUpChunks(Item item) {
-    List<Hash> lost = giveUp(workspace.verifiedStore.reachableParts(item));
-    if (!lost.isEmpty()) {
-      faults += lost.size();
+    List<Hash> parts = workspace.verifiedStore.reachableParts(item);
+    List<Hash> lost = giveUp(parts);
+    faults += lost.size();
+    givenUpParts.addAll(lost);
+    if (parts.stream().anyMatch(givenUpParts::contains)) {
       if (item instanceof AttachmentHeader header) {
         workspace.outbox.giveUp(space, Set.of(header.id()));
         unsent.remove(header.id());
@@ -286,6 +308,8 @@ final class LogSalvage {
         engine.write(workspace.coverage.putBare(new Batch(), new Coverage.Bare(space, item.id())));
         withLostChunks.addAll(item.topics());
       }
+    }
+    if (!lost.isEmpty()) {
       notes.add(lost.size() + " chunks of unsynced attachments cannot be read, and are given up");
     }
   }

@@ -515,7 +515,7 @@ class RemovalTest {
     for (Item item : Office.items(admin, space)) {
       Office.deliver(admin, List.of(item), leaver);
       assertThat(leaver.status())
-          .isEqualTo(new DeviceStatus(0, leaver.status().unackedItems(), 0, 0, List.of()));
+          .isEqualTo(new DeviceStatus(0, leaver.status().unackedItems(), 0, 0, false, List.of()));
     }
     admin.grant(space, Map.of("leaver", Role.READER));
     office.carry(admin, leaver);

@@ -32,6 +32,7 @@ import org.blindrelay.merge.Change;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.PartUses;
 import org.blindrelay.store.PositionSet;
 import org.blindrelay.sync.PrivateRow;
 import org.junit.jupiter.api.Test;
@@ -113,10 +114,7 @@ class KeptFilesTest {
       boolean isSealed, boolean isLostWhileItWaits, boolean losesThePreview) {
     report().put("{}");
     tablet.seal();
-    byte[] noise = new byte[LOG_BYTES];
-    new Random(1).nextBytes(noise);
-    report().edit(edit -> edit.set("/log", Base64.getEncoder().encodeToString(noise)));
-    tablet.seal();
+    sealALog(report());
     report().attach("bow", new ByteArrayInputStream(new byte[FILE_BYTES]), new byte[PREVIEW_BYTES]);
     if (isSealed) {
       tablet.seal();
@@ -148,6 +146,94 @@ class KeptFilesTest {
     tablet.run(() -> tablet.outbox().erase(space));
     tablet.run(() -> tablet.outbox().saved().vouch(space, sent));
     assertThat(report().status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+    assertThat(tablet.status().hasLostAttachments()).isTrue();
+  }
+
+  // gimbal-4
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aFileThatIsNotHereIsCalledLostUnlessItIsSaved(boolean isSaved, boolean followsTheLostEdit) {
+    report().put("{}");
+    report().attach("bow", new ByteArrayInputStream(new byte[FILE_BYTES]), new byte[PREVIEW_BYTES]);
+    List<Hash> before = report().heads();
+    report().edit(edit -> edit.detach("bow"));
+    keepNoFiles(isSaved);
+    sealALog(followsTheLostEdit ? report() : document("draft"));
+    report().edit(report().backToDespiteConflicts(before));
+    tablet.seal();
+    lose(bytes -> bytes > LOG_BYTES);
+
+    List<String> told = new ArrayList<>(salvage().notes());
+    told.addAll(tablet.with(parts -> parts.attachWaitingFiles()));
+    tablet.seal();
+    told.addAll(salvage().toEnterAgain());
+
+    assertThat(report().attachments()).containsExactly("bow");
+    assertThat(told.toString().contains("attach it again")).isEqualTo(!isSaved);
+    assertThat(tablet.status().hasLostAttachments()).isEqualTo(!isSaved);
+    assertThat(salvage().damagedRows()).isZero();
+    assertThat(tablet.verifiedStore().store().damage(1)).isEmpty();
+  }
+
+  @Test
+  void aSavedFileIsNotNamedBesideOneThatRotted() {
+    report().attach("bow", new byte[FILE_BYTES]);
+    keepNoFiles(true);
+    report().attach("stern", new byte[PREVIEW_BYTES]);
+    tablet.seal();
+    lose(bytes -> bytes > PREVIEW_BYTES);
+
+    assertThat(salvage().notes().toString()).contains("'stern'").doesNotContain("'bow'");
+    assertThat(tablet.status().notices()).singleElement().asString().contains("'stern' of report");
+
+    report().attach("stern", new byte[100]);
+    assertThat(tablet.status().hasLostAttachments()).isFalse();
+  }
+
+  // gimbal-1
+  @Test
+  void noSyncWaitsForAChunkThatAnEarlierReleaseGaveUpAndAskedForAgain() {
+    report().attach("bow", new byte[FILE_BYTES]);
+    Item header =
+        Office.items(tablet, space).stream()
+            .filter(AttachmentHeader.class::isInstance)
+            .findFirst()
+            .orElseThrow();
+    lose(bytes -> bytes > FILE_BYTES);
+    salvage();
+    tablet.run(() -> tablet.outbox().publish(header, new Batch()));
+    assertThat(tablet.verifiedStore().store().damage(1)).hasSize(1);
+
+    assertThat(salvage().notes()).anyMatch(note -> note.contains("'bow' of report"));
+
+    assertThat(tablet.verifiedStore().store().damage(1)).isEmpty();
+    assertThat(salvage().damagedRows()).isZero();
+  }
+
+  /** Leaves the tablet with all headers and previews, no file, and nothing to send. */
+  private void keepNoFiles(boolean isSaved) {
+    List<Item> items = Office.items(tablet, space);
+    tablet.run(
+        () -> {
+          tablet.outbox().erase(space);
+          if (isSaved) {
+            tablet.outbox().saved().vouchForAll(space);
+          }
+          for (Item item : items) {
+            if (item instanceof AttachmentHeader header && !header.isPreview()) {
+              new PartUses(tablet.verifiedStore().store(), space)
+                  .destroy(tablet.verifiedStore().reachableParts(header));
+            }
+          }
+          tablet.outbox().attachments().rebuild(space);
+        });
+  }
+
+  private void sealALog(Document document) {
+    byte[] noise = new byte[LOG_BYTES];
+    new Random(1).nextBytes(noise);
+    document.edit(edit -> edit.set("/log", Base64.getEncoder().encodeToString(noise)));
+    tablet.seal();
   }
 
   private boolean isWhole(Item item) {
