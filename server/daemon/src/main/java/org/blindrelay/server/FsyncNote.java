@@ -42,7 +42,6 @@ final class FsyncNote {
   /** While the file cannot be written, one fsync in this many tries again. */
   private static final int FSYNCS_PER_RETRY = 64;
 
-  private final NodeDirectory node;
   private final Path file;
   private volatile boolean storeIsOld;
   private volatile boolean isCopy;
@@ -51,7 +50,6 @@ final class FsyncNote {
   private long fsyncsUnnoted;
 
   FsyncNote(NodeDirectory node) {
-    this.node = node;
     this.file = node.path().resolve("last-fsync");
   }
 
@@ -61,11 +59,7 @@ final class FsyncNote {
     return noted == null || noted.fsync.equals(Fsync.NONE) ? null : noted.fsync;
   }
 
-  /** An earlier release keeps no note, so one from before its run says nothing. */
   private @Nullable Content read() {
-    if (Files.exists(node.lastRunOfEarlierRelease())) {
-      return null;
-    }
     try {
       return Content.decode(Files.readAllBytes(file));
     } catch (IOException absentOrDamaged) {

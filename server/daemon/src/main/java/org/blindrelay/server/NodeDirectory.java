@@ -57,11 +57,6 @@ public record NodeDirectory(Path path) {
 
   /** Holds the time at which a node last ran from this folder, to within minutes. */
   Path lastRun() {
-    return path.resolve("last-seen");
-  }
-
-  /** Where 0.4.0 keeps that time. A start moves it, so it shows that 0.4.0 has run here since. */
-  Path lastRunOfEarlierRelease() {
     return path.resolve("last-run");
   }
 

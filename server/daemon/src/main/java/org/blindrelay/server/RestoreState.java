@@ -1,9 +1,6 @@
 package org.blindrelay.server;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -48,17 +45,7 @@ final class RestoreState {
     this.lacksStore = new Founding(node).lacksStore();
     this.lostRows = Files.exists(node.lostRows());
     this.origin = mark.origin();
-    takeOverFromEarlierRelease();
     this.idle = Files.exists(node.lastRun()) && isIdleAt(Instant.now());
-  }
-
-  private void takeOverFromEarlierRelease() {
-    Path earlier = node.lastRunOfEarlierRelease();
-    if (Files.exists(earlier)) {
-      fsyncNote.forget();
-      Disk.attempt("move", earlier, () -> Files.move(earlier, node.lastRun(), ATOMIC_MOVE));
-      Disk.sync(node.path());
-    }
   }
 
   private boolean isIdleAt(Instant now) {

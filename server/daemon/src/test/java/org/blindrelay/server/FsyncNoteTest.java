@@ -134,21 +134,18 @@ class FsyncNoteTest {
   }
 
   @Test
-  void aStoreOnWhichAnEarlierReleaseHasRunSinceIsNotOld() throws IOException {
-    run().noteRun();
+  void aStartOfAnEarlierReleaseThatRefusesTheStoreHidesNeitherItsAgeNorItsIdleness()
+      throws IOException {
+    run().noteRun(Instant.EPOCH.plus(RestoreState.IDLE_AFTER));
     mount("old", "own");
-    try (RocksEngine engine = RocksEngine.open(node.data())) {
-      new MarkedEngine(engine, new Memory(), ++runs).sync();
+    Path ofEarlierRelease = node.path().resolve("last-run");
+    if (!Files.exists(ofEarlierRelease)) { // Or it finds itself idle, and writes nothing.
+      Disk.write(ofEarlierRelease, Instant.now() + "\n");
     }
-    Disk.write(node.path().resolve("last-run"), Instant.EPOCH + "\n");
 
-    new Backups(dir.resolve("backups")).create(node, 1, 0);
-    RestoreState upgraded = run();
-    assertThat(upgraded.hasGoneBack()).isFalse();
-    assertThat(upgraded.wasIdle()).as("by that release's time").isTrue();
-
-    mount("own", "old");
-    assertThat(run().hasGoneBack()).isTrue();
+    RestoreState state = run();
+    assertThat(state.hasGoneBack()).isTrue();
+    assertThat(state.wasIdle()).isTrue();
   }
 
   @Test
