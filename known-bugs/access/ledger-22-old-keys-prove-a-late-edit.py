@@ -1,6 +1,7 @@
 """ledger-22, the rest: a member runs old copies of the nodes' folders, whose keys have been rotated since. They sign for an edit that
 a revoked tablet made too late, and it brings that to the real cluster. A reader who has heard must not show the edit.
 
+With --dating the member also hears of the revocation and syncs with the copies again, so that they sign a Dating and not just a Proof.
 Control: it takes the edit by file.
 """
 from crew import *
@@ -25,6 +26,11 @@ with Rig() as rig:
             run("cluster", "up", "--dir", old)
             thief.sync()
             mate.sync()
+            if "--dating" in sys.argv:
+                thief.put("other", {"a": 1})
+                hand(thief, mate)
+                hand(reader, mate, allow=ANY)
+                mate.try_sync(30)
         finally:
             run("cluster", "down", "--dir", old, allow=ANY)
         run("cluster", "up", "--dir", rig.cluster)

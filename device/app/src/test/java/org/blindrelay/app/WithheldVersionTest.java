@@ -42,11 +42,7 @@ class WithheldVersionTest extends OpenSurvey {
   // wharf-4
   @Test
   void aSignOffShowsDuringAHalfTypedDateButDoesNotVouchForTheScreen() {
-    browser.field("/date").sendKeys(Keys.BACK_SPACE);
-    Document theirs = ship.theirs(SURVEY);
-    theirs.edit(edit -> edit.set("/notes", "Bow cracked."));
-    theirs.signOffs().sign(theirs.heads(), "");
-    ship.meet();
+    signOffDuringAHalfTypedDate();
 
     browser.awaitText(".sign-off", "Signed by admin");
     assertThat(browser.find(".sign-off").getText())
@@ -61,11 +57,7 @@ class WithheldVersionTest extends OpenSurvey {
   // porthole-1
   @Test
   void theWarningOutlastsTheApp() {
-    browser.field("/date").sendKeys(Keys.BACK_SPACE);
-    Document theirs = ship.theirs(SURVEY);
-    theirs.edit(edit -> edit.set("/notes", "Bow cracked."));
-    theirs.signOffs().sign(theirs.heads(), "");
-    ship.meet();
+    signOffDuringAHalfTypedDate();
     browser.awaitText(".sign-off", "may not be what was signed");
 
     ship.stop();
@@ -89,5 +81,13 @@ class WithheldVersionTest extends OpenSurvey {
     browser.awaitText(".sign-off", "edits that nobody has signed");
     ship.serve();
     eventually(() -> assertThat(stored("/notes")).endsWith("Keel bent."));
+  }
+
+  private void signOffDuringAHalfTypedDate() {
+    browser.field("/date").sendKeys(Keys.BACK_SPACE);
+    Document theirs = ship.theirs(SURVEY);
+    theirs.edit(edit -> edit.set("/notes", "Bow cracked."));
+    theirs.signOffs().sign(theirs.heads(), "");
+    ship.meet();
   }
 }

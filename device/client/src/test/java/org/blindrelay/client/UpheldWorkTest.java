@@ -181,11 +181,7 @@ class UpheldWorkTest {
   // windlass-1
   @Test
   void aHistoryWithARevokedDevicesEditsVerifiesOnlyFromAMemberWhoKnew() {
-    office.report(rita).put("{\"fit\":false}");
-    office.carry(rita, admin);
-    Office.revoke(admin, "rita");
-    Office.finishSync(admin);
-    office.report(rita).put("{\"fit\":true}");
+    ritaEditsBeforeAndAfterHerRevocation();
     office.carry(rita, ben);
 
     assertThatThrownBy(() -> history(rita)).hasMessageContaining("the device that exported it");
@@ -286,11 +282,7 @@ class UpheldWorkTest {
   // hawser-1
   @Test
   void aRemovalThatKnewOfNoRevocationVouchesForNoEdit() {
-    office.report(rita).put("{\"fit\":false}");
-    office.carry(rita, admin);
-    Office.revoke(admin, "rita");
-    Office.finishSync(admin);
-    office.report(rita).put("{\"fit\":true}");
+    ritaEditsBeforeAndAfterHerRevocation();
     office.carry(rita, chief);
     chief.remove(office.space, "rita");
     office.carry(chief, ben);
@@ -405,5 +397,13 @@ class UpheldWorkTest {
               .in(new OrganizationView(admin, () -> true), spaces)
               .toJson());
     }
+  }
+
+  private void ritaEditsBeforeAndAfterHerRevocation() {
+    office.report(rita).put("{\"fit\":false}");
+    office.carry(rita, admin);
+    Office.revoke(admin, "rita");
+    Office.finishSync(admin);
+    office.report(rita).put("{\"fit\":true}");
   }
 }
