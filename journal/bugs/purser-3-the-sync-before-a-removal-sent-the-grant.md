@@ -1,20 +1,18 @@
-# purser-3: The sync before a removal sent the grant
+# purser-3: The sync before a removal sends the grant
+
+Status: open, after a fix that failed. `known-bugs/run purser-3` shows it.
 
 **Found by** the tester of the fixes of rights, with the cause.
 
-**How it showed.** A program added the wrong device, removed it, and synced. That device read the whole space in between. The library of 0.4.0 did not allow that.
+**How it shows.** A program adds the wrong device, removes it, and syncs. That device can read the whole space in between. The library of 0.4.0 did not allow that.
+`withoutSync().remove`, or `space remove --offline`, avoids it.
 
-**Cause.** The fix of [ledger-14](ledger-14-unsafe-defaults-in-the-local-api.md) syncs before a removal, and that sync uploaded the grant. `space remove` had always done so.
+**Cause.** The fix of [ledger-14](ledger-14-unsafe-defaults-in-the-local-api.md) syncs before a removal, and that sync uploads the grant. `space remove` has always done so.
 
-**Fix.** While any grant to another device waits to be sent, that sync only downloads. It vouches for nothing, like a sync that was cut short. `Device.syncBeforeRemoval` has the rule, for the library and for `space remove`.
+**Tried.** While any grant waited to be sent, that sync only downloaded. This caused [four worse bugs](bursar-1-a-removal-after-a-download-only-sync.md), and was taken out.
 
 | Not taken | Why |
 | --- | --- |
 | Sync again after the removal | A device that is online reads in between. |
-| Skip the sync if the target's grant is unsent | Removing a colleague first would still send it, and removing both would hold the colleague's saved work. |
-| The same for `org revoke` and the other commands that sync first | They do as in 0.4.0. A revocation's first sync also saves the work that the revoker carries for its target. |
-
-**Test.** `SavedWorkTest.aRemovalKeepsAckedEditsWithoutUploadingAGrantThatIsYetToBeUndone` failed without the fix.
-
-**Cost.** In that case the device's own work waits for the next sync. If its own grant has yet to reach the cluster too, it cannot read that space, and the sync fails after its 10 s.
-A background sync sends a grant at once, as it always did.
+| Skip the sync if the target's grant is unsent | The outbox knows only that a grant has no ack. It may have gone to a shipmate, into a file, or to a node whose ack was lost. The target may then have saved work, which the removal would hold in silence. |
+| Note when a grant first leaves the device | Every way out would need a durable write first, and a restored folder would lack the note. Removing a colleague first would still send the grant. |

@@ -10,7 +10,7 @@ final class Removal extends SyncFirst {
 
   /** Fetches the device's saved edits, so that the removal keeps them in effect. */
   void syncFirst(Device device) {
-    if (!attempt(() -> device.syncBeforeRemoval(timeout))) {
+    if (!trySync(device)) {
       Output.warn(
           "this device has not just synced. Saved edits that it has not seen will be held until"
               + " admitted; see 'space held'.");

@@ -1,7 +1,6 @@
 package org.blindrelay.cli;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.format.BlindrelayException;
@@ -35,13 +34,10 @@ class SyncFirst {
 
   /** Returns whether the device has now saved and downloaded everything. */
   final boolean trySync(Device device) {
-    return attempt(
-        () -> device.sync(SyncOptions.defaults().withTimeout(timeout)).currentAsOf() != null);
-  }
-
-  final boolean attempt(BooleanSupplier sync) {
     try {
-      synced = !offline && sync.getAsBoolean();
+      synced =
+          !offline
+              && device.sync(SyncOptions.defaults().withTimeout(timeout)).currentAsOf() != null;
       return synced;
     } catch (BlindrelayException e) {
       Output.warn(String.valueOf(e.getMessage()));

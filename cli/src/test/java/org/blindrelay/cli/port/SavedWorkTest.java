@@ -7,7 +7,6 @@ import static org.blindrelay.cli.port.Port.sync;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.blindrelay.access.Role;
@@ -66,29 +65,41 @@ class SavedWorkTest extends WithPort {
     assertThat(report(port.admin, space).signOffs().state()).isEqualTo(SignOff.State.SIGNED);
   }
 
-  // purser-3
+  // bursar-1
   @Test
-  void aRemovalKeepsAckedEditsWithoutUploadingAGrantThatIsYetToBeUndone() {
-    String space = "mistaken";
-    Device writer = port.writer(space);
-    Device guest = port.writer("elsewhere");
-    save(writer, space, CRACKED);
+  void aRemovalKeepsARevokedDevicesAckedEditWhileAGrantWaitsToBeSent() {
+    String space = "spare";
+    Device lost = port.writer(space);
+    Device spare = port.newcomer(space, Role.READER);
+    save(lost, space, CRACKED);
     Space office = port.admin.space(space);
-    office.add(guest.name(), Role.READER);
-    port.admin.createSpace("unsent").add(guest.name(), Role.READER);
+    port.admin.organization().revoke(lost.name(), false);
+    office.add(spare.name(), Role.WRITER);
 
-    assertThat(port.admin.syncBeforeRemoval(Duration.ofMinutes(2))).isTrue();
-    office.remove(writer.name());
-    office.remove(guest.name());
+    office.remove(lost.name());
 
-    sync(guest);
-    assertThat(guest.spaces()).extracting(Space::name).containsExactly("elsewhere");
     sync(port.admin);
     assertThat(office.held()).isEmpty();
     assertThat(report(port.admin, space).json()).isEqualTo(CRACKED);
-    sync(guest);
-    assertThat(guest.space("unsent").role()).isEqualTo(Role.READER);
-    assertThat(guest.space(space).documents()).isEmpty();
+  }
+
+  // bursar-5
+  @Test
+  void aRemovalEndsARevokedAdministratorsLateGrantThatAShipmateBrought() {
+    String space = "late-grant";
+    Device mate = port.newcomer(space, Role.ADMIN);
+    Device cook = port.writer(space);
+    Device guest = port.newcomer(space, Role.READER);
+    Port.meet(mate, cook, guest);
+    port.admin.organization().revoke(mate.name(), false);
+    mate.space(space).add(guest.name(), Role.ADMIN);
+    visit(cook, mate);
+    visit(port.admin, cook);
+
+    port.admin.space(space).remove(mate.name());
+
+    Port.meet(port.admin, guest);
+    assertThat(guest.space(space).role()).isEqualTo(Role.READER);
   }
 
   @Test
@@ -153,10 +164,7 @@ class SavedWorkTest extends WithPort {
     byte[] photo = new byte[3 << 20];
     new Random(1).nextBytes(photo);
     report(author, space).attach("photo.jpg", photo);
-    try (PeerServer server =
-        author.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
-      port.admin.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
-    }
+    visit(port.admin, author);
     port.admin.space(space).withoutSync().remove(author.name());
     syncUntilAnAccessRecordIsAcked(port.admin);
 
@@ -332,6 +340,13 @@ class SavedWorkTest extends WithPort {
     save(member, space, SOUND);
     save(author, space, CRACKED);
     return author;
+  }
+
+  private static void visit(Device guest, Device host) {
+    try (PeerServer server =
+        host.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      guest.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
+    }
   }
 
   private void admitAll(Space office) {

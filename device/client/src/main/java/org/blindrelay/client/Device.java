@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toList;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -294,14 +293,6 @@ public final class Device implements AutoCloseable {
   /** Syncs with the cluster until this device is up to date or the time is up. */
   public SyncResult sync(SyncOptions syncOptions) {
     return presence.sync(syncOptions);
-  }
-
-  /**
-   * Fetches the saved work that a removal is to keep, and returns whether all of it is here. While
-   * a grant waits to be sent it only downloads, since the removal may be meant to undo that grant.
-   */
-  public boolean syncBeforeRemoval(Duration timeout) {
-    return presence.syncBeforeRemoval(timeout);
   }
 
   /**

@@ -42,16 +42,9 @@ final class Presence implements AutoCloseable {
     return syncWhile(options, () -> true);
   }
 
-  /** See {@link Device#syncBeforeRemoval}. */
-  boolean syncBeforeRemoval(Duration timeout) {
-    return core.transact(() -> core.outbox().holdsUnsentGrant())
-        ? syncers.get().download(timeout)
-        : sync(SyncOptions.defaults().withTimeout(timeout)).currentAsOf() != null;
-  }
-
   /**
-   * The same briefly, unless the device is set offline. Returns false if the cluster may have work
-   * that is not here. Throws on a thread that can never sync.
+   * Syncs briefly before a decision that keeps only what is here, unless it is set offline. Returns
+   * false if the cluster may have work that is not here. Throws on a thread that can never sync.
    */
   boolean trySync() {
     BackgroundSync running = background.get();
@@ -62,7 +55,7 @@ final class Presence implements AutoCloseable {
     }
     core.lock().checkMaySync();
     try {
-      return syncBeforeRemoval(FIRST_SYNC);
+      return sync(SyncOptions.defaults().withTimeout(FIRST_SYNC)).currentAsOf() != null;
     } catch (BlindrelayException e) {
       return false; // A removal must work whatever keeps the device from syncing.
     }

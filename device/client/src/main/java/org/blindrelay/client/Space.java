@@ -235,9 +235,9 @@ public final class Space implements Searchable {
 
   /**
    * Removes a device and starts a key epoch that it cannot read. Those of its edits that this
-   * device has not seen become {@linkplain #held held}, so it first tries to {@linkplain
-   * Device#syncBeforeRemoval sync}, for up to 10 s. Where no sync can run, as in a sync listener,
-   * it throws.
+   * device has not seen become {@linkplain #held held}, so it first tries to sync, for up to 10 s.
+   * That sends any grant that waits, so take back an unsent one {@link #withoutSync}. Where no sync
+   * can run, as in a sync listener, it throws.
    *
    * @return false if that sync failed. The device is removed all the same, so look for held edits
    *     after the next sync.

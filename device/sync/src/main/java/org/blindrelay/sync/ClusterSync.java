@@ -204,14 +204,6 @@ public final class ClusterSync {
     onlyCaches = true;
   }
 
-  /**
-   * Makes a sync that has not yet connected upload no item. It has read every space if it ends with
-   * no problem, but it is never up to date.
-   */
-  public void downloadOnly() {
-    findings.downloadsOnly = true;
-  }
-
   /** Ends the sync with no result, and without touching the store. */
   public void abandon() {
     stage = Stage.ENDED;
@@ -336,11 +328,6 @@ public final class ClusterSync {
     }
 
     @Override
-    public void downloaded() {
-      finish();
-    }
-
-    @Override
     public void late(Round round) {
       currentAsOf = began;
       if (rounds.pacing.triesOneRead(round)) {
@@ -398,7 +385,7 @@ public final class ClusterSync {
    */
   private void moveBulk() {
     List<Entry> pending = acks.pending(false);
-    if (findings.downloadsOnly || pending.isEmpty() || !host.revocations().unacked().isEmpty()) {
+    if (pending.isEmpty() || !host.revocations().unacked().isEmpty()) {
       startPass();
       return;
     }

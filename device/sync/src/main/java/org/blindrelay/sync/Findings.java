@@ -50,9 +50,6 @@ final class Findings {
   final KeySheets sheets;
   final Rescue rescue;
 
-  /** Whether the sync leaves the outbox alone, and ends once it has read every space. */
-  boolean downloadsOnly;
-
   private final SyncHost host;
   private Set<Hash> lacking = Set.of();
   private List<Outbox.Entry> unsent = List.of();

@@ -388,30 +388,6 @@ public final class Outbox {
                 visitor.visit(entry.attachmentBytes, entry.isPreview, entry.state == State.ACKED));
   }
 
-  /** Whether an upload would give some other device a role. */
-  public boolean holdsUnsentGrant() {
-    for (Entry entry : entries()) {
-      long position =
-          entry.kind == Kind.ACCESS && entry.state == State.UNSENT
-              ? verifiedStore.store().space(entry.space).position(entry.id)
-              : 0;
-      if (position != 0
-          && verifiedStore.item(entry.space, position) instanceof Statement record
-          && !SpaceAccess.grantees(record).stream().allMatch(self::equals)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Whether this device founded the space, and has yet to tell the cluster. */
-  boolean holdsOwnFounding(Hash space) {
-    SpaceAccess access = verifiedStore.access(space);
-    return state(space, space) == State.UNSENT
-        && access.has(space)
-        && access.record(space).author().equals(self);
-  }
-
   /** Whether any work waits for its ack. What is only being confirmed does not. */
   public boolean holdsUnacked(Hash space) {
     return unacked(space).anyMatch(entry -> entry.kind != Kind.CACHE);

@@ -42,9 +42,6 @@ final class Pass implements Download.Events {
     /** All that the answers named is here, but the leases may have run out. */
     void late(Round round);
 
-    /** A sync that only downloads has read every space. */
-    void downloaded();
-
     /** Another round is needed. */
     void unfinished(Round round);
 
@@ -98,8 +95,8 @@ final class Pass implements Download.Events {
     damage.addAll(findings.sheets.due());
     this.intake = new ClusterIntake(round, findings, rounds.linkHasDropped());
     this.topic = request.accessOnly() ? Topic.ACCESS : null;
-    this.pending = findings.downloadsOnly ? List.of() : acks.pending(false);
-    onlyReads = !findings.downloadsOnly && pending.isEmpty() && damage.isEmpty();
+    this.pending = acks.pending(false);
+    onlyReads = pending.isEmpty() && damage.isEmpty();
     leaseMillis =
         onlyReads && request.leases() ? rounds.pacing.leaseMillis(round, spaces.size()) : 0;
     round.asksInFull = space -> leaseMillis > 0 && rounds.pacing.asksInFull(space);
@@ -185,10 +182,6 @@ final class Pass implements Download.Events {
       goOn();
       return;
     }
-    if (findings.downloadsOnly) {
-      decideOnDownload();
-      return;
-    }
     download.spaces().forEach(each -> findings.rescue.queue(each.space(), each.copies()));
     boolean accounted = true;
     for (SpaceDownload each : download.spaces()) {
@@ -234,21 +227,6 @@ final class Pass implements Download.Events {
         events.failed(problems);
       }
     }
-  }
-
-  /** It vouches for nothing, and so leaves the device as a sync that was cut short does. */
-  private void decideOnDownload() {
-    download.spaces().forEach(this::noteIfReadInFull);
-    if (spaces.containsAll(followed()) && download.spaces().stream().allMatch(this::hasNoMore)) {
-      events.downloaded();
-    } else {
-      goOn();
-    }
-  }
-
-  private boolean hasNoMore(SpaceDownload read) {
-    return read.isComplete()
-        || (read.isTurnedAway() && host.outbox().holdsOwnFounding(read.space()));
   }
 
   /**

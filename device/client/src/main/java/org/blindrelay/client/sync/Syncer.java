@@ -102,12 +102,6 @@ public final class Syncer {
     run(SyncOptions.defaults().withTimeout(timeout), ClusterSync::sendOnlyCaches, () -> false);
   }
 
-  /** Downloads, and uploads no item. Returns whether it read every space in time. */
-  public boolean download(Duration timeout) {
-    SyncOptions options = SyncOptions.defaults().withTimeout(timeout);
-    return requireNonNull(run(options, ClusterSync::downloadOnly, () -> false)).causes().isEmpty();
-  }
-
   /** Connects, to ask about single documents of a space. */
   public Lookups lookUp(Hash space, @Nullable Duration timeout) {
     DeviceLoop loop = loopOnThisThread();
