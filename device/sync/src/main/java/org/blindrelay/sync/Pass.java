@@ -219,7 +219,11 @@ final class Pass implements Download.Events {
       round.tally.makeDurable();
       List<SyncProblem> problems = settled ? lastingDamage() : unsendableWork(complete);
       if (problems.isEmpty() && settled && lacksOnlyRefusedSpaces()) {
-        problems = lastingProblems();
+        if (watch && findings.bearsRefusal(round.nowMillis())) {
+          round.troubles.addAll(lastingProblems());
+        } else {
+          problems = lastingProblems();
+        }
       }
       if (problems.isEmpty()) {
         events.unfinished(round);

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.blindrelay.client.CsvOptions;
-import org.blindrelay.client.Document;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
 import org.blindrelay.client.SyncOptions;
@@ -335,20 +334,6 @@ class BehindStoriesTest {
   private void takeOnlyKeys() {
     assertThat(quay.sync(quay.ben, SyncOptions.defaults().withAccessOnly(true)).problems())
         .isEmpty();
-  }
-
-  @Test
-  void anUndoThatIsSentAgainMeanwhileIsToldToSyncAndThenGetsItsChange() {
-    Document survey = anna.documents().document(anna, space, "survey");
-    survey.put("{}");
-    List<Hash> edit = List.of(survey.edit(steps -> steps.set("/grade", "B")));
-    Hash undo = survey.undo(edit, "id");
-    quay.upToDate(quay.anna);
-    free(anna);
-
-    assertThatThrownBy(() -> survey.undo(edit, "id")).hasMessageContaining("was freed");
-    quay.upToDate(quay.anna);
-    assertThat(survey.undo(edit, "id")).isEqualTo(undo);
   }
 
   /** And follows it again. */

@@ -6,6 +6,7 @@ import static org.blindrelay.simulation.Quay.isMember;
 import static org.blindrelay.simulation.Quay.sends;
 import static org.blindrelay.simulation.Scenario.Host.FORGETFUL;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
+import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -131,6 +132,51 @@ class GrantStoriesTest {
     quay.edit(quay.anna, known, 1);
     quay.upToDate(quay.anna);
     Hash space = quay.found();
+    refuseTheFounder(quay, space);
+
+    SyncResult result = quay.sync(quay.admin);
+
+    assertThat(result.problems()).singleElement().asString().contains("upgrade the node");
+    assertThat(result.currentAsOf()).isNull();
+    assertThat(result.changesReceived()).isOne();
+    quay.loses = (from, frame) -> false;
+    quay.upToDate(quay.admin);
+  }
+
+  @Test
+  void aBackgroundSyncWhoseNewSpaceIsRefusedServesTheOthersAndTriesItAgain() {
+    Quay quay = new Quay(HONEST);
+    Hash known = quay.found(quay.anna);
+    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
+    refuseTheFounder(quay, quay.found());
+    BackgroundRun admin =
+        BackgroundRun.start(quay.admin.run(), Duration.ofSeconds(1), Duration.ofMinutes(5));
+    Runnable bothEdit =
+        () -> {
+          long edits = admin.changesSent() + 1;
+          quay.scheduler.sleep(40 * SECOND);
+          quay.edit(quay.anna, known, 1);
+          quay.upToDate(quay.anna);
+          quay.admin.run().act(run -> quay.edit(quay.admin, known, 1));
+          quay.scheduler.sleep(5 * SECOND);
+          assertThat(admin.changesReceived()).isEqualTo(edits);
+          assertThat(admin.changesSent()).isEqualTo(edits);
+        };
+
+    bothEdit.run();
+    bothEdit.run();
+    assertThat(admin.status().currentAsOf()).isNull();
+    assertThat(admin.status().problems()).asString().contains("upgrade the node");
+
+    // The others never rest for a minute, and still the refused space gets another try.
+    quay.loses = (from, frame) -> false;
+    bothEdit.run();
+    bothEdit.run();
+    assertThat(admin.status().asOf()).isNotNull();
+    assertThat(admin.status().problems()).isEmpty();
+  }
+
+  private static void refuseTheFounder(Quay quay, Hash space) {
     quay.loses =
         (from, frame) -> {
           if (!sends(quay.admin, from) || !isPut(frame, space)) {
@@ -142,14 +188,6 @@ class GrantStoriesTest {
           }
           return true;
         };
-
-    SyncResult result = quay.sync(quay.admin);
-
-    assertThat(result.problems()).singleElement().asString().contains("upgrade the node");
-    assertThat(result.currentAsOf()).isNull();
-    assertThat(result.changesReceived()).isOne();
-    quay.loses = (from, frame) -> false;
-    quay.upToDate(quay.admin);
   }
 
   @Test

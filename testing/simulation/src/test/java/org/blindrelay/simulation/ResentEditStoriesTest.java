@@ -12,6 +12,7 @@ import java.util.List;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A tablet is restored, and an edit with an id is sent to it again. */
+/** A tablet is restored or frees a space, and an edit with an id is sent to it again. */
 class ResentEditStoriesTest {
   private static final long NEVER = 100_000 * SECOND;
 
@@ -123,5 +124,20 @@ class ResentEditStoriesTest {
     quay.upToDate(restored);
 
     assertThat(core(restored).mayLackOwnChanges(young)).isFalse();
+  }
+
+  @Test
+  void anUndoThatIsSentAgainToAFreedSpaceIsToldToSyncAndThenGetsItsChange() {
+    Core anna = core(quay.anna);
+    Document survey = report(quay.anna);
+    List<Hash> edit = List.of(survey.edit(steps -> steps.set("/grade", "B")));
+    Hash undo = survey.undo(edit, "id");
+    quay.upToDate(quay.anna);
+    anna.run(() -> anna.workspace().eviction(space).run());
+    anna.run(() -> anna.keyring().setFollowed(space, true));
+
+    assertThatThrownBy(() -> survey.undo(edit, "id")).hasMessageContaining("was freed");
+    quay.upToDate(quay.anna);
+    assertThat(survey.undo(edit, "id")).isEqualTo(undo);
   }
 }

@@ -162,9 +162,11 @@ class ThinLinkStoriesTest {
   @CsvSource({"1, 0, 0", "0, 1, 0", "0, 1, 1", "0, 40, 1", "1, 1, 1"})
   void aSlowLinkThatLastsForOneQuestionStillEndsCurrentAsOfARound(
       int sent, int received, int stalledLinks) {
-    quay.edit(quay.ben, space, received);
-    quay.upToDate(quay.ben);
-    quay.scheduler.sleep(5 * SECOND);
+    if (received > 0) {
+      quay.edit(quay.ben, space, received);
+      quay.upToDate(quay.ben);
+      quay.scheduler.sleep(5 * SECOND);
+    }
     setRoundTrip(4400 * MILLI);
     quay.edit(quay.anna, space, sent);
     quay.loses =

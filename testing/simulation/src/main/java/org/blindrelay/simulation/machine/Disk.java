@@ -61,6 +61,9 @@ public final class Disk {
   private final Set<ByteString> everFsynced;
   private final Originals originals;
 
+  /** How many rows hold each body. A freeing writes records anew before it deletes the old rows. */
+  private final Map<ByteString, Integer> copies = new HashMap<>();
+
   /** The parts that count as here because their item's erasure is. */
   private final Set<ByteString> erased = new LinkedHashSet<>();
 
@@ -104,6 +107,7 @@ public final class Disk {
   /** A sound copy of what is durable. */
   public Disk backUp() {
     Disk copy = new Disk(scheduler, fsyncMicros, durable.copy(), bodies, originals);
+    copy.copies.putAll(copies);
     copy.erased.addAll(erased);
     copy.writtenLate.addAll(writtenLate);
     copy.sweptOut.addAll(sweptOut);
@@ -248,13 +252,12 @@ public final class Disk {
 
   private void account(Batch.Write write) {
     byte[] old = durable.get(write.table(), write.key());
-    if (old != null && !erased.contains(Wire.bytes(old))) {
-      bodies.remove(whole(Wire.bytes(old)));
-    } else if (old != null && !writtenLate.contains(Wire.bytes(old))) {
-      sweptOut.add(Wire.bytes(old));
+    if (old != null) {
+      accountForDeleted(Wire.bytes(old));
     }
     if (write.value() != null) {
       ByteString body = Wire.bytes(write.value());
+      copies.merge(whole(body), 1, Integer::sum);
       if (erased.contains(body)) {
         writtenLate.add(body);
       }
@@ -262,6 +265,21 @@ public final class Disk {
       erased.addAll(stoodFor.subList(0, Math.max(0, stoodFor.size() - 1)));
       bodies.addAll(stoodFor.isEmpty() ? List.of(body) : stoodFor);
       everFsynced.addAll(stoodFor.isEmpty() ? List.of(body) : stoodFor);
+    }
+    Batch alone = new Batch(); // The same batch may write that row again.
+    alone.writes().add(write);
+    durable.write(alone);
+  }
+
+  private void accountForDeleted(ByteString body) {
+    ByteString whole = whole(body);
+    copies.computeIfPresent(whole, (unused, count) -> count == 1 ? null : count - 1);
+    if (erased.contains(body)) {
+      if (!writtenLate.contains(body)) {
+        sweptOut.add(body);
+      }
+    } else if (!copies.containsKey(whole)) {
+      bodies.remove(whole);
     }
   }
 
