@@ -1,4 +1,4 @@
-"""What the scripts in this folder share, on top of fathom's. PORTS=FIRST-LAST keeps a run within those ports."""
+"""What the scripts in this folder share."""
 import sys
 from pathlib import Path
 sys.dont_write_bytecode = True

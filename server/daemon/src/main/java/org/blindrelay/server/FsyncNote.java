@@ -48,6 +48,7 @@ final class FsyncNote {
   private long inode;
   private Fsync latest = Fsync.NONE;
   private long fsyncsUnnoted;
+  private volatile Fsync shown = Fsync.NONE;
 
   FsyncNote(NodeDirectory node) {
     this.file = node.path().resolve("last-fsync");
@@ -89,6 +90,11 @@ final class FsyncNote {
   boolean isAheadOf(Engine engine) {
     Fsync noted = last();
     return noted != null && !MarkedEngine.hasMade(engine, noted);
+  }
+
+  /** Whether this process has shown an fsync that this store lacks, whatever the file says. */
+  boolean hasShownMoreThan(Engine engine) {
+    return !shown.equals(Fsync.NONE) && !MarkedEngine.hasMade(engine, shown);
   }
 
   boolean isStoreOld() {
@@ -179,6 +185,7 @@ final class FsyncNote {
 
     @Override
     public void set(Fsync fsync) {
+      shown = fsync;
       note(fsync);
       memory.set(fsync);
     }

@@ -44,7 +44,11 @@ record RestoreMark(NodeDirectory node) {
   void set(List<Integer> gone) {
     String text = withNewName(gone);
     if (node.store().exists()) {
-      Disk.write(labelIn(node.data()), text);
+      try {
+        Disk.write(labelIn(node.data()), text);
+      } catch (BlindrelayException e) {
+        Log.warn(e.getMessage() + "; the store stays closed until it can be written");
+      }
     }
     String missing =
         MISSING
@@ -52,7 +56,7 @@ record RestoreMark(NodeDirectory node) {
             .results()
             .map(line -> line.group() + "\n")
             .collect(Collectors.joining());
-    Disk.write(file(), text + missing + (node.store().isEmpty() ? EMPTY : ""));
+    Disk.write(file(), text + missing + (node.store().exists() ? "" : EMPTY));
   }
 
   /** The same for a restored store that is about to move in. */
@@ -93,7 +97,15 @@ record RestoreMark(NodeDirectory node) {
     String text = text();
     return !nameIn(text).isEmpty()
         && !nameIn(text).equals(labelled)
-        && !(text.contains(EMPTY) && node.store().isEmpty());
+        && !(text.contains(EMPTY) && !node.store().exists())
+        && !node.store().isOutOfReach();
+  }
+
+  /** Whether {@link #beforeStart} has yet to judge what is now in the store's place. */
+  boolean isStoreUnjudged() {
+    return namesAnotherStore()
+        || new Founding(node).isStandIn()
+        || (node.store().isEmpty() && Files.exists(node.started()) && !isUnproven());
   }
 
   private static Origin.Builder unnamed() {

@@ -88,6 +88,13 @@ final class RestoreState {
     return unconfirmed && !idle ? origin.toBuilder().setBlank(true).build() : origin;
   }
 
+  /** Whether all this is about another store than the one that would now be opened. */
+  boolean isOfAnotherStore() {
+    synchronized (marking) {
+      return mark.isStoreUnjudged();
+    }
+  }
+
   void storeOpened(int number) {
     synchronized (marking) {
       mark.storeOpened(number);

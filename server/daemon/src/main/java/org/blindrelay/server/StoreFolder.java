@@ -81,6 +81,17 @@ record StoreFolder(Path path) {
         : NOT_THE_STORES.containsAll(List.of(names));
   }
 
+  /** Whether it cannot be read, or is a link to a disk that is absent. */
+  boolean isOutOfReach() {
+    return path.toFile().list() == null && !Files.notExists(path, NOFOLLOW_LINKS);
+  }
+
+  void requireWritable() {
+    Path probe = path.resolve("probe");
+    Disk.attempt("write", probe, () -> Files.writeString(probe, "?"));
+    Disk.delete(probe);
+  }
+
   /** The size of the store's files. One that has just been deleted counts as empty. */
   long bytes() {
     return entries(path).map(Path::toFile).mapToLong(StoreFolder::bytesOf).sum();

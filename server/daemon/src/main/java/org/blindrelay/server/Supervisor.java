@@ -65,6 +65,7 @@ final class Supervisor implements Runnable, NodeEvents {
   private volatile boolean superseded;
   private volatile boolean storeLost;
   private boolean hadStore;
+  private boolean storeReplaced;
 
   Supervisor(
       NodeConfig config,
@@ -160,7 +161,10 @@ final class Supervisor implements Runnable, NodeEvents {
       pause = System.nanoTime() - start > HEALTHY_NANOS ? FIRST_PAUSE_MILLIS : pause;
       Polling.until(Duration.ofMillis(pause), () -> stopping);
       pause = Math.min(MAX_PAUSE_MILLIS, 2 * pause);
-      if (!stopping && (rebuilding.after(failure) || (hadStore && directory.store().isEmpty()))) {
+      if (!stopping
+          && (storeReplaced
+              || rebuilding.after(failure)
+              || (hadStore && directory.store().isEmpty()))) {
         storeLost = true;
         stop();
       }
@@ -305,7 +309,7 @@ final class Supervisor implements Runnable, NodeEvents {
     boolean isNew = !directory.store().exists();
     try (S3Bucket first = cold == null ? null : new S3Bucket(cold.first());
         S3Bucket second = cold == null ? null : new S3Bucket(cold.second());
-        RocksEngine engine = RocksEngine.open(directory.data());
+        RocksEngine engine = openStore();
         Chores chores = new Chores(engine, directory, settings)) {
       usageMeter = chores.usage;
       hadStore = true;
@@ -314,6 +318,9 @@ final class Supervisor implements Runnable, NodeEvents {
       }
       restore.storeOpened(config.self());
       reportLoss(engine.lostRows());
+      if (restore.isOfAnotherStore() || restore.fsyncNote.hasShownMoreThan(engine)) {
+        throw replaced();
+      }
       FsyncWatermark noting = restore.fsyncNote.runBegins(engine, fsyncWatermark);
       NodeRun run =
           new NodeRun(
@@ -348,6 +355,27 @@ final class Supervisor implements Runnable, NodeEvents {
     } catch (RuntimeException e) {
       return e;
     }
+  }
+
+  /** A start names the store. It would be in vain while that cannot be written. */
+  private RocksEngine openStore() {
+    try {
+      if (restore.isOfAnotherStore()) {
+        if (directory.store().exists()) {
+          directory.store().requireWritable();
+        }
+        throw replaced();
+      }
+    } catch (BlindrelayException e) {
+      throw new StoreException(String.valueOf(e.getMessage()), e);
+    }
+    return RocksEngine.open(directory.data());
+  }
+
+  /** A confirmation or vouch is for one store, so any other is judged as at a start. */
+  private StoreException replaced() {
+    storeReplaced = true;
+    return new StoreException(directory.data() + " is not the store that the node last had");
   }
 
   private void reportLoss(long rows) {
