@@ -48,7 +48,7 @@ class StoredFormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.4.0"})
+  @ValueSource(strings = {"0.4.0", "0.5.0"})
   void soDoItsFormsSignOffsPeopleAndErasures(String release) throws IOException {
     assertStillWorks(
         release,
