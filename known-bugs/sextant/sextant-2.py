@@ -1,11 +1,11 @@
-"""A restored tablet on a link with a round trip of 1 s, each connection of which lasts 5 s. All three nodes are up, and each sync is up to date.
+"""A restored tablet on a link with a round trip of 4.4 s, each connection of which lasts 10 s. All three nodes are up, and each sync ends.
 An edit with an id from before the restore must be taken after such syncs. --control leaves the link whole.
 """
 from sextantlib import *
 from relays import SlowLinks
 
-LIFE = float(os.environ.get("LIFE", 5))
-TRIP = float(os.environ.get("TRIP", 1))
+LIFE = float(os.environ.get("LIFE", 10))
+TRIP = float(os.environ.get("TRIP", 4.4))
 
 
 class BriefLinks(SlowLinks):

@@ -109,6 +109,24 @@ class ResentEditStoriesTest {
     assertThat(core(restored).mayLackOwnChanges(space)).isFalse();
   }
 
+  // sextant-2
+  @Test
+  void soItDoesIfTheLinkHasOneRoundTripLeftForThat() {
+    List<Long> askedAt = new ArrayList<>();
+    quay.loses =
+        (from, frame) -> {
+          if (!Quay.sends(restored, from) || !frame.hasList()) {
+            return false;
+          }
+          askedAt.add(quay.scheduler.now());
+          return quay.scheduler.now() - askedAt.get(0) >= 10 * MILLI;
+        };
+
+    quay.upToDate(restored);
+
+    assertThat(core(restored).mayLackOwnChanges(space)).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void soItDoesIfOneHasYetToLearnOfTheGrant(int node) {
