@@ -7,7 +7,7 @@ The fix of [marlin-1](marlin-1-two-increments-with-one-id-counted-once.md) cause
 
 **Cause.** An increment stays the twin of another version's only if the versions differ by a write that was made twice. That was told by ids alone.
 
-**Fix.** `Tries.areTwoTries` also pairs a repeat with an equal edit of its version, as the repeat itself would have if it had been here.
+**Fix.** `Tries.areTwoTries` also pairs a repeat with an equal edit of its version, as the repeat itself would have if it had been here. That was [not enough](fairlead-1-and-5-the-wrong-tries-were-paired.md).
 
 **Test.** `LateRetryTest.anIncrementAfterARepeatCountsOnceButNotOneAfterAnotherEdit` failed without the fix. No random test sends repeats across a restore.
 

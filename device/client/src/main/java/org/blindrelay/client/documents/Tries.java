@@ -2,7 +2,9 @@ package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.client.documents.snapshots.LoadedDocument;
@@ -80,30 +83,43 @@ final class Tries {
     Change ours = lastOf(draft, self);
     String tag = WriteMark.read(ours);
     History all = present.replay().merged().history;
-    return later.stream()
-            .anyMatch(
+    List<Hash> rivalHeads =
+        later.stream()
+            .filter(
                 other ->
                     other.author().equals(self)
                         && Objects.equals(tag, WriteMark.read(other))
                         && WriteMark.doTheSame(ours, other)
                         && all.depthOf(other.dependencies()) == all.depthOf(draft.heads()))
-        && !hasOneOfTwoTries(version, self, new StoredPast(present.source, false));
+            .flatMap(rival -> rival.dependencies().stream())
+            .collect(Collectors.toList());
+    return !rivalHeads.isEmpty()
+        && !differByTwoTries(version, rivalHeads, self, new StoredPast(present.source, false));
   }
 
-  private static boolean hasOneOfTwoTries(Document version, PublicKey self, Past past) {
-    Map<List<Hash>, List<Change>> outside = new HashMap<>();
+  private static boolean differByTwoTries(
+      Document version, List<Hash> rivalHeads, PublicKey self, Past past) {
+    Map<Hash, Change> outside = new HashMap<>();
     past.forEach(
         change -> {
-          if (change.author().equals(self) && !version.contains(change.id())) {
-            outside.computeIfAbsent(change.dependencies(), unused -> new ArrayList<>()).add(change);
+          if (!version.contains(change.id())) {
+            outside.put(change.id(), change);
           }
         });
+    Map<List<Hash>, List<Change>> onlyRivals = new HashMap<>();
+    for (Deque<Hash> left = new ArrayDeque<>(rivalHeads); !left.isEmpty(); ) {
+      Change change = outside.remove(left.pop());
+      if (change != null) {
+        left.addAll(change.dependencies());
+        onlyRivals.computeIfAbsent(change.dependencies(), unused -> new ArrayList<>()).add(change);
+      }
+    }
     List<Change> tries = new ArrayList<>();
     past.forEach(
         change -> {
           if (change.author().equals(self)
               && version.contains(change.id())
-              && outside.getOrDefault(change.dependencies(), List.of()).stream()
+              && onlyRivals.getOrDefault(change.dependencies(), List.of()).stream()
                   .anyMatch(other -> areTwoTries(change, other))) {
             tries.add(change);
           }
@@ -111,15 +127,13 @@ final class Tries {
     return !tries.isEmpty();
   }
 
-  /** Takes two changes of one version. */
+  /** Takes two changes of one version. Ids tell, or else what they do. */
   private static boolean areTwoTries(Change one, Change other) {
     String tag = WriteMark.read(one);
     String otherTag = WriteMark.read(other);
-    if (WriteMark.isId(tag) || WriteMark.isId(otherTag)) {
-      return Objects.equals(tag, otherTag);
-    }
-    boolean hasRepeat = tag != null || otherTag != null;
-    return hasRepeat && WriteMark.doTheSame(one, other);
+    boolean hasId = WriteMark.isId(tag) || WriteMark.isId(otherTag);
+    return one.author().equals(other.author())
+        && (hasId ? Objects.equals(tag, otherTag) : WriteMark.doTheSame(one, other));
   }
 
   private static Change lastOf(Draft draft, PublicKey self) {

@@ -98,6 +98,31 @@ class LateRetryTest {
     }
   }
 
+  // fairlead-5
+  @Test
+  void anIncrementAfterAnUnmarkedEditThatWasMadeTwiceCountsOnce() {
+    Tablet restored = ada.backup();
+    Hash first = ada.report().edit(edit -> edit.set("/bow", 7));
+    ada.report().editAt(List.of(first), "count", edit -> edit.increment("/n", 1));
+    Hash again = restored.report().edit(edit -> edit.set("/bow", 7));
+    restored.pullFrom(ada);
+    restored.report().editAt(List.of(again), "count", edit -> edit.increment("/n", 1));
+    assertThat(restored.report().read().get("n").getAsInt()).isEqualTo(1);
+  }
+
+  // fairlead-1
+  @Test
+  void twoTriesBeforeBothVersionsMakeNoTwins() {
+    List<Hash> seen = ada.report().heads();
+    Tablet restored = ada.backup();
+    ada.report().editAt(seen, edit -> edit.set("/keel", 7));
+    List<Hash> again = List.of(restored.report().repeatEditAt(seen, edit -> edit.set("/keel", 7)));
+    restored.pullFrom(ada);
+    countAfter(restored.report(), again, "bow");
+    countAfter(restored.report(), again, "stern");
+    assertThat(restored.report().read().get("n").getAsInt()).isEqualTo(2);
+  }
+
   // gimbal-3
   @ParameterizedTest
   @ValueSource(ints = {7, 8})
