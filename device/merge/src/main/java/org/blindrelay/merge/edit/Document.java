@@ -77,6 +77,10 @@ public final class Document {
   private final WaitingChanges waiting = new WaitingChanges();
   private final Queue<Change> released = new ArrayDeque<>();
   private final Footprint footprint;
+
+  /** The state recalls only the places of the last question, so each asks about all of these. */
+  private final Set<Path> doubted = new HashSet<>();
+
   private boolean editing;
   private DeadValueFilter deadValueFilter = DeadValueFilter.NONE;
 
@@ -331,7 +335,9 @@ public final class Document {
       }
     }
     if (!doubtful.isEmpty()) {
-      findingsEvenIfDeleted(past, doubtful::contains)
+      doubted.addAll(doubtful);
+      findingsEvenIfDeleted(past, doubted::contains).stream()
+          .filter(found -> within.test(found.path()))
           .forEach(found -> conflicts.add(found.conflict()));
     }
     return conflicts;
