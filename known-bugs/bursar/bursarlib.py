@@ -1,4 +1,4 @@
-"""What the bursar scripts share. GANGWAY_PORTS=FIRST-LAST keeps them to a range of ports.
+"""What the bursar scripts share.
 --before runs the devices of b681e002, and --old those of 0.4.0."""
 import sys
 sys.dont_write_bytecode = True

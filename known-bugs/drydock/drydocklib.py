@@ -223,8 +223,3 @@ class Ops(Rig):
 
 def erase(rig, name):
     rig.admin("erasure", "confirm", rig.space, name, "--recovery", rig.dir / "admin-recovery-key.json", "--yes")
-
-
-if "DRYDOCK_PORT" in os.environ:  # Two ranges of 100 from there, in place of the rig's choice.
-    _bases = iter(range(int(os.environ["DRYDOCK_PORT"]), 65000, 100))
-    free_ports = sys.modules["rig"].free_ports = lambda: next(_bases)

@@ -1,27 +1,10 @@
-"""What the scripts here share. GANGWAY_PORTS=FIRST-LAST keeps them to a range of ports."""
+"""What the scripts here share."""
 import sys
 from pathlib import Path
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path.cwd() / "known-bugs/tape"))
 import tapelib, rig
 from tapelib import *
-
-
-def free_ports():
-    first, last = map(int, os.environ.get("GANGWAY_PORTS", "20000-31999").split("-"))
-    while True:
-        base, holder = random.randrange(first, last, 100), socket.socket()
-        try:
-            holder.bind(("127.0.0.1", base + 99))
-            socket.create_server(("127.0.0.1", base)).close()
-        except OSError:
-            time.sleep(0.05)
-            continue
-        rig._ports.append(holder)
-        return base
-
-
-rig.free_ports = tapelib.free_ports = free_ports
 
 
 class World:

@@ -1,4 +1,4 @@
-"""What the gimbal scripts share. They run from a checkout's root. HATCH_PORT pins the base port, and LAUNCHER names another build to test."""
+"""What the gimbal scripts share. They run from a checkout's root. LAUNCHER names another build to test."""
 import sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, "known-bugs/hatch")

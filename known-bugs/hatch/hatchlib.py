@@ -1,11 +1,9 @@
-"""What the hatch scripts share. HATCH_PORT pins the cluster's base port."""
+"""What the hatch scripts share."""
 import sys; sys.dont_write_bytecode = True
 from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "album"))
 from album import *
 import rig as _rig, http.client, sqlite3
-if "HATCH_PORT" in os.environ:
-    _rig.free_ports = lambda: int(os.environ["HATCH_PORT"])
 
 
 def seal(rig, device):

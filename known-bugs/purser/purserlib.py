@@ -1,4 +1,4 @@
-"""What the purser scripts share. GANGWAY_PORTS=FIRST-LAST keeps them to a range of ports."""
+"""What the purser scripts share."""
 import sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, "known-bugs/bollard")

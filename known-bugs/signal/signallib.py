@@ -9,21 +9,6 @@ from served import *
 ENV.setdefault("BLINDRELAY_JAVA_OPTS", "-Xmx384m -XX:ActiveProcessorCount=2")
 
 
-def _ports():
-    for base in random.sample(range(27000, 28000, 100), 10):
-        holder = socket.socket()
-        try:
-            holder.bind(("127.0.0.1", base + 99))
-        except OSError:
-            continue
-        _rig._ports.append(holder)
-        return base
-    need(False, "no free ports")
-
-
-_rig.free_ports = _ports
-
-
 class App(served.App):
     count = 0
 

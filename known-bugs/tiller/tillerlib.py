@@ -1,4 +1,4 @@
-"""What the tiller scripts share. GANGWAY_PORTS=FIRST-LAST keeps them to a range of ports."""
+"""What the tiller scripts share."""
 import sys
 sys.dont_write_bytecode = True
 sys.path[:0] = ["known-bugs/gangway", "known-bugs/stamp"]
