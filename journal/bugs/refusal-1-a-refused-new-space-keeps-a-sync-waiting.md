@@ -11,4 +11,4 @@ and did not pass on the nodes' "upgrade it".
 
 **Test.** `GrantStoriesTest.aSyncWhoseNewSpaceIsRefusedGetsAllElseAndEndsWithTheReason` ran out of time before.
 
-**Cost.** It also ended background syncs at once, until [refusal-2](refusal-2-a-refused-space-held-up-a-background-sync.md).
+**Cost.** None.

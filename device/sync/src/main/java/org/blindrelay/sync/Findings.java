@@ -14,8 +14,6 @@ final class Findings {
   /** By the last of so many, the wait for receipts is longer than any reader's lease. */
   private static final int MAX_STUCK_ROUNDS = 4;
 
-  private static final int BEARS_REFUSAL_MILLIS = 60_000;
-
   final Tally tally;
   final Acks acks;
 
@@ -56,7 +54,6 @@ final class Findings {
   private Set<Hash> lacking = Set.of();
   private List<Outbox.Entry> unsent = List.of();
   private int stuckRounds;
-  private long refusedSince = Long.MAX_VALUE;
   private int coverageVersion;
 
   Findings(SyncHost host, Arrivals arrivals, SyncObserver listener) {
@@ -100,15 +97,6 @@ final class Findings {
     stuckRounds = entries.equals(unsent) ? stuckRounds + 1 : 1;
     unsent = entries;
     return !entries.isEmpty() && stuckRounds >= MAX_STUCK_ROUNDS;
-  }
-
-  /**
-   * Whether a sync that stays online goes on beside a refused space, for the sake of the others. It
-   * must end some time, since only the next sync offers that space's work again.
-   */
-  boolean bearsRefusal(long nowMillis) {
-    refusedSince = Math.min(refusedSince, nowMillis);
-    return nowMillis - refusedSince < BEARS_REFUSAL_MILLIS;
   }
 
   /** Notes what a round could not get, and returns whether the one before lacked just the same. */

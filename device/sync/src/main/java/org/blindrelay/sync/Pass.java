@@ -219,11 +219,7 @@ final class Pass implements Download.Events {
       round.tally.makeDurable();
       List<SyncProblem> problems = settled ? lastingDamage() : unsendableWork(complete);
       if (problems.isEmpty() && settled && lacksOnlyRefusedSpaces()) {
-        if (watch && findings.bearsRefusal(round.nowMillis())) {
-          round.troubles.addAll(lastingProblems());
-        } else {
-          problems = lastingProblems();
-        }
+        problems = lastingProblems();
       }
       if (problems.isEmpty()) {
         events.unfinished(round);
