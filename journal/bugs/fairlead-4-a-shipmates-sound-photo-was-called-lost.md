@@ -4,4 +4,8 @@
 
 **Cause.** `BacklogSalvage.reportLostAttachments` noted every unsaved file of the document that was not whole, and not only those that were given up.
 
-**Open.**
+**Fix.** It names a file with a header only if this salvage gave that header up.
+
+**Test.** `KeptFilesTest.aShipmatesUnsentFileIsNotCalledLostBesideOneThatRotted` failed before.
+
+**Cost.** A salvage no longer names a file that an earlier one gave up, just because another of its document rotted.

@@ -10,6 +10,6 @@
 
 **Cost.** Two scans of keys for each status, which are nearly always empty. For each lost file its document is merged, up to ten that are listed in a space.
 
-**Limits.** There is no such row for a file that an earlier release gave up, unless a later salvage names it, or for one attached before 0.4.0. A file that only a signed version has is not named. The document's own status does not depend on these rows.
+**Limits.** There is no such row for a file that an earlier release gave up, unless a later salvage names it, or for one attached before 0.4.0 that no salvage gave a header. A file that only a signed version has is not named. The document's own status does not depend on these rows.
 
 **Tests.** `KeptFilesTest` and `RandomSalvageTest` failed without the rows. `StorageControlTest` checks the host's loss.

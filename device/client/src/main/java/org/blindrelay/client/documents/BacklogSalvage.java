@@ -183,19 +183,24 @@ public final class BacklogSalvage {
     List<OpenBundle.Stored> changes = new ArrayList<>();
     boolean isOurs = bundle.context().author().equals(self);
     for (Change change : bundle.changes()) {
-      changes.add(new OpenBundle.Stored(change, List.of(), isOurs ? partsOf(change) : List.of()));
+      List<Hash> parts = isOurs ? partsOf(change, bundle) : List.of();
+      changes.add(new OpenBundle.Stored(change, List.of(), parts));
     }
     restore(changes, true);
   }
 
-  /** Those of the file that it attaches, unless that is not on this device at all. */
-  private List<Hash> partsOf(Change change) {
+  /** Those of the file that it attaches, if any is on this device or was to go with the bundle. */
+  private List<Hash> partsOf(Change change, Bundle bundle) {
     SpaceStore stored = shared.verifiedStore().store().space(space);
     return Optional.ofNullable(decrypt(change))
         .flatMap(ChangeSummary::attached)
         .map(Attachment::decodeOrNull)
         .map(Attachment::parts)
-        .filter(parts -> parts.stream().anyMatch(part -> stored.partChildren(part) != null))
+        .filter(
+            parts ->
+                parts.stream()
+                    .anyMatch(
+                        part -> stored.partChildren(part) != null || bundle.parts().contains(part)))
         .orElse(List.of());
   }
 
@@ -326,6 +331,9 @@ public final class BacklogSalvage {
       return false;
     }
     List<Hash> parts = lostFiles.sendable(stored.parts());
+    if (!parts.equals(stored.parts()) && attachesAFileWithoutAHeader(change)) {
+      parts = stored.parts(); // The header that it gets now is all that shows it to be unsaved.
+    }
     if (!shared.backlog().append(change, sources(stored), parts)) {
       shared.backlog().seal(space);
       if (!shared.backlog().append(change, sources(stored), parts)) {
@@ -340,6 +348,15 @@ public final class BacklogSalvage {
     return true;
   }
 
+  private boolean attachesAFileWithoutAHeader(Change change) {
+    return !isErased(change.document())
+        && Optional.ofNullable(decrypt(change))
+            .flatMap(ChangeSummary::attached)
+            .map(Attachment::decodeOrNull)
+            .filter(file -> !file.hasHeader())
+            .isPresent();
+  }
+
   /** Those that it had may be gone. The document's frontier leads to all of its past. */
   private List<Hash> sources(OpenBundle.Stored stored) {
     Set<Hash> sources = new TreeSet<>(stored.sources());
@@ -350,13 +367,19 @@ public final class BacklogSalvage {
     return new ArrayList<>(sources);
   }
 
-  /** Names the attachments of these documents that are not saved, and lack chunks. */
-  public void reportLostAttachments(Set<Topic> topics) {
+  /**
+   * Names the attachments of these documents that are not saved, and lack chunks.
+   *
+   * @param givenUp the contents of the headers that lost chunks. A shipmate may have any other.
+   */
+  public void reportLostAttachments(Set<Topic> topics, Set<Hash> givenUp) {
     for (Topic topic : topics) {
       forEachFileAndPreview(
           topic,
           (name, file) -> {
-            if (!isWhole(file) && !lostFiles.isSaved(new Address(space, topic), file.contentId())) {
+            if ((!file.hasHeader() || givenUp.contains(file.contentId()))
+                && !isWhole(file)
+                && !lostFiles.isSaved(new Address(space, topic), file.contentId())) {
               askToAttachAgain(topic, name, file);
             }
           });

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
@@ -86,13 +87,17 @@ public final class LostFiles {
   }
 
   boolean isSaved(Address address, Hash content) {
-    return shared.outbox().attachments().rows(space, address.topic()).stream()
-        .anyMatch(row -> row.content().equals(content) && shared.outbox().saved().isSaved(row));
+    return headers(address, content).anyMatch(shared.outbox().saved()::isSaved);
   }
 
-  /** Has {@link #stillListed} look at it. One from before 0.4.0 is never known to be saved. */
+  private Stream<AttachmentIndex.Row> headers(Address address, Hash content) {
+    return shared.outbox().attachments().rows(space, address.topic()).stream()
+        .filter(row -> row.content().equals(content));
+  }
+
+  /** Has {@link #stillListed} look at it. Only a header can show whether a file is saved. */
   void note(Address address, Attachment file) {
-    if (file.hasHeader()) {
+    if (file.hasHeader() || headers(address, file.contentId()).findAny().isPresent()) {
       byte[] key = LOST_FILE.key(space, address.topic(), file.contentId());
       engine.write(new Batch().put(PRIVATE, key, new byte[0]));
     }

@@ -30,6 +30,7 @@ import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
+import org.blindrelay.sync.AttachmentIndex;
 import org.blindrelay.sync.Coverage;
 import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ final class LogSalvage {
   private final Set<Hash> givenUp = new HashSet<>();
   private final List<Long> withUnsentParts = new ArrayList<>();
   private final Set<Topic> withLostChunks = new LinkedHashSet<>();
+  private final Set<Hash> givenUpFiles = new HashSet<>();
   private final Set<Hash> damagedPartsOfNoItem = new HashSet<>();
 
   /** Two headers may name one file. */
@@ -304,6 +306,7 @@ final class LogSalvage {
         workspace.outbox.giveUp(space, Set.of(header.id()));
         unsent.remove(header.id());
         withLostChunks.add(header.document());
+        givenUpFiles.add(AttachmentIndex.contentOf(header.parts()));
       } else {
         engine.write(workspace.coverage.putBare(new Batch(), new Coverage.Bare(space, item.id())));
         withLostChunks.addAll(item.topics());
@@ -325,5 +328,10 @@ final class LogSalvage {
   /** The documents that may have an attachment which was given up. */
   Set<Topic> withLostChunks() {
     return withLostChunks;
+  }
+
+  /** The contents of the headers that were given up for a lost chunk. */
+  Set<Hash> givenUpFiles() {
+    return givenUpFiles;
   }
 }

@@ -257,7 +257,7 @@ public final class Salvage {
             backlog.run(log.givenUp(), log.dropped());
           }
           headless.forEach(row -> backlog.replaceHeader(row, core.signer(), parts.outbox));
-          backlog.reportLostAttachments(log.withLostChunks());
+          backlog.reportLostAttachments(log.withLostChunks(), log.givenUpFiles());
           log.finish();
         });
   }

@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.store.Engine.Table.BODIES;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
@@ -7,6 +8,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.merge.Change;
+import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -139,12 +142,7 @@ class KeptFilesTest {
             item -> item instanceof AttachmentHeader && tablet.outbox().contains(space, item.id()))
         .singleElement()
         .matches(this::isWhole);
-    PositionSet sent = new PositionSet();
-    items.stream()
-        .filter(this::isWhole)
-        .forEach(item -> sent.add(tablet.verifiedStore().store().space(space).position(item.id())));
-    tablet.run(() -> tablet.outbox().erase(space));
-    tablet.run(() -> tablet.outbox().saved().vouch(space, sent));
+    saveWhatIsWhole();
     assertThat(report().status()).isEqualTo(DocumentStatus.TEXT_SAVED);
     assertThat(tablet.status().hasLostAttachments()).isTrue();
   }
@@ -190,6 +188,45 @@ class KeptFilesTest {
     assertThat(tablet.status().hasLostAttachments()).isFalse();
   }
 
+  // fairlead-4
+  @Test
+  void aShipmatesUnsentFileIsNotCalledLostBesideOneThatRotted() {
+    report().attach("bow", new byte[FILE_BYTES]);
+    keepNoFiles(false); // As when only the text has come.
+    report().attach("stern", new byte[PREVIEW_BYTES]);
+    tablet.seal();
+    lose(bytes -> bytes > PREVIEW_BYTES);
+
+    assertThat(salvage().notes().toString()).contains("'stern'").doesNotContain("'bow'");
+
+    report().attach("stern", new byte[100]);
+    assertThat(tablet.status().hasLostAttachments()).isFalse();
+  }
+
+  // fairlead-2
+  @Test
+  void aLostFileFromBeforeHeadersIsNotSavedWithItsEditsNewBundle() {
+    document("draft").attach("bow", new byte[FILE_BYTES]);
+    byte[] reference = ChangeSummary.attached(fileEditsOfDraft().get(0).plaintext()).orElseThrow();
+    report().put("{}");
+    tablet.seal();
+    tablet.run(() -> tablet.outbox().erase(space));
+    sealALog(document("draft"));
+    sealWithoutAHeader(reference);
+    lose(bytes -> bytes > LOG_BYTES);
+    lose(bytes -> bytes > FILE_BYTES);
+
+    assertThat(salvage().notes()).anyMatch(note -> note.contains("'bow' of report"));
+
+    assertThat(tablet.verifiedStore().store().damage(1)).isEmpty();
+    saveWhatIsWhole();
+    assertThat(report().status()).isEqualTo(DocumentStatus.TEXT_SAVED);
+    assertThat(tablet.status().notices()).anyMatch(note -> note.contains("'bow' of report"));
+    report().edit(edit -> edit.detach("bow"));
+    saveWhatIsWhole();
+    assertThat(report().status()).isEqualTo(DocumentStatus.SAVED);
+  }
+
   // gimbal-1
   @Test
   void noSyncWaitsForAChunkThatAnEarlierReleaseGaveUpAndAskedForAgain() {
@@ -227,6 +264,34 @@ class KeptFilesTest {
           }
           tablet.outbox().attachments().rebuild(space);
         });
+  }
+
+  private void saveWhatIsWhole() {
+    PositionSet sent = new PositionSet();
+    Office.items(tablet, space).stream()
+        .filter(this::isWhole)
+        .forEach(item -> sent.add(tablet.verifiedStore().store().space(space).position(item.id())));
+    tablet.run(() -> tablet.outbox().erase(space));
+    tablet.run(() -> tablet.outbox().saved().vouch(space, sent));
+  }
+
+  /** Attaches a file to the report as 0.3.0 did: its reference and head were a byte shorter. */
+  private void sealWithoutAHeader(byte[] reference) {
+    byte[] old = Arrays.copyOf(reference, reference.length - 1);
+    Address report = new Address(space, tablet.keyring().topic(space, "report"));
+    List<Hash> parts = Attachment.decode(old).parts();
+    Documents documents = tablet.workspace().documents;
+    tablet.run(
+        () -> {
+          documents.committer.commit(
+              new Committer.Request(
+                  report, edit -> Attachments.attach(edit, "bow", old), parts, true, null));
+          byte[] key = PrivateRow.OPEN_BUNDLE.key(space);
+          byte[] head = requireNonNull(engine.get(PRIVATE, key));
+          engine.write(new Batch().put(PRIVATE, key, Arrays.copyOf(head, head.length - 1)));
+          documents.reload();
+        });
+    tablet.seal();
   }
 
   private void sealALog(Document document) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AttachmentStatuses {
   private final Set<Hash> saved = new HashSet<>();
+  private final Set<Hash> unsaved = new HashSet<>();
   private final DocumentStatus ofText;
   private final boolean mayLackHeaders;
 
@@ -44,6 +45,7 @@ public final class AttachmentStatuses {
           && !view.unsaved().get(Math.toIntExact(position))) {
         saved.add(row.content());
       } else {
+        unsaved.add(row.content());
         holdsUnsaved |= row.state() == AttachmentIndex.State.HELD;
       }
     }
@@ -82,8 +84,12 @@ public final class AttachmentStatuses {
     return mayLackHeaders ? AttachmentInfo.Status.UNKNOWN : AttachmentInfo.Status.NOT_SENT;
   }
 
+  /** A salvage gives a file from before 0.4.0 a header, if it seals the file's edit anew. */
   private boolean mayBeLost(@Nullable Attachment file) {
-    return hasBareBundle && file != null && !file.hasHeader();
+    return file != null
+        && !file.hasHeader()
+        && (hasBareBundle
+            || (unsaved.contains(file.contentId()) && !saved.contains(file.contentId())));
   }
 
   private boolean isSaved(@Nullable Attachment file) {
