@@ -2,7 +2,7 @@ package org.blindrelay.format;
 
 /** Which version of blindrelay this is. An Android app has no manifest to read that from. */
 public final class Build {
-  public static final String VERSION = "0.5.0";
+  public static final String VERSION = "0.6.0";
 
   /** The last version that did not say which it is. */
   private static final String UNNAMED = "0.1.0";
