@@ -1,5 +1,8 @@
 package org.blindrelay.server;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -18,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file beside the store that names each of its fsyncs before anything rests on that, and so
  * outlives a power cut. It can show that a store is old. It never proves one current, since it may
- * have gone back too. It also names its own inode, which gives away a copy of the whole folder.
+ * have gone back too. It also has the folder's {@link FolderStamp}, which gives away a copy.
  */
 final class FsyncNote {
-  private record Content(long inode, Fsync fsync) {
+  private record Content(long stamp, Fsync fsync) {
     private static final int BYTES = 4 * Long.BYTES;
 
     /** Null if it is torn or has rotted. */
@@ -34,7 +37,7 @@ final class FsyncNote {
     byte[] encode() {
       ByteBuffer out = ByteBuffer.allocate(BYTES);
       CRC32C checksum = new CRC32C();
-      checksum.update(out.putLong(inode).putLong(fsync.run()).putLong(fsync.count()).array());
+      checksum.update(out.putLong(stamp).putLong(fsync.run()).putLong(fsync.count()).array());
       return out.putLong(checksum.getValue()).array();
     }
   }
@@ -43,15 +46,17 @@ final class FsyncNote {
   private static final int FSYNCS_PER_RETRY = 64;
 
   private final Path file;
+  private final FolderStamp folder;
   private volatile boolean storeIsOld;
   private volatile boolean isCopy;
-  private long inode;
+  private long stamp;
   private Fsync latest = Fsync.NONE;
   private long fsyncsUnnoted;
   private volatile Fsync shown = Fsync.NONE;
 
   FsyncNote(NodeDirectory node) {
     this.file = node.path().resolve("last-fsync");
+    this.folder = new FolderStamp(file);
   }
 
   /** The last fsync that the node showed to anybody, if that is known. */
@@ -74,8 +79,8 @@ final class FsyncNote {
    */
   synchronized FsyncWatermark runBegins(Engine engine, FsyncWatermark memory) {
     Content noted = read();
-    inode = noted == null ? 0 : noted.inode;
-    isCopy = noted != null && inode != presentInode();
+    isCopy = noted != null && !folder.matches(noted.stamp);
+    stamp = isCopy ? FolderStamp.OF_A_COPY : folder.isMade() && noted != null ? noted.stamp : 0;
     storeIsOld = isAheadOf(engine);
     fsyncsUnnoted = 0;
     Fsync made = noted == null || storeIsOld ? Fsync.NONE : noted.fsync;
@@ -115,7 +120,7 @@ final class FsyncNote {
   private synchronized void adoptStore() {
     storeIsOld = false;
     isCopy = false;
-    inode = 0;
+    stamp = 0;
     note(latest);
   }
 
@@ -141,12 +146,15 @@ final class FsyncNote {
 
   /** In place, so that it costs the file system no metadata and no room. */
   private void write() throws IOException {
-    if (inode == 0) {
-      Disk.write(file, "");
-      inode = presentInode();
+    if (stamp == 0) {
+      Files.write(file, new byte[0], CREATE, APPEND); // A note that is there stays in force.
+      stamp = folder.make();
     }
     try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rwd")) {
-      out.write(new Content(inode, latest).encode());
+      out.write(new Content(stamp, latest).encode());
+      if (out.length() > Content.BYTES) {
+        out.setLength(Content.BYTES);
+      }
     }
   }
 
@@ -157,17 +165,9 @@ final class FsyncNote {
     } catch (BlindrelayException e) {
       throw new StoreException(String.valueOf(e.getMessage()), cause);
     }
-    inode = 0;
+    stamp = 0;
     if (fsyncsUnnoted++ == 0) {
       Log.warn("cannot write " + file + " (" + cause.getMessage() + "); check its disk");
-    }
-  }
-
-  private long presentInode() {
-    try {
-      return (Long) Disk.attempt("look at", file, () -> Files.getAttribute(file, "unix:ino"));
-    } catch (UnsupportedOperationException noInodes) {
-      return -1;
     }
   }
 

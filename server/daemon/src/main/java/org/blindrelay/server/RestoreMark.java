@@ -105,7 +105,9 @@ record RestoreMark(NodeDirectory node) {
   boolean isStoreUnjudged() {
     return namesAnotherStore()
         || new Founding(node).isStandIn()
-        || (node.store().isEmpty() && Files.exists(node.started()) && !isUnproven());
+        || (node.store().isEmpty()
+            && !isUnproven()
+            && (Files.exists(node.started()) || !new Founding(node).isUnexplained()));
   }
 
   private static Origin.Builder unnamed() {

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.blindrelay.replica.FsyncWatermark;
+import org.blindrelay.replica.FsyncWatermark.Fsync;
 import org.blindrelay.replica.MarkedEngine;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +106,48 @@ class FsyncNoteTest {
     assertThat(run().trustDisk()).isFalse();
     run().recovered();
     assertThat(run().trustDisk()).isTrue();
+  }
+
+  // field-1
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true"})
+  void norDoesOneThatIsWrittenOverTheFilesInPlace(boolean unchangedToo, boolean keepsTimes)
+      throws IOException {
+    Map<Path, byte[]> copy = new HashMap<>();
+    try (Stream<Path> files = Files.list(node.path())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        copy.put(file, Files.readAllBytes(file));
+      }
+    }
+    assertThat(run().trustDisk()).isTrue();
+
+    mount("old", "own");
+    for (Map.Entry<Path, byte[]> file : copy.entrySet()) {
+      if (unchangedToo || !Arrays.equals(file.getValue(), Files.readAllBytes(file.getKey()))) {
+        Files.write(file.getKey(), file.getValue());
+        if (keepsTimes) {
+          Files.setLastModifiedTime(file.getKey(), FileTime.from(Instant.now().minusSeconds(60)));
+        }
+      }
+    }
+
+    assertThat(run().trustDisk()).isFalse();
+    assertThat(run().trustDisk()).isFalse();
+    run().recovered();
+    assertThat(run().trustDisk()).isTrue();
+  }
+
+  // bowsprit-3
+  @Test
+  void anEmptyDiskThatIsMountedAfterAFirstStartIsJudgedBeforeItIsOpened() throws IOException {
+    NodeDirectory fresh = ClusterLayout.node(dir.resolve("c"), 1);
+    Files.createSymbolicLink(fresh.data(), dir.resolve("disk"));
+    new RestoreMark(fresh).beforeStart(Fsync.NONE);
+    RestoreState state = new RestoreState(fresh, CharterFile.read(fresh.path()));
+
+    Files.createDirectory(dir.resolve("disk"));
+
+    assertThat(state.isOfAnotherStore()).isTrue();
   }
 
   @Test
