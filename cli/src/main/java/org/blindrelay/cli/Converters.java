@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.PublicKey;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -43,6 +45,17 @@ final class Converters {
       }
       return Math.round(
           Double.parseDouble(size.group(1)) * Math.pow(1000, UNITS.indexOf(size.group(2))));
+    }
+  }
+
+  static final class Level implements ITypeConverter<FormatLevel> {
+    @Override
+    public FormatLevel convert(String text) {
+      try {
+        return FormatLevel.parse(text);
+      } catch (BlindrelayException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
     }
   }
 

@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.OrganizationView;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -43,10 +45,19 @@ final class OrgCommand {
               paramLabel = "FILE",
               description =
                   "A new file for the recovery key, best on a stick. Default: beside the device's folder.")
-          @Nullable Path recovery) {
+          @Nullable Path recovery,
+      @Option(
+              names = "--level",
+              paramLabel = "LEVEL",
+              converter = Converters.Level.class,
+              description =
+                  "Its format level: 0.5 if devices or nodes still run 0.5.0. Default: the newest.")
+          @Nullable FormatLevel level) {
+    DeviceOptions options =
+        level == null ? home.options() : home.options().withFoundingLevel(level);
     Path file = recovery != null ? recovery : RecoveryCommand.newFileBeside(home.dir());
     try (Device device =
-        Device.createOrganization(home.dir(), home.newLock(), name, file, home.options())) {
+        Device.createOrganization(home.dir(), home.newLock(), name, file, options)) {
       Output.print(device.organizationJson());
       Output.note(
           (file + " has the only copy of the recovery key, locked with this passphrase.")

@@ -49,6 +49,7 @@ class PublicApiTest {
             "access.Role",
             "format.AttachmentHeader",
             "format.BlindrelayException",
+            "format.FormatLevel",
             "format.Hash",
             "format.Item",
             "format.PublicKey",

@@ -10,6 +10,7 @@ import com.google.gson.JsonParseException;
 import com.google.gson.Strictness;
 import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.FormatLevel;
 import org.bouncycastle.util.encoders.Hex;
 
 /** One of the small JSON files that people carry between devices: text fields and a format name. */
@@ -17,6 +18,7 @@ public final class JsonForm {
   public static final int MAX_CHARS = 16 << 20;
 
   private static final String FORMAT = "format";
+  private static final String LEVEL = "level";
   private static final Gson GSON =
       new GsonBuilder()
           .setStrictness(Strictness.STRICT)
@@ -50,13 +52,31 @@ public final class JsonForm {
     JsonForm form = new JsonForm(kind, fields);
     String format = form.text(FORMAT);
     check(
-        format.equals(formatName(kind)),
+        format.equals(formatName(kind)) || format.equals(formatName(kind, form.level())),
         "expected a file of format '" + formatName(kind) + "', but this is '" + format + "'");
     return form;
   }
 
   private static String formatName(String kind) {
     return "blindrelay " + kind + " 1";
+  }
+
+  private static String formatName(String kind, FormatLevel level) {
+    return level == FormatLevel.OLDEST
+        ? formatName(kind)
+        : formatName(kind) + ", for blindrelay " + level + " or later: upgrade";
+  }
+
+  /** Names the level of the organization that it is for, and shuts earlier releases out. */
+  public JsonForm at(FormatLevel level) {
+    return level == FormatLevel.OLDEST
+        ? this
+        : with(FORMAT, formatName(kind, level)).with(LEVEL, level.toString());
+  }
+
+  /** What {@link #at} was given. */
+  public FormatLevel level() {
+    return has(LEVEL) ? FormatLevel.parse(text(LEVEL)) : FormatLevel.OLDEST;
   }
 
   public JsonForm with(String field, String value) {

@@ -47,6 +47,7 @@ public final class RevocationList {
   private final Map<PublicKey, Integer> reinstatements = new HashMap<>();
   private final Map<Hash, List<Credential>> vouchers = new HashMap<>();
   private final Set<PublicKey> named = new HashSet<>();
+  private int raisedTo;
 
   /** An empty list. */
   public RevocationList(Organization organization) {
@@ -69,6 +70,7 @@ public final class RevocationList {
         reinstatements.merge(reinstate.device(), 1, Integer::sum);
       } else if (entry.content() instanceof Vouch vouch && !isLate(entry)) {
         vouchers.computeIfAbsent(vouch.subject(), id -> new ArrayList<>()).add(entry.credential());
+        raisedTo = Math.max(raisedTo, Raises.levelOf(entry));
       }
     }
     for (RevocationEntry entry : ordered) {
@@ -133,6 +135,14 @@ public final class RevocationList {
 
   private boolean isLate(RevocationEntry entry) {
     return lateHere.getOrDefault(entry.id(), entry.isLate());
+  }
+
+  /**
+   * The number of the highest level of any {@linkplain Raises raise} that is not late, or zero. A
+   * raise stays whatever becomes of its issuer.
+   */
+  public int raisedTo() {
+    return raisedTo;
   }
 
   /** In order of id. */

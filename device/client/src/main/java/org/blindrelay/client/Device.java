@@ -106,7 +106,8 @@ public final class Device implements AutoCloseable {
         options,
         true,
         (engine, random) ->
-            Core.createOrganization(engine, random, options.bundleLimit, checked, keeper));
+            Core.createOrganization(
+                engine, random, options.bundleLimit, checked, keeper, options.foundingLevel));
   }
 
   /**

@@ -12,6 +12,7 @@ import org.blindrelay.client.auth.identity.EnrolmentRequest;
 import org.blindrelay.client.auth.identity.Invite;
 import org.blindrelay.client.names.Fingerprint;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
@@ -54,6 +55,11 @@ public final class OrganizationView {
   /** The same on every device of the organization. */
   public String fingerprint() {
     return Fingerprint.of(core.organization());
+  }
+
+  /** What its devices may write, as far as this one has heard. */
+  public FormatLevel level() {
+    return core.level();
   }
 
   /** Whether this device may enrol, appoint and revoke devices, and found spaces. */

@@ -51,6 +51,13 @@ public enum PrivateRow {
   SELF(config("self"), DEVICE, NEVER, RENEW_IDENTITY),
   /** Its organization. A device that loses this or its credential must join again. */
   ORGANIZATION(config("organization"), DEVICE, NEVER, DELETE),
+  /** The format level at which the organization was founded, unless that is the oldest. */
+  FOUNDING_LEVEL(
+      config("level"),
+      DEVICE,
+      NEVER,
+      "the format level that the organization began at is lost; if a feature is refused, join again"
+          + " with a new invite"),
   /** The proof that it was enrolled. */
   CREDENTIAL(config("credential"), DEVICE, NEVER, DELETE),
   /** Another, if it was enrolled more than once. */

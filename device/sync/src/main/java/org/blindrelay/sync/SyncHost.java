@@ -5,6 +5,7 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
@@ -28,6 +29,9 @@ public interface SyncHost {
   RevocationStore revocations();
 
   Removals removals();
+
+  /** The organization's format level, above which nothing may be written. */
+  FormatLevel level();
 
   /** This one needs no transaction. */
   SyncActivity syncActivity();

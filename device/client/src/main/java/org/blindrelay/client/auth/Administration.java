@@ -65,7 +65,8 @@ public final class Administration {
     for (EnrolmentRequest request : requests) {
       Credential credential = issue(own, request.keys().id(), false);
       invites.add(
-          new Invite(auth.organization, credential, cluster).toJson(auth.identity.signer()));
+          new Invite(auth.organization, credential, cluster, auth.identity.foundingLevel())
+              .toJson(auth.identity.signer()));
     }
     return invites;
   }
@@ -170,7 +171,8 @@ public final class Administration {
           "The recovery key is not on this device. It is in the file that 'org create' or an earlier"
               + " 'recovery export' wrote.");
     }
-    return new RecoveryKit(key, auth.organization, auth.identity.clusterJson());
+    return new RecoveryKit(
+        key, auth.organization, auth.identity.clusterJson(), auth.identity.foundingLevel());
   }
 
   public void forgetRecoveryKey() {

@@ -10,6 +10,7 @@ import org.blindrelay.client.auth.keys.Recorder;
 import org.blindrelay.client.auth.keys.Trust;
 import org.blindrelay.client.auth.quarantine.Quarantine;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -85,6 +86,11 @@ public class AuthContext {
     directory = new Directory(this);
     administration = new Administration(this);
     staffing = new Staffing(this);
+  }
+
+  /** What this device may write. Ask it in the transaction that writes. */
+  public FormatLevel level() {
+    return identity.foundingLevel().orHigher(FormatLevel.upTo(revocations.list().raisedTo()));
   }
 
   public Spaces spaces() {

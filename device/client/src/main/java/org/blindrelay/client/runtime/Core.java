@@ -41,6 +41,7 @@ import org.blindrelay.client.storage.Transactions;
 import org.blindrelay.client.sync.LoopHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.Signer;
@@ -142,15 +143,21 @@ public final class Core implements LoopHost, DocumentHost {
 
   /** Makes an organization and its first administrator, which is called "admin". */
   public static Core createOrganization(Engine store, Random random, int bundleLimit, String name) {
-    return createOrganization(store, random, bundleLimit, name, RecoveryKit.Keeper.ON_DEVICE);
+    return createOrganization(
+        store, random, bundleLimit, name, RecoveryKit.Keeper.ON_DEVICE, FormatLevel.NEWEST);
   }
 
-  /** The same, with the keeper of its recovery key. */
+  /** The same, with the keeper of its recovery key and its format level. */
   public static Core createOrganization(
-      Engine store, Random random, int bundleLimit, String name, RecoveryKit.Keeper keeper) {
+      Engine store,
+      Random random,
+      int bundleLimit,
+      String name,
+      RecoveryKit.Keeper keeper,
+      FormatLevel level) {
     String checked = Names.checked("organization", name);
     Core core = fresh(store, random, bundleLimit, ContentKey.generate(random), FOUNDER_NAME);
-    core.run(() -> core.found(checked, keeper));
+    core.run(() -> core.found(checked, keeper, level));
     return core;
   }
 
@@ -159,6 +166,7 @@ public final class Core implements LoopHost, DocumentHost {
     RecoveryKit kit = RecoveryKit.fromJson(recoveryJson);
     Core core = fresh(store, random, bundleLimit, kit.key(), Founding.RECOVERY_NAME);
     Batch batch = Identity.putCluster(core.identity.putSelf(new Batch()), kit.clusterJson());
+    core.identity.putFoundingLevel(batch, kit.foundingLevel());
     core.write(Identity.putMembership(batch, kit.organization(), Credential.OF_RECOVERY_KEY));
     return core;
   }
@@ -176,7 +184,7 @@ public final class Core implements LoopHost, DocumentHost {
   }
 
   /** Writes the identity and the directory's founding record in one batch. */
-  private void found(String name, RecoveryKit.Keeper keeper) {
+  private void found(String name, RecoveryKit.Keeper keeper, FormatLevel level) {
     DeviceSecrets root = new DeviceSecrets(ContentKey.generate(random));
     DeviceKeys recovery = Identity.keysOf(root);
     Credential credential =
@@ -186,8 +194,8 @@ public final class Core implements LoopHost, DocumentHost {
             "directory", identity, credential, recovery, List.of(), device -> false, random);
     Organization organization = new Organization(name, recovery, founding.record().id());
     workspace = newWorkspace(organization);
-    Batch batch = identity.putSelf(new Batch());
-    keeper.keep(new RecoveryKit(root.seed(), organization, ""), batch);
+    Batch batch = identity.putFoundingLevel(identity.putSelf(new Batch()), level);
+    keeper.keep(new RecoveryKit(root.seed(), organization, "", level), batch);
     Identity.putMembership(batch, organization, credential);
     workspace.directory.put(
         new DirectoryEntry(identity.name(), identity.keys(), credential, false), batch);
@@ -251,6 +259,7 @@ public final class Core implements LoopHost, DocumentHost {
           } else {
             new Credentials(workspace()).offer(invite.credential(), batch);
           }
+          identity.putFoundingLevel(batch, invite.foundingLevel());
           cluster.pinIfNone(invite.clusterJson(), batch);
         });
   }
@@ -287,6 +296,11 @@ public final class Core implements LoopHost, DocumentHost {
 
   public Organization organization() {
     return with(parts -> parts.organization);
+  }
+
+  @Override
+  public FormatLevel level() {
+    return with(parts -> parts.level());
   }
 
   @Override

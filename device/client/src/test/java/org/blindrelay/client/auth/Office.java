@@ -18,9 +18,11 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.EnrolledDevice;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.Member;
+import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -45,18 +47,29 @@ public final class Office {
     this(seed, new MemoryEngine());
   }
 
+  /** Founded at that format level. */
+  public Office(long seed, FormatLevel level) {
+    this(seed, new MemoryEngine(), level, admin -> admin.createSpace("aurora"));
+  }
+
   /** With a space that an earlier release founded. */
   Office(long seed, FormatVersion rules) {
-    this(seed, new MemoryEngine(), admin -> admin.with(auth -> foundUnder(rules, auth)));
+    this(
+        seed,
+        new MemoryEngine(),
+        FormatLevel.OLDEST,
+        admin -> admin.with(auth -> foundUnder(rules, auth)));
   }
 
   Office(long seed, Engine adminsEngine) {
-    this(seed, adminsEngine, admin -> admin.createSpace("aurora"));
+    this(seed, adminsEngine, FormatLevel.NEWEST, admin -> admin.createSpace("aurora"));
   }
 
-  private Office(long seed, Engine adminsEngine, Function<Core, Hash> found) {
+  private Office(long seed, Engine adminsEngine, FormatLevel level, Function<Core, Hash> found) {
     random = new Random(seed);
-    admin = Core.createOrganization(adminsEngine, fork(), BUNDLE_LIMIT, "Tidewater");
+    admin =
+        Core.createOrganization(
+            adminsEngine, fork(), BUNDLE_LIMIT, "Tidewater", RecoveryKit.Keeper.ON_DEVICE, level);
     space = found.apply(admin);
   }
 

@@ -9,6 +9,7 @@ import org.blindrelay.access.DeviceKeys;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.secrets.ContentKey;
@@ -84,6 +85,20 @@ public final class Identity {
     return batch
         .put(PRIVATE, ORGANIZATION, organization.encode(new Encoder()).toBytes())
         .put(PRIVATE, CREDENTIAL, credential.encode());
+  }
+
+  /** The level that the organization began at. Raises are in the revocation list. */
+  public FormatLevel foundingLevel() {
+    byte[] row = engine.get(PRIVATE, PrivateRow.FOUNDING_LEVEL.key());
+    return row == null ? FormatLevel.OLDEST : FormatLevel.upTo(new Decoder(row).u8());
+  }
+
+  /** It never lowers the level. */
+  public Batch putFoundingLevel(Batch batch, FormatLevel level) {
+    byte[] row = new Encoder().u8(level.number()).toBytes();
+    return foundingLevel().isBelow(level)
+        ? batch.put(PRIVATE, PrivateRow.FOUNDING_LEVEL.key(), row)
+        : batch;
   }
 
   /** Only for a device that has joined. */

@@ -8,6 +8,7 @@ import org.blindrelay.access.Organization;
 import org.blindrelay.client.names.Fingerprint;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
@@ -17,8 +18,13 @@ import org.blindrelay.format.Verifier;
  * An administrator's signed answer to an enrolment request. It holds no secret.
  *
  * @param clusterJson empty if the administrator had pinned no cluster yet
+ * @param foundingLevel the format level at which the organization was founded
  */
-public record Invite(Organization organization, Credential credential, String clusterJson) {
+public record Invite(
+    Organization organization,
+    Credential credential,
+    String clusterJson,
+    FormatLevel foundingLevel) {
   private static final String KIND = "invite";
 
   /** Reads an invite, and checks that the administrator who issued its credential signed it. */
@@ -28,7 +34,8 @@ public record Invite(Organization organization, Credential credential, String cl
         new Invite(
             Organization.fromJson(form.text("organization")),
             Credential.decode(form.bytes("credential")),
-            form.text("cluster"));
+            form.text("cluster"),
+            form.level());
     PublicKey issuer = invite.credential.issuer(invite.organization.recovery().id());
     check(
         issuer.signed(invite.digest(), form.bytes("signature")),
@@ -38,6 +45,7 @@ public record Invite(Organization organization, Credential credential, String cl
 
   public String toJson(Signer issuer) {
     return JsonForm.of(KIND)
+        .at(foundingLevel)
         .with("organization", organization.toJson())
         .with("credential", credential.encode())
         .with("cluster", clusterJson)
@@ -57,6 +65,7 @@ public record Invite(Organization organization, Credential credential, String cl
 
   private Hash digest() {
     Encoder out = organization.encode(Domain.ENROLMENT.begin().string(KIND));
-    return out.bytes(credential.encode()).string(clusterJson).hash();
+    out.bytes(credential.encode()).string(clusterJson);
+    return (foundingLevel == FormatLevel.OLDEST ? out : out.u8(foundingLevel.number())).hash();
   }
 }

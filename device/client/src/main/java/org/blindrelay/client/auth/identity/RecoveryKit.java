@@ -7,6 +7,7 @@ import java.util.Random;
 import org.blindrelay.access.JsonForm;
 import org.blindrelay.access.Organization;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.secrets.KeyLock;
@@ -14,7 +15,8 @@ import org.blindrelay.store.Batch;
 import org.jspecify.annotations.Nullable;
 
 /** The secret file with which an organization regains control when its administrators are lost. */
-public record RecoveryKit(ContentKey key, Organization organization, String clusterJson) {
+public record RecoveryKit(
+    ContentKey key, Organization organization, String clusterJson, FormatLevel foundingLevel) {
   private static final String KIND = "recovery key";
   private static final String SECRET = "secret";
   private static final String LOCKED = "locked_secret";
@@ -58,7 +60,7 @@ public record RecoveryKit(ContentKey key, Organization organization, String clus
     check(
         Identity.keysOf(new DeviceSecrets(key)).equals(organization.recovery()),
         "the recovery key does not match its organization. Try another copy of the file.");
-    return new RecoveryKit(key, organization, form.text("cluster"));
+    return new RecoveryKit(key, organization, form.text("cluster"), form.level());
   }
 
   public String toJson() {
@@ -71,6 +73,7 @@ public record RecoveryKit(ContentKey key, Organization organization, String clus
 
   private String print(String field, byte[] secret) {
     return JsonForm.of(KIND)
+        .at(foundingLevel)
         .with(field, secret)
         .with("organization", organization.toJson())
         .with("cluster", clusterJson)

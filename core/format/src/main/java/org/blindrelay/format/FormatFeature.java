@@ -1,0 +1,23 @@
+package org.blindrelay.format;
+
+import static org.blindrelay.format.FormatLevel.V0_6;
+
+/**
+ * All that a device may write only from some {@link FormatLevel} on, because an earlier release
+ * would refuse or misread it. Each is one line here, and one call of {@link FormatLevel#require}
+ * where it is written.
+ */
+public enum FormatFeature {
+  LEVEL_RECORD(V0_6, "The record that asks earlier releases to upgrade"),
+  ;
+
+  final FormatLevel level;
+
+  /** Starts the sentence of a refusal. */
+  final String subject;
+
+  FormatFeature(FormatLevel level, String subject) {
+    this.level = level;
+    this.subject = subject;
+  }
+}
