@@ -15,6 +15,7 @@ class Retention extends Timer {
   public static void main(String[] args) throws Exception {
     int reports = Integer.parseInt(args[0]);
     String recovery = Files.readString(Path.of("admin-recovery-key.json"));
+    Unlock fileLock = RecoveryCode.parse(System.getenv("BLINDRELAY_RECOVERY_CODE")).unlock();
     try (Device admin = open("admin");
         Device tablet = Device.request(Path.of("t1"), UNLOCK, "t1", DeviceOptions.defaults());
         Device newcomer = Device.request(Path.of("t2"), UNLOCK, "t2", DeviceOptions.defaults())) {
@@ -35,7 +36,7 @@ class Retention extends Timer {
         run("withdraw " + name, () -> ship.erasures().withdraw(names));
         ErasurePlan plan = once("plan " + name, () -> ship.erasures().plan(names));
         once(
-            "confirm " + name, () -> ship.erasures().confirm(names, plan.code(), recovery, UNLOCK));
+            "confirm " + name, () -> ship.erasures().confirm(names, plan.code(), recovery, fileLock));
         sync("its sync, " + name, admin);
         sync("a member's sync, " + name, tablet);
       }

@@ -11,7 +11,8 @@ begin() {
   trap 'jobs -p | xargs -r kill; wait; [[ ! -d c ]] || blindrelay cluster down --dir c >&2' EXIT
   shift
   javac -d classes -cp "$jar" "$here/Timer.java" "${@/#/$here/}"
-  blindrelay org create Tidewater >org.json
+  blindrelay org create Tidewater >org.json 2>said
+  export BLINDRELAY_RECOVERY_CODE=$(sed -n 's/^Recovery code: //p' said)
 }
 
 start_cluster() {

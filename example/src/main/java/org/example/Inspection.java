@@ -14,6 +14,7 @@ import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.RecoveryCode;
 import org.blindrelay.client.Unlock;
 
 /** Two inspectors at sea share a report on a USB stick, settle a conflict, and search. */
@@ -25,7 +26,9 @@ public final class Inspection {
     Unlock lock = Unlock.passphrase("correct horse battery staple".toCharArray());
     DeviceOptions options = DeviceOptions.defaults();
     Path recoveryKey = dir.resolve("recovery-key.json"); // To be kept offline.
-    try (Device chief = Device.createOrganization(dir.resolve("chief"), lock, "Tidewater", recoveryKey, options);
+    RecoveryCode code = RecoveryCode.generate(); // It locks that file, and nothing stores it.
+    System.err.println("Recovery code: " + code.text());
+    try (Device chief = Device.createOrganization(dir.resolve("chief"), lock, "Tidewater", recoveryKey, code, options);
         Device tablet = Device.request(dir.resolve("tablet"), lock, "tablet-1", options)) {
       tablet.join(chief.enroll(tablet.enrolmentRequest()));
       chief.createSpace("aurora").add("tablet-1", Role.WRITER);

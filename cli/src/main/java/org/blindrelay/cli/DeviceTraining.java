@@ -12,6 +12,7 @@ import org.blindrelay.client.Filter;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.Query;
+import org.blindrelay.client.RecoveryCode;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
 
@@ -23,7 +24,9 @@ final class DeviceTraining {
     Main.run("doc", "--help");
     DeviceOptions options = DeviceOptions.defaults().withoutFsync();
     Unlock unlock = Unlock.passphrase("training".toCharArray());
-    Device.createOrganization(dir.resolve("a"), unlock, "o", options).close();
+    Device.createOrganization(
+            dir.resolve("a"), unlock, "o", dir.resolve("key"), RecoveryCode.generate(), options)
+        .close();
     try (Device admin = Device.open(dir.resolve("a"), unlock, options);
         Device tablet = Device.request(dir.resolve("t"), unlock, "t", options);
         PeerServer server =

@@ -131,8 +131,12 @@ final class ErasureCommand {
           "give the --code from 'erasure plan', or else name the documents and give --yes.");
     }
     selection.read();
-    KeyLock lock = KeyLock.ofPassphrase(Passphrase.ofRecoveryFile(recovery));
-    String kit = Input.parse(recovery, text -> RecoveryKit.unlocked(text, lock));
+    String kit =
+        Input.parse(
+            recovery,
+            text ->
+                RecoveryKit.unlocked(
+                    text, KeyLock.ofPassphrase(Passphrase.ofRecoveryFile(recovery, text))));
     try (Device device = home.open()) {
       if (!sync.trySync(device) && !sync.offline) {
         throw new BlindrelayException(

@@ -32,12 +32,7 @@ final class Home implements CommandLine.IFactory {
 
   /** Opens the device, which no other process can then open until it is closed. */
   Device open() {
-    return Device.open(dir(), existingLock(), options());
-  }
-
-  /** Asks for the device's passphrase. */
-  Unlock existingLock() {
-    return Unlock.passphrase(Passphrase.existing(dir()));
+    return Device.open(dir(), Unlock.passphrase(Passphrase.existing(dir())), options());
   }
 
   /** How to lock a device that is about to be made here. */

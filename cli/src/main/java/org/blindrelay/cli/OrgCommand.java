@@ -9,6 +9,7 @@ import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.OrganizationView;
+import org.blindrelay.client.RecoveryCode;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatLevel;
@@ -36,7 +37,8 @@ final class OrgCommand {
   @Command(
       description = {
         "Make this device the first administrator of a new organization.",
-        "Prints the organization's public description, for the host."
+        "Prints the organization's public description, for the host.",
+        "Shows the code that locks the recovery file, once, on standard error."
       })
   void create(
       @Parameters(paramLabel = "NAME", description = "Its name.") String name,
@@ -56,12 +58,11 @@ final class OrgCommand {
     DeviceOptions options =
         level == null ? home.options() : home.options().withFoundingLevel(level);
     Path file = recovery != null ? recovery : RecoveryCommand.newFileBeside(home.dir());
+    RecoveryCode code = RecoveryCode.generate();
     try (Device device =
-        Device.createOrganization(home.dir(), home.newLock(), name, file, options)) {
+        Device.createOrganization(home.dir(), home.newLock(), name, file, code, options)) {
+      RecoveryCommand.show(code, file);
       Output.print(device.organizationJson());
-      Output.note(
-          (file + " has the only copy of the recovery key, locked with this passphrase.")
-              + " Move it offline, and keep the passphrase safe too.");
     }
   }
 

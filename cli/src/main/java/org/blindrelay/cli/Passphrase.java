@@ -2,12 +2,14 @@ package org.blindrelay.cli;
 
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.blindrelay.client.RecoveryCode;
 import org.blindrelay.format.BlindrelayException;
 
 /** Gets a passphrase from an environment variable, or asks for it on the terminal. */
 final class Passphrase {
   static final String VARIABLE = "BLINDRELAY_PASSPHRASE";
   private static final String RECOVERY_VARIABLE = "BLINDRELAY_RECOVERY_PASSPHRASE";
+  static final String CODE_VARIABLE = "BLINDRELAY_RECOVERY_CODE";
 
   private Passphrase() {}
 
@@ -17,8 +19,19 @@ final class Passphrase {
     return given != null ? checked(given) : ask(VARIABLE, "Passphrase for " + home + ": ");
   }
 
-  /** That of a recovery file. Where the device's is set and no other, that one is tried. */
-  static char[] ofRecoveryFile(Path file) {
+  /** What opens a recovery file. For one with no code, the device's passphrase is tried. */
+  static char[] ofRecoveryFile(Path file, String json) {
+    if (RecoveryCode.locks(json)) {
+      String given = System.getenv(CODE_VARIABLE);
+      String typed =
+          given != null ? given : Terminal.readSecret("Recovery code for " + file + ": ");
+      if (typed == null) {
+        throw new BlindrelayException(
+            "the recovery file is locked with the code that was shown when it was written. Set "
+                + (CODE_VARIABLE + ", or run this on a terminal."));
+      }
+      return RecoveryCode.parse(typed).text().toCharArray();
+    }
     String given = System.getenv().getOrDefault(RECOVERY_VARIABLE, System.getenv(VARIABLE));
     return given != null ? checked(given) : ask(RECOVERY_VARIABLE, "Passphrase for " + file + ": ");
   }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.blindrelay.client.Device;
+import org.blindrelay.client.RecoveryCode;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.server.Disk;
 import picocli.CommandLine.Command;
@@ -33,32 +34,42 @@ final class RecoveryCommand {
     return file;
   }
 
+  /** Scripts read the code from its line. */
+  static void show(RecoveryCode code, Path file) {
+    Output.note(file + " has the only copy of the recovery key. Move it offline.");
+    Output.note("Recovery code: " + code.text());
+    Output.note(
+        "Only that code opens the file, and it is not shown again. Write it down, and keep it off this machine.");
+  }
+
   @Command(
       description = {
         "If this device holds the recovery key, move it to a new file, to be kept offline.",
-        "Whoever has it and this device's passphrase can read and administer every space."
+        "Whoever has it and its code, which is shown once, can read and administer every space."
       })
   void export(@Parameters(paramLabel = "FILE", description = "It must not exist yet.") Path file)
       throws IOException {
-    Unlock lock = home.existingLock();
-    try (Device device = Device.open(home.dir(), lock, home.options())) {
-      byte[] secret = (device.organization().exportRecoveryKey(lock) + "\n").getBytes(UTF_8);
+    RecoveryCode code = RecoveryCode.generate();
+    try (Device device = home.open()) {
+      byte[] secret = (device.organization().exportRecoveryKey(code) + "\n").getBytes(UTF_8);
       Files.createFile(
           file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Files.write(file, secret, StandardOpenOption.SYNC);
       Disk.sync(file.toAbsolutePath().resolveSibling("."));
+      show(code, file);
       device.organization().forgetRecoveryKey();
     }
-    Output.note(
-        file
-            + " is now the only copy of the recovery key, locked with this passphrase."
-            + " Store it offline, and keep the passphrase safe too.");
   }
 
   @Command(description = "Make, in a new folder, a device that acts as the recovery key.")
   void use(@Parameters(paramLabel = "FILE", description = "The recovery file.") Path file)
       throws IOException {
-    Input.parse(file, key -> Device.recover(home.dir(), home.newLock(), key, home.options()))
+    Input.parse(
+            file,
+            json -> {
+              Unlock fileLock = Unlock.passphrase(Passphrase.ofRecoveryFile(file, json));
+              return Device.recover(home.dir(), home.newLock(), json, fileLock, home.options());
+            })
         .close();
     Output.note(
         "Run 'org connect' and 'sync', then 'org revoke' for each lost device and 'org promote' for a new"

@@ -23,6 +23,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Item;
 import org.blindrelay.server.LocalCluster;
@@ -47,7 +48,8 @@ class AccessCasesTest {
   @BeforeAll
   static void startACluster() {
     admin =
-        Device.createOrganization(dir.resolve("admin"), KEY, "Tidewater", DeviceOptions.defaults());
+        Internals.createOrganization(
+            dir.resolve("admin"), KEY, "Tidewater", DeviceOptions.defaults());
     open.add(admin);
     cluster =
         LocalCluster.create(
@@ -172,7 +174,7 @@ class AccessCasesTest {
   @Test
   void aDeviceOfAnotherOrganizationGetsNothing() {
     try (Device stranger =
-        Device.createOrganization(
+        Internals.createOrganization(
             dir.resolve("stranger"), KEY, "Other", DeviceOptions.defaults())) {
       stranger.connect(cluster.clusterJson());
       SyncResult result = stranger.sync(SYNC);

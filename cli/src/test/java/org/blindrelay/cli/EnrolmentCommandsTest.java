@@ -3,13 +3,14 @@ package org.blindrelay.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.regex.Pattern;
-import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -203,9 +204,34 @@ class EnrolmentCommandsTest {
   void aFounderThatHoldsTheRecoveryKeyExportsItLocked() {
     shell = new Shell(dir);
     Unlock lock = Unlock.passphrase("correct horse battery staple".toCharArray());
-    Device.createOrganization(dir.resolve("admin"), lock, "o", DeviceOptions.defaults()).close();
+    Internals.createOrganization(dir.resolve("admin"), lock, "o", DeviceOptions.defaults()).close();
     assertThat(ok("as admin recovery export key.json; as admin status")).doesNotContain("recovery");
-    fails("BLINDRELAY_PASSPHRASE='some other words' as finder recovery use key.json", "locked");
+    fails("unset BLINDRELAY_RECOVERY_CODE; as finder recovery use key.json", "locked");
+    ok("BLINDRELAY_PASSPHRASE='some other words' as safe recovery use key.json");
+  }
+
+  // plumb-4
+  @Test
+  void aRecoveryFileNeedsItsCodeWhichIsStoredNowhere() throws IOException {
+    shell = new Shell(dir);
+    String getCode = GuidesTest.blocksOf("guides/access.md", "bash").get(0);
+    String code = ok(getCode + "echo $BLINDRELAY_RECOVERY_CODE").strip();
+    String use = " as safe recovery use admin-recovery-key.json";
+    fails(use, "locked with the code", "BLINDRELAY_RECOVERY_CODE");
+    fails("BLINDRELAY_RECOVERY_CODE=$BLINDRELAY_PASSPHRASE" + use, "recovery");
+    assertThat(ok("cat org.json admin-recovery-key.json; as admin status")).doesNotContain(code);
+    ok("BLINDRELAY_RECOVERY_CODE=" + code + use);
+  }
+
+  @Test
+  void aRecoveryFileOfAnEarlierReleaseOpensWithItsPassphrase() throws IOException {
+    shell = new Shell(dir);
+    try (InputStream in = getClass().getResourceAsStream("/stored/recovery-key-0.5.0.json")) {
+      Files.copy(in, dir.resolve("key.json"));
+    }
+    fails(
+        "BLINDRELAY_PASSPHRASE='a wrong guess' as guess recovery use key.json",
+        "locked with the passphrase");
     ok("as safe recovery use key.json");
   }
 
@@ -222,8 +248,8 @@ class EnrolmentCommandsTest {
     ok("mkdir stick; mv admin-recovery-key.json stick/key.json");
     assertThat(ok("as admin status")).doesNotContain("recovery");
     fails(
-        "BLINDRELAY_PASSPHRASE='a wrong guess' as guess recovery use stick/key.json",
-        "locked with the passphrase");
+        "BLINDRELAY_RECOVERY_CODE=" + "0".repeat(24) + " as guess recovery use stick/key.json",
+        "locked with the code");
   }
 
   private void revokingTheFounderSaysWhatCouldBeLeftOpen() {

@@ -94,7 +94,8 @@ class ErasureListTest {
             """
             export BLINDRELAY_HOME=h
             exec 3>&1 > log
-            blindrelay org create Tidewater; mv h-recovery-key.json key.json
+            blindrelay org create Tidewater 2> said; mv h-recovery-key.json key.json
+            export BLINDRELAY_RECOVERY_CODE=$(sed -n 's/^Recovery code: //p' said)
             blindrelay space create aurora
             printf '{"id": "%s", "t": "%s"}\\n' a old b old c keep | blindrelay import aurora --name-at /id
             blindrelay doc delete aurora b; blindrelay doc delete aurora c

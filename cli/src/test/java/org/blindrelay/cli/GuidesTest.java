@@ -42,7 +42,7 @@ class GuidesTest {
     return blocksOf(guide, "sh");
   }
 
-  private static List<String> blocksOf(String guide, String language) throws IOException {
+  static List<String> blocksOf(String guide, String language) throws IOException {
     return Pattern.compile("(?s)```" + language + "\n(.*?)```")
         .matcher(Files.readString(Checkout.ROOT.resolve("docs").resolve(guide)))
         .results()
@@ -147,7 +147,9 @@ class GuidesTest {
     shell.fails(2, confirm + " --yes", "name the documents");
     shell.fails(1, confirm + " survey-2027 --code 0", "Nothing was erased");
     shell.fails(
-        1, "BLINDRELAY_RECOVERY_PASSPHRASE=wrong " + confirm + " survey-2027 --yes", "is locked");
+        1,
+        "BLINDRELAY_RECOVERY_CODE=" + "0".repeat(24) + " " + confirm + " survey-2027 --yes",
+        "is locked");
     shell.ok("blindrelay --home t1 doc get aurora survey-2027");
     String code =
         shell.json("blindrelay --home admin erasure plan aurora --json").get("code").getAsString();

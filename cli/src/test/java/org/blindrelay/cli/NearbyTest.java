@@ -18,6 +18,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.discovery.Shipmates;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -40,7 +41,7 @@ class NearbyTest {
     shell = new Shell(dir);
     assumeTrue(shell.run(ISOLATED + "ip link set lo up").status() == 0, "no network namespaces");
     DeviceOptions options = DeviceOptions.defaults().withoutFsync();
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), LOCK, "o", options);
+    try (Device admin = Internals.createOrganization(dir.resolve("admin"), LOCK, "o", options);
         Device tablet = Device.request(dir.resolve("tablet"), LOCK, "tablet", options)) {
       tablet.join(admin.enroll(tablet.enrolmentRequest()));
       admin.createSpace("aurora").add("tablet", Role.WRITER);

@@ -10,12 +10,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Runs bash scripts in a folder, with the real command on the PATH, in the plain C locale. */
 final class Shell {
   private static final long HANG_SECONDS = 300;
+  private static final Pattern RECOVERY_CODE = Pattern.compile("(?m)^Recovery code: (.*)$");
 
   record Result(int status, String out, String err) {}
 
@@ -71,12 +76,25 @@ final class Shell {
       environment.put("JAVA_HOME", System.getProperty("java.home"));
       environment.put("LC_ALL", "C");
       environment.put(Passphrase.VARIABLE, "correct horse battery staple");
+      recoveryCode().ifPresent(code -> environment.put(Passphrase.CODE_VARIABLE, code));
       // These commands end before the optimizing compiler pays, and it takes a third of their CPU.
       environment.put("BLINDRELAY_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
       bash.directory(dir.toFile()).redirectOutput(out.toFile()).redirectError(err.toFile());
       return new Job(bash.redirectInput(new File("/dev/null")).start(), out, err);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The one that an earlier script in this folder showed last, which a user would have kept. */
+  private Optional<String> recoveryCode() throws IOException {
+    try (Stream<Path> files = Files.list(dir)) {
+      return files
+          .filter(file -> file.getFileName().toString().matches("\\.script.*\\.err"))
+          .sorted(Comparator.comparing(file -> file.toFile().lastModified()))
+          .flatMap(file -> RECOVERY_CODE.matcher(read(file)).results())
+          .map(line -> line.group(1))
+          .reduce((earlier, later) -> later);
     }
   }
 

@@ -18,6 +18,7 @@ import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.NodeDirectory;
@@ -41,7 +42,7 @@ public final class Port implements AutoCloseable {
   /** Lets the caller change the nodes' files before they start. */
   public Port(Path dir, Consumer<LocalCluster> configure) {
     this.dir = dir;
-    admin = Device.createOrganization(home("admin"), unlock(), "Tidewater", OPTIONS);
+    admin = Internals.createOrganization(home("admin"), unlock(), "Tidewater", OPTIONS);
     devices.add(admin);
     LocalCluster.Options options = LocalCluster.Options.defaults().withOwned(true);
     cluster =

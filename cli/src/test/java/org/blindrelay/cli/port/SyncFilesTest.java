@@ -39,6 +39,7 @@ import org.blindrelay.client.Unlock;
 import org.blindrelay.client.files.Delivery;
 import org.blindrelay.client.files.FrameReader;
 import org.blindrelay.client.files.FrameWriter;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
@@ -387,7 +388,7 @@ class SyncFilesTest extends WithPort {
 
     Unlock lock = Unlock.key(new byte[32]);
     DeviceOptions options = DeviceOptions.defaults().withoutFsync();
-    try (Device stranger = Device.createOrganization(next(), lock, "Other", options)) {
+    try (Device stranger = Internals.createOrganization(next(), lock, "Other", options)) {
       Path foreign = written(stranger);
       Path none = next();
       assertThatThrownBy(() -> author.files().read(foreign)).hasMessageContaining("another org");

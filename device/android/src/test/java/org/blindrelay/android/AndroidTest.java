@@ -20,6 +20,7 @@ import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.EngineContract;
@@ -189,7 +190,7 @@ public class AndroidTest {
   public void twoDevicesSyncAndReopenOnlyWithTheKeystoresKey() {
     Path home = path("tablet");
     try (Device admin =
-            Device.createOrganization(path("a"), KeystoreLock.unlock(path("a")), "o", options);
+            Internals.createOrganization(path("a"), KeystoreLock.unlock(path("a")), "o", options);
         Device tablet = Device.request(home, KeystoreLock.unlock(home), "tablet", options);
         PeerServer server =
             admin.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {

@@ -16,6 +16,7 @@ import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,7 +48,7 @@ class ApiBenchmark {
 
   private static void build(Path home) {
     DeviceOptions quick = DeviceOptions.defaults().withoutFsync();
-    try (Device device = Device.createOrganization(home, UNLOCK, "Tidewater", quick)) {
+    try (Device device = Internals.createOrganization(home, UNLOCK, "Tidewater", quick)) {
       Space space = device.createSpace("aurora");
       for (int i = 0; i < REPORTS; i++) {
         Document report = space.document("report-" + i);

@@ -18,6 +18,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.merge.Transaction;
 
 /** At sea, with no cluster: a tablet that serves the app, and a shipmate called "admin". */
@@ -38,7 +39,7 @@ final class Ship implements AutoCloseable {
     home = dir.resolve("tablet");
     folder = home.resolve("app");
     DeviceOptions options = DeviceOptions.defaults();
-    shipmate = Device.createOrganization(dir.resolve("admin"), UNLOCK, "Tidewater", options);
+    shipmate = Internals.createOrganization(dir.resolve("admin"), UNLOCK, "Tidewater", options);
     tablet = Device.request(home, UNLOCK, "tablet-1", options);
     tablet.join(shipmate.enroll(tablet.enrolmentRequest()));
     shipmate.createSpace(SPACE).add("tablet-1", Role.WRITER);

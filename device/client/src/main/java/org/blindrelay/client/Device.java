@@ -79,22 +79,19 @@ public final class Device implements AutoCloseable {
   /**
    * Creates an organization in a new directory. The device, "admin", is its first administrator.
    *
-   * @param recoveryFile a new file, to be kept offline, that gets the only copy of the recovery
-   *     key. If {@code unlock} is a passphrase, the file is locked with it.
+   * @param recoveryFile a new file, to be kept offline, that gets the only copy of the recovery key
+   * @param code locks that file. Nothing stores it, so show it to the user.
    */
   public static Device createOrganization(
-      Path home, Unlock unlock, String name, Path recoveryFile, DeviceOptions options) {
-    RecoveryFile keeper = new RecoveryFile(recoveryFile, home, unlock.lock, new SecureRandom());
+      Path home,
+      Unlock unlock,
+      String name,
+      Path recoveryFile,
+      RecoveryCode code,
+      DeviceOptions options) {
+    RecoveryFile keeper =
+        new RecoveryFile(recoveryFile, home, code.unlock().lock, new SecureRandom());
     return found(home, unlock, name, keeper, options);
-  }
-
-  /**
-   * The same for a program that stores the recovery key in its own way. Until it has {@linkplain
-   * OrganizationView#exportRecoveryKey exported} the key, the device holds it, and says so.
-   */
-  public static Device createOrganization(
-      Path home, Unlock unlock, String name, DeviceOptions options) {
-    return found(home, unlock, name, RecoveryKit.Keeper.ON_DEVICE, options);
   }
 
   private static Device found(
@@ -128,17 +125,29 @@ public final class Device implements AutoCloseable {
    * Creates, in a new directory, a device that acts as the organization's recovery key. After a
    * sync it administers every space. Delete the directory once it has done its job.
    *
-   * @param unlock locks the new device, and opens the recovery file if that is locked
+   * @param unlock locks the new device
+   * @param fileLock opens the recovery file: its {@link RecoveryCode#unlock code}, or the
+   *     passphrase of one from before 0.6.0. It may be null if the file has no lock.
    */
   public static Device recover(
-      Path home, Unlock unlock, String recoveryJson, DeviceOptions options) {
-    String kit = RecoveryKit.unlocked(recoveryJson, unlock.lock);
+      Path home,
+      Unlock unlock,
+      String recoveryJson,
+      @Nullable Unlock fileLock,
+      DeviceOptions options) {
+    String kit = RecoveryKit.unlocked(recoveryJson, fileLock == null ? null : fileLock.lock);
     return start(
         home,
         unlock,
         options,
         true,
         (engine, random) -> Core.recover(engine, random, options.bundleLimit, kit));
+  }
+
+  /** The same for a file that has no lock, or the same passphrase as the new device. */
+  public static Device recover(
+      Path home, Unlock unlock, String recoveryJson, DeviceOptions options) {
+    return recover(home, unlock, recoveryJson, unlock, options);
   }
 
   /**

@@ -83,7 +83,8 @@ public final class Erasures {
    * recovery key is not stored.
    *
    * @param code that of the plan which was shown. If more has come since, it throws.
-   * @param unlock opens the recovery file. It may be null if that has no lock.
+   * @param unlock opens the recovery file: its {@link RecoveryCode#unlock code}, or the passphrase
+   *     of one from before 0.6.0. It may be null if the file has no lock.
    */
   public ErasurePlan confirm(
       Collection<String> names, String code, String recoveryJson, @Nullable Unlock unlock) {

@@ -189,9 +189,9 @@ public final class OrganizationView {
     return administer(Administration::exportRecoveryKey);
   }
 
-  /** The same, locked. {@link Device#recover} then needs that passphrase or key too. */
-  public String exportRecoveryKey(Unlock unlock) {
-    return administer(administration -> administration.exportRecoveryKey(unlock.lock));
+  /** The same, locked. Nothing stores the code, so show it to the user. */
+  public String exportRecoveryKey(RecoveryCode code) {
+    return administer(administration -> administration.exportRecoveryKey(code.unlock().lock));
   }
 
   /** Deletes the recovery key from this device, for good. */

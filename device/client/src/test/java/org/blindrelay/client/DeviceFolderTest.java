@@ -24,6 +24,7 @@ import jdk.jfr.consumer.RecordingFile;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.storage.DeviceHome;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -73,7 +74,7 @@ class DeviceFolderTest {
   @EnabledOnOs(OS.LINUX)
   void anApplicationThatCopiesItsOwnFolderStillHoldsItAndNotTheCopy() throws Exception {
     Path home = dir.resolve("admin");
-    try (Device unused = Device.createOrganization(home, OLD, "Tidewater", OPTIONS)) {
+    try (Device unused = Internals.createOrganization(home, OLD, "Tidewater", OPTIONS)) {
       Path backup = copy(home, "backup");
       assertThat(anotherProcessOpens(home)).isFalse();
       assertThat(anotherProcessOpens(backup)).isTrue();
@@ -88,7 +89,7 @@ class DeviceFolderTest {
       "unshare", "--user", "--map-root-user", "--pid", "--fork", "--mount-proc"
     };
     Path home = dir.resolve("admin");
-    try (Device unused = Device.createOrganization(home, OLD, "Tidewater", OPTIONS)) {
+    try (Device unused = Internals.createOrganization(home, OLD, "Tidewater", OPTIONS)) {
       Path backup = copy(home, "backup");
       assertThat(anotherProcessOpens(home, container)).isFalse();
       assertThat(anotherProcessOpens(backup, container)).isTrue();
@@ -178,7 +179,7 @@ class DeviceFolderTest {
   @Test
   void servingPeersEndsWithTheLockThatItWasStartedUnder() {
     Path home = dir.resolve("admin");
-    try (Device admin = Device.createOrganization(home, OLD, "Tidewater", OPTIONS);
+    try (Device admin = Internals.createOrganization(home, OLD, "Tidewater", OPTIONS);
         Device tablet = Device.request(dir.resolve("tablet"), OLD, "tablet", OPTIONS)) {
       tablet.join(admin.enroll(tablet.enrolmentRequest()));
       admin.createSpace("aurora").add("tablet", Role.WRITER);
@@ -243,7 +244,7 @@ class DeviceFolderTest {
     Path home = dir.resolve("home");
     Path copy = Files.createDirectory(dir.resolve("copy"));
     List<Hash> seen;
-    try (Device device = Device.createOrganization(home, OLD, "o", OPTIONS)) {
+    try (Device device = Internals.createOrganization(home, OLD, "o", OPTIONS)) {
       seen = List.of(device.createSpace("aurora").document("survey").put("{}"));
     }
     for (String file : List.of("key", "store.db")) {
@@ -262,7 +263,7 @@ class DeviceFolderTest {
   @Test
   void soDoesAFolderWhoseLogASalvageHasCut() throws IOException {
     Path home = dir.resolve("home");
-    try (Device device = Device.createOrganization(home, OLD, "o", OPTIONS)) {
+    try (Device device = Internals.createOrganization(home, OLD, "o", OPTIONS)) {
       device.createSpace("aurora").document("survey").put("{}");
     }
     for (int round = 0; round < 2; round++) {
@@ -290,7 +291,7 @@ class DeviceFolderTest {
   void anEarlierReleasesFolderIsACopyIfItsKeyFileGotOldTimes(boolean isCopy) throws IOException {
     Path home = dir.resolve("home");
     List<Hash> seen;
-    try (Device device = Device.createOrganization(home, OLD, "o", OPTIONS)) {
+    try (Device device = Internals.createOrganization(home, OLD, "o", OPTIONS)) {
       seen = List.of(device.createSpace("aurora").document("survey").put("{}"));
     }
     DeviceHome.Mode mode = new DeviceHome.Mode(false, false, Duration.ZERO, null);
@@ -317,7 +318,7 @@ class DeviceFolderTest {
   void aNewLockNeitherMakesACopyNorHidesOne() throws IOException {
     Path home = dir.resolve("home");
     Path copy = Files.createDirectory(dir.resolve("copy"));
-    try (Device device = Device.createOrganization(home, OLD, "o", OPTIONS)) {
+    try (Device device = Internals.createOrganization(home, OLD, "o", OPTIONS)) {
       device.createSpace("aurora").document("survey").put("{}");
     }
     for (String file : List.of("key", "store.db")) {
@@ -365,7 +366,7 @@ class DeviceFolderTest {
     try (Recording recording = new Recording()) {
       recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
       recording.start();
-      try (Device device = Device.createOrganization(home, OLD, "o", DeviceOptions.defaults())) {
+      try (Device device = Internals.createOrganization(home, OLD, "o", DeviceOptions.defaults())) {
         Document survey = device.createSpace("aurora").document("survey");
         survey.put("{}");
         survey.attach("photo", new byte[200_000]);
@@ -381,7 +382,7 @@ class DeviceFolderTest {
 
   private Path founded() {
     Path home = dir.resolve("admin");
-    try (Device device = Device.createOrganization(home, OLD, "Tidewater", OPTIONS)) {
+    try (Device device = Internals.createOrganization(home, OLD, "Tidewater", OPTIONS)) {
       Document survey = device.createSpace("aurora").document("survey");
       survey.put("{\"hull\":\"sound\"}");
       survey.attach("photo", photo());

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.tooling.Internals;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +26,7 @@ class DeviceTest {
   @Test
   void nothingOnDiskIsReadableWithoutTheKey() throws IOException {
     byte[] seed;
-    try (Device device = Device.createOrganization(dir, KEY, "org-marker", OPTIONS)) {
+    try (Device device = Internals.createOrganization(dir, KEY, "org-marker", OPTIONS)) {
       device.createSpace("space-marker").document("doc-marker").put("{\"a-marker\":\"b-marker\"}");
       seed = device.core().identity().secrets().seed().exportSecret();
     }
@@ -54,7 +55,7 @@ class DeviceTest {
 
   @Test
   void aDirectoryHasOneUserAtATime() {
-    Device first = Device.createOrganization(dir, KEY, "Tidewater", OPTIONS);
+    Device first = Internals.createOrganization(dir, KEY, "Tidewater", OPTIONS);
     assertThatThrownBy(() -> Device.open(dir, KEY, OPTIONS)).hasMessageContaining("in use");
     first.close();
     try (Device second = Device.open(dir, KEY, OPTIONS)) {
@@ -71,7 +72,7 @@ class DeviceTest {
     try (Device device = Device.request(dir, KEY, "tablet", OPTIONS)) {
       request = device.enrolmentRequest();
     }
-    assertThatThrownBy(() -> Device.createOrganization(dir, KEY, "x", OPTIONS))
+    assertThatThrownBy(() -> Internals.createOrganization(dir, KEY, "x", OPTIONS))
         .hasMessageContaining("already holds");
     try (Device again = Device.request(dir, KEY, "tablet", OPTIONS)) {
       assertThat(again.enrolmentRequest()).isEqualTo(request);
@@ -88,7 +89,7 @@ class DeviceTest {
   void aDeviceThatServesPeersOnDemandCanBeUsedBetweenTheirVisits() {
     Path office = dir.resolve("office");
     DeviceOptions patient = DeviceOptions.defaults();
-    try (Device admin = Device.createOrganization(office, KEY, "Tidewater", patient);
+    try (Device admin = Internals.createOrganization(office, KEY, "Tidewater", patient);
         Device tablet = Device.request(dir.resolve("tablet"), KEY, "tablet", patient)) {
       tablet.join(admin.enroll(tablet.enrolmentRequest()));
       admin.createSpace("aurora").add("tablet", Role.WRITER);

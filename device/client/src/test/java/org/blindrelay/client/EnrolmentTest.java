@@ -7,9 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import org.blindrelay.client.names.Names;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -29,7 +32,7 @@ class EnrolmentTest {
   void anInviteCannotReplaceTheNodesOfTheClusterThatADeviceHas() {
     PublicKey operator = Signer.generate(random).publicKey();
     ClusterMap real = mapOf(operator);
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), KEY, "o", OPTIONS);
+    try (Device admin = Internals.createOrganization(dir.resolve("admin"), KEY, "o", OPTIONS);
         Device tablet = Device.request(dir.resolve("tablet"), KEY, "tablet", OPTIONS)) {
       tablet.join(admin.enroll(tablet.enrolmentRequest()));
       admin.connect(ClusterMapJson.print(real));
@@ -47,7 +50,7 @@ class EnrolmentTest {
 
   @Test
   void aDeviceThatHoldsTheRecoveryKeySaysSoUntilItIsExported() {
-    try (Device admin = Device.createOrganization(dir, KEY, "o", OPTIONS)) {
+    try (Device admin = Internals.createOrganization(dir, KEY, "o", OPTIONS)) {
       assertThat(admin.status().notices()).singleElement().asString().contains("recovery export");
       admin.organization().forgetRecoveryKey();
       assertThat(admin.status().notices()).isEmpty();
@@ -57,24 +60,47 @@ class EnrolmentTest {
   @Test
   void noOrganizationIsMadeUnlessItsRecoveryKeyIsSafelyWritten() throws IOException {
     Path home = dir.resolve("admin");
+    RecoveryCode code = RecoveryCode.generate();
     Path taken = Files.writeString(dir.resolve("taken.json"), "another's key");
     for (Path file : List.of(taken, home.resolve("key.json"), dir.resolve("no-stick/key.json"))) {
-      assertThatThrownBy(() -> Device.createOrganization(home, KEY, "o", file, OPTIONS))
+      assertThatThrownBy(() -> Device.createOrganization(home, KEY, "o", file, code, OPTIONS))
           .hasMessageContaining("recovery key");
     }
     assertThat(taken).hasContent("another's key");
 
     Path file = dir.resolve("key.json");
-    try (Device admin = Device.createOrganization(home, KEY, "o", file, OPTIONS);
-        Device safe = Device.recover(dir.resolve("safe"), KEY, Files.readString(file), OPTIONS)) {
+    try (Device admin = Device.createOrganization(home, KEY, "o", file, code, OPTIONS);
+        Device safe =
+            Device.recover(
+                dir.resolve("safe"), KEY, Files.readString(file), code.unlock(), OPTIONS)) {
       assertThat(admin.organization().holdsRecoveryKey()).isFalse();
       assertThat(safe.organizationJson()).isEqualTo(admin.organizationJson());
     }
   }
 
+  // plumb-4
+  @Test
+  void onlyItsCodeOpensARecoveryFile() throws IOException {
+    Unlock passphrase = Unlock.passphrase("correct horse battery staple".toCharArray());
+    for (Unlock own : List.of(KEY, passphrase)) {
+      Path place = Files.createTempDirectory(dir, "");
+      Path file = place.resolve("key.json");
+      RecoveryCode code = RecoveryCode.generate();
+      Device.createOrganization(place.resolve("admin"), own, "o", file, code, OPTIONS).close();
+      String json = Files.readString(file);
+      for (Unlock other : Arrays.asList(own, RecoveryCode.generate().unlock(), null)) {
+        assertThatThrownBy(() -> Device.recover(place.resolve("safe"), own, json, other, OPTIONS))
+            .hasMessageContaining("locked with the code");
+      }
+      String typed = code.text().toLowerCase(Locale.ROOT).replace('-', ' ').replace('0', 'o');
+      Device.recover(place.resolve("safe"), own, json, RecoveryCode.parse(typed).unlock(), OPTIONS)
+          .close();
+    }
+  }
+
   @Test
   void aNameCannotHoldACharacterThatNobodySees() {
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), KEY, "o", OPTIONS)) {
+    try (Device admin = Internals.createOrganization(dir.resolve("admin"), KEY, "o", OPTIONS)) {
       for (int unseen :
           new int[] {
             0xa0, 0xad, 0x34f, 0x115f, 0x200b, 0x200d, 0x2028, 0x202e, 0x2800, 0x3164, 0xfe0f,

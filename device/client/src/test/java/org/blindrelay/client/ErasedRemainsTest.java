@@ -10,6 +10,7 @@ import java.util.List;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -43,7 +44,7 @@ class ErasedRemainsTest {
   @BeforeEach
   void enrol(@TempDir Path dir) {
     home = dir.resolve("tablet");
-    admin = Device.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
+    admin = Internals.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
     space = admin.createSpace("aurora").id();
     tablet = Device.request(home, KEY, "tablet", OPTIONS);
     tablet.join(admin.enroll(tablet.enrolmentRequest()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.sqlite.SqliteEngine;
@@ -27,7 +28,7 @@ class ErasureGrowthTest {
     DeviceOptions options =
         DeviceOptions.defaults().withoutFsync().withBundleLimit(1).withPlatform(counting(reads));
     try (Device admin =
-        Device.createOrganization(home, Unlock.key(new byte[32]), "Tidewater", options)) {
+        Internals.createOrganization(home, Unlock.key(new byte[32]), "Tidewater", options)) {
       Space space = admin.createSpace("aurora");
       for (int n = 0; n < bundles; n++) {
         int reading = n;

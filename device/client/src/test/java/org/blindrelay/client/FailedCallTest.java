@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.MemoryEngine;
@@ -86,7 +87,7 @@ class FailedCallTest {
   @BeforeAll
   static void prepare() {
     DeviceOptions options = on(new FailingDisk(TEMPLATE));
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), KEY, "o", options);
+    try (Device admin = Internals.createOrganization(dir.resolve("admin"), KEY, "o", options);
         Device mate = Device.request(dir.resolve("mate"), KEY, "mate", OPTIONS);
         Device guest = Device.request(fresh(), KEY, "guest", OPTIONS);
         Device newcomer = Device.request(fresh(), KEY, "newcomer", OPTIONS)) {

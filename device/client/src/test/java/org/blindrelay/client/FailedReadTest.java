@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -40,7 +41,7 @@ class FailedReadTest {
   @BeforeEach
   void attachAndLoseTheFile() throws IOException {
     new Random(1).nextBytes(photo);
-    try (Device tablet = Device.createOrganization(dir.resolve("tablet"), KEY, "o", OPTIONS)) {
+    try (Device tablet = Internals.createOrganization(dir.resolve("tablet"), KEY, "o", OPTIONS)) {
       tablet.createSpace("aurora").document("hull").attach("crack", photo);
     }
     Files.move(dir.resolve("tablet/bodies.1"), dir.resolve("away"));

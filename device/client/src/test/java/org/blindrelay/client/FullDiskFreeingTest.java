@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
@@ -26,7 +27,8 @@ class FullDiskFreeingTest {
   void aSpaceIsFreedAndTheViewStaysRight(boolean isCutShort, @TempDir Path dir) {
     DeviceOptions options = DeviceOptions.defaults().withoutFsync().withPlatform(new Cramped());
     try (Device office =
-        Device.createOrganization(dir.resolve("office"), Unlock.key(new byte[32]), "o", options)) {
+        Internals.createOrganization(
+            dir.resolve("office"), Unlock.key(new byte[32]), "o", options)) {
       Space small = office.createSpace("small");
       Space large = office.createSpace("large");
       for (int i = 0; i < REPORTS; i++) {

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.tooling.Internals;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,7 +16,7 @@ class LateSealingTest {
 
   @Test
   void aVoyageMakesOneBundleInASpaceThatTheShipmateIsNotIn(@TempDir Path dir) {
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), KEY, "o", OPTIONS);
+    try (Device admin = Internals.createOrganization(dir.resolve("admin"), KEY, "o", OPTIONS);
         Device mate = Device.request(dir.resolve("mate"), KEY, "mate", OPTIONS);
         PeerServer server =
             admin.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {

@@ -15,6 +15,7 @@ import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.access.Wraps;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -56,7 +57,7 @@ class ManyErasuresTest {
 
   public static void main(String[] args) {
     Path home = Path.of(args[0], "admin");
-    try (Device admin = Device.createOrganization(home, KEY, "Tidewater", OPTIONS)) {
+    try (Device admin = Internals.createOrganization(home, KEY, "Tidewater", OPTIONS)) {
       Hash space = admin.createSpace("aurora").id();
       Core core = admin.core();
       String kit = core.with(parts -> parts.administration().exportRecoveryKey());

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Engine;
@@ -48,7 +49,8 @@ class MisledSearchTest {
   @BeforeEach
   void sail() throws IOException {
     home = dir.resolve("tablet");
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
+    try (Device admin =
+            Internals.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
         Device tablet = Device.request(home, KEY, "tablet", OPTIONS)) {
       tablet.join(admin.enroll(tablet.enrolmentRequest()));
       for (String name : List.of("aurora", "borealis", "cassiopeia")) {

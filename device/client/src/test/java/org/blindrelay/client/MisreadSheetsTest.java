@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.blindrelay.client.csv.Sheet;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.merge.Json;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,7 +42,7 @@ class MisreadSheetsTest {
   @BeforeEach
   void open(@TempDir Path dir) {
     device =
-        Device.createOrganization(
+        Internals.createOrganization(
             dir.resolve("a"), Unlock.key(new byte[32]), "Tidewater", DeviceOptions.defaults());
     space = device.createSpace("aurora");
     form = publish("tank", "cm");

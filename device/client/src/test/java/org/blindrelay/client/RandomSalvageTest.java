@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
@@ -58,7 +59,7 @@ class RandomSalvageTest {
   @BeforeEach
   void enrol(@TempDir Path dir) {
     home = dir.resolve("tablet");
-    office = Device.createOrganization(dir.resolve("office"), KEY, "Tidewater", OPTIONS);
+    office = Internals.createOrganization(dir.resolve("office"), KEY, "Tidewater", OPTIONS);
     space = office.createSpace("aurora").id();
     recovery = office.organization().exportRecoveryKey();
     tablet = Device.request(home, KEY, "tablet", OPTIONS);

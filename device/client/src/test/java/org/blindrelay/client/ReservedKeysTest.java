@@ -9,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.blindrelay.client.tooling.Internals;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ class ReservedKeysTest {
   @BeforeEach
   void open(@TempDir Path dir) {
     device =
-        Device.createOrganization(
+        Internals.createOrganization(
             dir.resolve("a"), Unlock.key(new byte[32]), "Tidewater", DeviceOptions.defaults());
     space = device.createSpace("aurora");
     document = space.document("survey");

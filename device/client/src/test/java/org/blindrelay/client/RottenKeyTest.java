@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
@@ -49,7 +50,8 @@ class RottenKeyTest {
 
   private Path sail() {
     Path home = dir.resolve("tablet");
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
+    try (Device admin =
+            Internals.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
         Device tablet = Device.request(home, KEY, "tablet", OPTIONS)) {
       Hash space = admin.createSpace("aurora").id();
       tablet.join(admin.enroll(tablet.enrolmentRequest()));

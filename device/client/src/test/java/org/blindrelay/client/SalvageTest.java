@@ -24,6 +24,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.documents.changes.OpenBundle;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -58,7 +59,7 @@ class SalvageTest {
   @BeforeEach
   void enrol() {
     home = dir.resolve("tablet");
-    admin = Device.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
+    admin = Internals.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
     space = admin.createSpace("aurora").id();
     try (Device tablet = Device.request(home, KEY, "tablet", OPTIONS)) {
       tablet.join(admin.enroll(tablet.enrolmentRequest()));

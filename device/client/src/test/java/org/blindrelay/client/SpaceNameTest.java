@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,7 +16,7 @@ class SpaceNameTest {
     DeviceOptions options = DeviceOptions.defaults().withoutFsync();
     Space doubted;
     try (Device admin =
-        Device.createOrganization(dir.resolve("a"), Unlock.key(new byte[32]), "Tide", options)) {
+        Internals.createOrganization(dir.resolve("a"), Unlock.key(new byte[32]), "Tide", options)) {
       Core core = admin.core();
       Core thief = new Office(1).enrol(core, "thief");
       admin.organization().promote("thief");

@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.tooling.Internals;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class SplitFilesTest {
 
   @BeforeEach
   void found() {
-    admin = Device.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
+    admin = Internals.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
     tablet = Device.request(dir.resolve("tablet"), KEY, "tablet", OPTIONS);
     tablet.join(admin.enroll(tablet.enrolmentRequest()));
     large = admin.createSpace("large");

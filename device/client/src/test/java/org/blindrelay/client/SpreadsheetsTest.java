@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.client.documents.FormsTest;
+import org.blindrelay.client.tooling.Internals;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class SpreadsheetsTest {
   @BeforeEach
   void open(@TempDir Path dir) throws IOException {
     device =
-        Device.createOrganization(
+        Internals.createOrganization(
             dir.resolve("a"), Unlock.key(new byte[32]), "Tidewater", DeviceOptions.defaults());
     space = device.createSpace("aurora");
     Form form = FormsTest.example("thickness");

@@ -11,6 +11,7 @@ import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.SnapshotWorker;
 import org.blindrelay.client.sync.Syncer;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,8 @@ class SyncRunTest {
 
   @Test
   void onlyACompleteSyncObeysARemovalsOrderToErase(@TempDir Path dir) {
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
+    try (Device admin =
+            Internals.createOrganization(dir.resolve("admin"), KEY, "Tidewater", OPTIONS);
         Device tablet = Device.request(dir.resolve("tablet"), KEY, "tablet", OPTIONS)) {
       Hash space = admin.createSpace("aurora").id();
       tablet.join(admin.enroll(tablet.enrolmentRequest()));

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.TooLargeException;
@@ -87,7 +88,8 @@ class TinyHeapTest {
   @Test
   void aHistoryOfMoreBundlesThanTheHeapCanTrackIsListed() throws Exception {
     DeviceOptions singly = OPTIONS.withBundleLimit(1);
-    try (Device device = Device.createOrganization(dir.resolve("home"), KEY, "Tidewater", singly)) {
+    try (Device device =
+        Internals.createOrganization(dir.resolve("home"), KEY, "Tidewater", singly)) {
       Document log = device.createSpace("s").document("log");
       for (int i = 0; i < 27_000; i++) {
         log.put("{\"hours\": " + i + "}");
@@ -187,7 +189,7 @@ class TinyHeapTest {
   }
 
   private Device create() {
-    return Device.createOrganization(dir.resolve("home"), KEY, "Tidewater", OPTIONS);
+    return Internals.createOrganization(dir.resolve("home"), KEY, "Tidewater", OPTIONS);
   }
 
   private List<String> run(Class<?> program) throws IOException, InterruptedException {

@@ -29,7 +29,7 @@ public final class ChildJvm {
     ProcessBuilder builder = new ProcessBuilder(command);
     // Not an argument, since only a short command line can be read back from a process.
     builder.environment().put("CLASSPATH", absoluteClassPath());
-    builder.environment().keySet().removeIf(name -> name.matches("BLINDRELAY_.*PASSPHRASE"));
+    builder.environment().keySet().removeIf(name -> name.matches("BLINDRELAY_.*(PASSPHRASE|CODE)"));
     return builder;
   }
 

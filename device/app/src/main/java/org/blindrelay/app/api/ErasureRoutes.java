@@ -11,6 +11,7 @@ import org.blindrelay.app.http.Fields;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.Routes;
 import org.blindrelay.client.Erasures;
+import org.blindrelay.client.RecoveryCode;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.format.Hash;
 
@@ -63,9 +64,14 @@ final class ErasureRoutes {
   }
 
   private Object confirm(Call call) throws IOException {
-    Fields body = call.fields(DOCUMENTS, PENDING, "confirm", "recovery", "passphrase");
-    Unlock unlock =
+    Fields body =
+        call.fields(DOCUMENTS, PENDING, "confirm", "recovery", "recovery_code", "passphrase");
+    Unlock passphrase =
         body.text("passphrase").map(words -> Unlock.passphrase(words.toCharArray())).orElse(null);
+    Unlock unlock =
+        body.text("recovery_code")
+            .map(typed -> RecoveryCode.parse(typed).unlock())
+            .orElse(passphrase);
     List<String> names = names(body);
     String code = body.requiredText("confirm");
     String recovery = body.requiredText("recovery");

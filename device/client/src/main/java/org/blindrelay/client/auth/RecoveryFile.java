@@ -39,10 +39,9 @@ public final class RecoveryFile implements RecoveryKit.Keeper {
     }
   }
 
-  /** A keystore's key would be lost with the device, so only a passphrase locks the file. */
   @Override
   public void keep(RecoveryKit kit, Batch founding) {
-    String json = lock.isPassphrase() ? kit.toLockedJson(lock, random) : kit.toJson();
+    String json = kit.toLockedJson(lock, random);
     try {
       PrivateFiles.create(file, (json + "\n").getBytes(UTF_8), true);
       PrivateFiles.force(file.resolveSibling("."));
@@ -87,8 +86,8 @@ public final class RecoveryFile implements RecoveryKit.Keeper {
     }
     return List.of(
         deviceName
-            + " created the organization. If the recovery key was still on it, as its 'status' would"
-            + " have said, whoever has it can go on reading and administering every space. No"
+            + " created the organization. If it still held the recovery key, or a recovery file with"
+            + " what opens it, whoever has it can go on reading and administering every space. No"
             + " revocation ends that: export the documents into a new organization.");
   }
 }

@@ -26,7 +26,7 @@ class OldAttachmentTest {
   @Test
   void itsBundlesReceiptsDoNotSaveAFileThatNobodyMayHave(@TempDir Path dir) {
     try (Device device =
-        Device.createOrganization(
+        Internals.createOrganization(
             dir.resolve("office"),
             Unlock.key(new byte[32]),
             "o",

@@ -50,7 +50,7 @@ class JsonLinesTest {
   @BeforeEach
   void open(@TempDir Path home) {
     device =
-        Device.createOrganization(
+        Internals.createOrganization(
             home, Unlock.key(new byte[32]), "Tidewater", DeviceOptions.defaults().withoutFsync());
     from = device.createSpace("from");
     to = device.createSpace("to");

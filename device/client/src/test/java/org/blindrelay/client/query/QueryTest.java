@@ -53,7 +53,7 @@ class QueryTest {
 
   @BeforeEach
   void open() {
-    device = Device.createOrganization(home, KEY, "Tidewater", OPTIONS);
+    device = Internals.createOrganization(home, KEY, "Tidewater", OPTIONS);
     space = device.createSpace("aurora");
     space.declare(Index.text("words"));
   }

@@ -67,7 +67,8 @@ public final class Homes {
     Files.write(Files.createDirectories(dir).resolve(KEY_FILE), key);
     Unlock unlock = Unlock.key(key);
     DeviceOptions options = DeviceOptions.defaults();
-    try (Device admin = Device.createOrganization(dir.resolve(ADMIN), unlock, "Chaos", options)) {
+    try (Device admin =
+        Internals.createOrganization(dir.resolve(ADMIN), unlock, "Chaos", options)) {
       admin.connect(host.apply(admin.organizationJson()));
       List<List<String>> groups =
           new ArrayList<>(List.of(CREW, GUESTS, TRAVELLERS, List.of(AUDITOR)));

@@ -103,7 +103,7 @@ class BadClientsTest {
   void aClientWithNoHelloOrOfAnotherOrganizationGetsNothing() {
     assertTurnedAway(getEverything());
     try (Device outsider =
-        Device.createOrganization(
+        Internals.createOrganization(
             vessel.home("outsider"), Harbour.UNLOCK, "Others", DeviceOptions.defaults())) {
       assertTurnedAway(hello(outsider, node.tlsPin()));
       byte[] borrowed = Internals.core(member).credential();

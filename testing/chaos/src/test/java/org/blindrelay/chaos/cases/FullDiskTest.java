@@ -157,7 +157,7 @@ class FullDiskTest {
       Path home = Path.of(args[0], "tablet");
       DeviceOptions options = DeviceOptions.defaults();
       mountSmallDisk(home);
-      try (Device tablet = Device.createOrganization(home, Harbour.UNLOCK, "Tests", options)) {
+      try (Device tablet = Internals.createOrganization(home, Harbour.UNLOCK, "Tests", options)) {
         Space space = tablet.createSpace("aurora");
         for (int i = 0; i < 3000; i++) {
           space.document("r" + i).put("{}");

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.server.LocalCluster;
 
 /** An organization's administrator and its three server processes, for many tests to share. */
@@ -24,7 +25,8 @@ final class Harbour implements AutoCloseable {
   Harbour(Path dir) {
     this.dir = dir;
     admin =
-        Device.createOrganization(dir.resolve("admin"), UNLOCK, "Tests", DeviceOptions.defaults());
+        Internals.createOrganization(
+            dir.resolve("admin"), UNLOCK, "Tests", DeviceOptions.defaults());
     cluster =
         LocalCluster.create(
             dir.resolve("cluster"),

@@ -82,7 +82,8 @@ class SecrecyTest {
   void theHostSeesNoNameValueOrKey() throws Exception {
     Unlock unlock = Unlock.passphrase(marker("passphrase").toCharArray());
     Device admin =
-        Device.createOrganization(dir.resolve("admin"), unlock, "Public", DeviceOptions.defaults());
+        Internals.createOrganization(
+            dir.resolve("admin"), unlock, "Public", DeviceOptions.defaults());
     devices.add(admin);
     startTappedCluster(admin.organizationJson());
     admin.connect(cluster.clusterJson());

@@ -20,7 +20,7 @@ class AccessHistoryTest {
   @Test
   void onlyADevicesOwnGrantsAndRemovalsDecideWhetherItsSyncIsJudged(@TempDir Path dir) {
     Unlock key = Unlock.key(new byte[32]);
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), key, "Tests", OPTIONS);
+    try (Device admin = Internals.createOrganization(dir.resolve("admin"), key, "Tests", OPTIONS);
         Device ann = Device.request(dir.resolve("ann"), key, "ann", OPTIONS);
         Device bob = Device.request(dir.resolve("bob"), key, "bob", OPTIONS)) {
       ann.join(admin.enroll(ann.enrolmentRequest()));

@@ -34,7 +34,7 @@ class TabletTest {
     record = new RecordFile(dir.resolve("record"));
     Observer observer = new Observer(record);
     Device device =
-        Device.createOrganization(
+        Internals.createOrganization(
             dir.resolve("ann"), Unlock.key(new byte[32]), "Tests", DeviceOptions.defaults());
     try (Device bob =
         Device.request(

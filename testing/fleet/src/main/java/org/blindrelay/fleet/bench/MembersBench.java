@@ -19,6 +19,7 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.store.MemoryEngine;
@@ -65,7 +66,8 @@ public final class MembersBench {
       throw new BlindrelayException("this benchmark needs more than 20 members");
     }
     try (Device admin =
-        Device.createOrganization(dir.resolve("admin"), KEY, "bench", DeviceOptions.defaults())) {
+        Internals.createOrganization(
+            dir.resolve("admin"), KEY, "bench", DeviceOptions.defaults())) {
       LocalCluster cluster =
           LocalCluster.create(
               dir.resolve("cluster"),

@@ -30,6 +30,7 @@ import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.fleet.bench.Reports.Report;
 import org.blindrelay.format.BlindrelayException;
 
@@ -81,7 +82,8 @@ public final class QueryBench {
         reports.stream().map(each -> each.toJson() + "\n").collect(joining()).getBytes(UTF_8);
     progress.accept("Importing " + documents + " documents");
     long importMs;
-    try (Device device = Device.createOrganization(home, KEY, "bench", DeviceOptions.defaults())) {
+    try (Device device =
+        Internals.createOrganization(home, KEY, "bench", DeviceOptions.defaults())) {
       Space space = device.createSpace("reports");
       ImportOptions options = ImportOptions.defaults().withNameAt("/id");
       importMs = millis(() -> space.importJsonLines(new ByteArrayInputStream(lines), options));

@@ -17,6 +17,7 @@ import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -61,7 +62,7 @@ public final class Sandbox implements AutoCloseable {
         open(
             "admin",
             home ->
-                Device.createOrganization(home, unlock, organization, DeviceOptions.defaults()));
+                Internals.createOrganization(home, unlock, organization, DeviceOptions.defaults()));
     admin = founder;
     cluster =
         LocalCluster.create(

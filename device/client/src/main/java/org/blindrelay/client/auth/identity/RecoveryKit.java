@@ -20,10 +20,11 @@ public record RecoveryKit(
   private static final String KIND = "recovery key";
   private static final String SECRET = "secret";
   private static final String LOCKED = "locked_secret";
+  private static final String LOCKED_WITH = "locked_with";
 
   /** Takes a new organization's recovery key, before the organization is stored. */
   public interface Keeper {
-    /** Leaves it in the founder's store, to be exported later. */
+    /** Leaves it in the founder's store. Only for tests and tools, since a thief would find it. */
     Keeper ON_DEVICE = (kit, founding) -> Identity.putRecoveryKey(founding, kit.key);
 
     void keep(RecoveryKit kit, Batch founding);
@@ -34,23 +35,30 @@ public record RecoveryKit(
     return of(ContentKey.fromSecret(form.bytes(SECRET)), form);
   }
 
+  public static boolean hasCode(String json) {
+    return JsonForm.parse(KIND, json).has(LOCKED_WITH);
+  }
+
   /** Returns the file's text without its lock, if it has one. */
   public static String unlocked(String json, @Nullable KeyLock lock) {
     JsonForm form = JsonForm.parse(KIND, json);
     if (!form.has(LOCKED)) {
       return fromJson(json).toJson();
-    } else if (lock == null) {
-      throw new BlindrelayException("The recovery file is locked. Give its passphrase.");
+    }
+    String refusal =
+        (form.has(LOCKED_WITH)
+                ? "The recovery file is locked with the code that was shown when it was written."
+                : "The recovery file is locked with the passphrase that its device had when it was written.")
+            + " Give that one, or try another copy of the file.";
+    if (lock == null) {
+      throw new BlindrelayException(refusal);
     }
     byte[] locked = form.bytes(LOCKED);
     ContentKey key;
     try {
       key = lock.unlock(locked).get(0);
     } catch (BlindrelayException e) {
-      throw new BlindrelayException(
-          "The recovery file is locked with the passphrase that its device had when it was written."
-              + " Give that one, or try another copy of the file.",
-          e);
+      throw new BlindrelayException(refusal, e);
     }
     return of(key, form).toJson();
   }
@@ -64,19 +72,19 @@ public record RecoveryKit(
   }
 
   public String toJson() {
-    return print(SECRET, key.exportSecret());
+    return form(SECRET, key.exportSecret()).print();
   }
 
-  public String toLockedJson(KeyLock lock, Random random) {
-    return print(LOCKED, lock.lock(List.of(key), random));
+  /** A recovery code locks it as a passphrase would, so 0.5.0 can open it too. */
+  public String toLockedJson(KeyLock code, Random random) {
+    return form(LOCKED, code.lock(List.of(key), random)).with(LOCKED_WITH, "recovery code").print();
   }
 
-  private String print(String field, byte[] secret) {
+  private JsonForm form(String field, byte[] secret) {
     return JsonForm.of(KIND)
         .at(foundingLevel)
         .with(field, secret)
         .with("organization", organization.toJson())
-        .with("cluster", clusterJson)
-        .print();
+        .with("cluster", clusterJson);
   }
 }
