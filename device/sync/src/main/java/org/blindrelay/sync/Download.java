@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,16 @@ final class Download {
   /** Whether a quorum has been read for every space, and all that it listed is here. */
   boolean isComplete() {
     return spaces.values().stream().allMatch(SpaceDownload::isComplete);
+  }
+
+  /** Whether it has asked about each of these spaces for as much as a new round would. */
+  boolean covers(Collection<Hash> wanted) {
+    Map<Hash, Boolean> askedInFull = new HashMap<>();
+    spaces.forEach((id, read) -> askedInFull.put(id, read.ask().getTopic().isEmpty()));
+    unchanged().forEach(level -> askedInFull.put(level.id(), level.inFull()));
+    return wanted.stream()
+        .allMatch(
+            id -> askedInFull.containsKey(id) && (askedInFull.get(id) || topicOf(id) != null));
   }
 
   /** Says what the replicas have listed. */

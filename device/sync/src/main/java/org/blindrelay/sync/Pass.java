@@ -117,6 +117,11 @@ final class Pass implements Download.Events {
     return all;
   }
 
+  /** What arrives meanwhile, from anywhere, can grant a new space or an erased one. */
+  private boolean asksAllThatIsWanted() {
+    return download.covers(followed());
+  }
+
   void start() {
     mayBeLast = onlyReads;
     round.yieldsWhenFull =
@@ -176,7 +181,7 @@ final class Pass implements Download.Events {
     findings.sheets.asked();
 
     host.afterDownload();
-    findings.textFirst &= !spaces.containsAll(followed());
+    findings.textFirst &= !asksAllThatIsWanted();
     if (intake.isOutdated()) {
       findings.forgetPositions();
       goOn();
@@ -202,7 +207,7 @@ final class Pass implements Download.Events {
     boolean settled =
         upload.allAcked()
             && revocations.isSettled()
-            && spaces.containsAll(followed())
+            && asksAllThatIsWanted()
             && acks.pending(false).isEmpty();
     boolean complete = download.isComplete() && attachments.isComplete() && !leftBacklog;
     if (settled && complete && onlyReads && !accounted) {
@@ -434,7 +439,7 @@ final class Pass implements Download.Events {
         !watch
             && isAllRead
             && revocations.isSettled()
-            && spaces.containsAll(followed())
+            && asksAllThatIsWanted()
             && !round.missedReplica
             && round.retryAfterMillis == 0
             && !round.troubles.isEmpty()

@@ -22,6 +22,9 @@ record Scenario(
     long faultGap,
     long storm,
     boolean moves) {
+  /** From this seed up to the next kind, removed devices erase their spaces and come back. */
+  static final long FIRST_SEED_WITH_RETURNS = 50_000_000;
+
   /** From this seed on, the map changes during a run. */
   static final long FIRST_SEED_WITH_MOVES = 100_000_000;
 

@@ -56,6 +56,9 @@ public final class Simulation {
       Workload workload = new Workload(world);
       if (erasures != null) {
         workload.alsoAtEachVisit = erasures::visit;
+      } else if (seed >= Scenario.FIRST_SEED_WITH_RETURNS
+          && seed < Scenario.FIRST_SEED_WITH_MOVES) {
+        workload.alsoAtEachVisit = new Returns(world)::visit;
       }
       workload.start();
       Storm.start(world, workload);

@@ -120,6 +120,7 @@ final class Tablet {
     final Core core;
     final int bundleLimit;
     final Image image = Tablet.this.image;
+    final List<Hash> erasedSpaces = new ArrayList<>();
     private final TaskLoop user;
     @Nullable Uplink subscription;
     @Nullable BackgroundRun background;

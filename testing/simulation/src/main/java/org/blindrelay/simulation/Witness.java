@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,11 +24,14 @@ import org.blindrelay.sync.SyncProblem;
 
 /** Records one connection's acks, and checks P4 at the very moment that a sync on it completes. */
 final class Witness implements SyncListener {
+  /** After each erasure of a space, its items arrive anew. */
+  private record Need(Hash item, int erasures) {}
+
   private final Tablet.Run run;
   private final Tablet tablet;
   private final World world;
   private final Set<Edits.Edit> mustBeAcked = new HashSet<>();
-  private final Set<Hash> needsOfHeard = new HashSet<>();
+  private final Set<Need> needsOfHeard = new HashSet<>();
   private final SavedClaims claims;
   private final ReceiptPairs receipts = new ReceiptPairs();
   private Map<Hash, Long> heldWhenAsked = Map.of();
@@ -92,8 +96,9 @@ final class Witness implements SyncListener {
   /** P2, as a listener sees it. Only what was damaged may come after an item that needs it. */
   @Override
   public void stored(Item item) {
+    int erasures = Collections.frequency(run.erasedSpaces, item.space());
     if (world.scenario.host() == Scenario.Host.HONEST) {
-      if (needsOfHeard.contains(item.id()) && !hasRotted(item.id())) {
+      if (needsOfHeard.contains(new Need(item.id(), erasures)) && !hasRotted(item.id())) {
         throw new Violation("P2: " + tablet + " hears of " + item.id().brief() + " too late");
       }
       for (Hash need : item.needs()) {
@@ -102,7 +107,7 @@ final class Witness implements SyncListener {
         }
       }
     }
-    needsOfHeard.addAll(item.needs());
+    item.needs().forEach(need -> needsOfHeard.add(new Need(need, erasures)));
   }
 
   /** Whether any copy of the item, or of one of its parts, ever has. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class SimulationTest {
   private static final int SEEDS = 600;
+  private static final int SEEDS_WITH_RETURNS = 60;
   private static final int SEEDS_WITH_MOVES = 60;
   private static final int SEEDS_WITH_FENCES = 40;
   private static final int SEEDS_WITH_ERASURES = 40;
@@ -86,6 +87,16 @@ class SimulationTest {
             "lie: altered RECEIPT",
             "lie: a whole quorum's stale answers",
             "lie: receipts for a dropped upload");
+  }
+
+  @Test
+  void promisesHoldWhileRemovedDevicesEraseTheirSpacesAndComeBack() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_RETURNS, SEEDS_WITH_RETURNS, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts()).containsKeys("space erased", "granted again");
   }
 
   @Test

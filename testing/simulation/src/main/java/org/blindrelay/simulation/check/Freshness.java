@@ -1,7 +1,9 @@
 package org.blindrelay.simulation.check;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +11,7 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
@@ -19,25 +22,41 @@ public final class Freshness {
 
   /**
    * Those of the items that are in the device's inbox, or in a space that one of them grants to it.
-   * A space is left out only if the device's disk has held its removal from there.
+   * A space is left out only if the device's disk has held a removal from there, which none of
+   * those grants follows.
    */
   public static List<Ledger.Entry> due(
       Ledger ledger, List<Ledger.Entry> items, PublicKey device, Set<ByteString> everOnDisk) {
     Set<Hash> spaces = new HashSet<>(Set.of(Notice.inboxOf(device)));
+    List<Item> removals =
+        ledger.entries().stream()
+            .filter(entry -> everOnDisk.contains(entry.body()) && removes(entry, device))
+            .map(Ledger.Entry::item)
+            .toList();
     for (Ledger.Entry entry : items) {
       if (entry.item() instanceof Statement record
-          && SpaceAccess.grantees(record).contains(device)) {
+          && SpaceAccess.grantees(record).contains(device)
+          && removals.stream()
+              .filter(removal -> removal.space().equals(record.space()))
+              .allMatch(removal -> pastOf(ledger, record).contains(removal.id()))) {
         spaces.add(record.space());
-      }
-    }
-    for (Ledger.Entry entry : ledger.entries()) {
-      if (everOnDisk.contains(entry.body()) && removes(entry, device)) {
-        spaces.remove(entry.item().space());
       }
     }
     List<Ledger.Entry> due = new ArrayList<>(items);
     due.removeIf(entry -> !spaces.contains(entry.item().space()));
     return due;
+  }
+
+  private static Set<Hash> pastOf(Ledger ledger, Item item) {
+    Set<Hash> past = new HashSet<>();
+    Deque<Hash> rest = new ArrayDeque<>(item.needs());
+    while (!rest.isEmpty()) {
+      Ledger.Entry entry = ledger.get(rest.remove());
+      if (entry != null && past.add(entry.item().id())) {
+        rest.addAll(entry.item().needs());
+      }
+    }
+    return past;
   }
 
   /** The items that are not on the disk. An attachment counts only with all its parts. */
