@@ -245,12 +245,22 @@ class RottenKeyTest {
   private static int placeInItsTree(String file, Batch.Write row) {
     int page = row.table() == INDEX ? INDEX_ROWS : PRIVATE_KEYS;
     String cell = latin(row.key()) + (row.table() == INDEX ? latin(row.value()) : "");
-    int place = file.indexOf(cell, page);
-    while (row.table() == INDEX && (file.charAt(place - 1) | 1) == 0xfd) {
-      place = file.indexOf(cell, place + 1); // That was its mirror.
-    }
+    String head = row.table() == INDEX ? headOfCell(row.key(), row.value()) : "";
+    int place = file.indexOf(head + cell, page) + head.length();
     assertThat(place).isBetween(page, page + SqliteSchema.PAGE_BYTES);
     return place;
+  }
+
+  /** It tells a row from its mirror, and a key of one byte from any other byte of the page. */
+  private static String headOfCell(byte[] key, byte[] value) {
+    String types = varint(12 + 2 * key.length) + varint(12 + 2 * value.length);
+    String header = varint(1 + types.length()) + types;
+    return varint(header.length() + key.length + value.length) + header;
+  }
+
+  /** SQLite's, up to two bytes. */
+  private static String varint(int number) {
+    return (number < 0x80 ? "" : "" + (char) (0x80 | number >> 7)) + (char) (number & 0x7f);
   }
 
   private static String troubleAfterOneSalvage(Path home, String right) {
