@@ -73,7 +73,7 @@ final class DocCommand {
           @Nullable Path file)
       throws IOException {
     JsonObject value = Input.parse(file, Json::parseObject);
-    home.run(device -> target.in(device).put(value));
+    home.run(device -> target.in(device).overwrite(value));
   }
 
   @Command(

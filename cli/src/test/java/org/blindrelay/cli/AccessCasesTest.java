@@ -111,7 +111,7 @@ class AccessCasesTest {
         mate.servePeers(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
       leaver.syncWithPeer("127.0.0.1:" + server.port(), SYNC);
     }
-    mate.space("at-sea").document("report").put("{\"leaver\":1,\"mate\":2}");
+    mate.space("at-sea").document("report").overwrite("{\"leaver\":1,\"mate\":2}");
     leaver.space("at-sea").document("unsent").put("{\"kept\":true}");
     sync(mate, admin);
     sync(leaver);

@@ -55,14 +55,15 @@ class NearbyTest {
         dir.resolve("ship"),
         """
         ip link set lo up multicast on
+        query=
         trap 'kill $(jobs -p); wait' EXIT
-        api() { curl -sf -H @$1/app/header "$(<$1/app/url)/v1/spaces/aurora/documents/survey" "${@:2}"; }
+        api() { curl -sf -H @$1/app/header "$(<$1/app/url)/v1/spaces/aurora/documents/survey$query" "${@:2}"; }
         for home in admin tablet; do
           blindrelay --home $home app --nearby 127.0.0.1 > $home.out &
           until grep -qs open.html $home.out; do kill -0 $!; sleep 0.1; done
         done
         until api tablet > /dev/null; do sleep 0.2; done
-        api tablet -X PUT -d '{"keel": "straight"}' > /dev/null
+        query=?seen=latest api tablet -X PUT -d '{"keel": "straight"}' > /dev/null
         until api admin | grep straight; do sleep 0.2; done
         """);
     assertThat(shell.ok(ISOLATED + "bash -eu ship")).contains("\"status\":\"on_device\"");
@@ -163,6 +164,7 @@ class NearbyTest {
         dir.resolve("ship"),
         """
         ip link set lo up multicast on
+        query=
         blindrelay --home admin peer serve --port 7000 --announce > serving &
         trap "kill $!; wait" EXIT
         until grep -q Listening serving; do kill -0 $!; sleep 0.1; done

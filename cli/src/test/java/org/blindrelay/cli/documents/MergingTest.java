@@ -139,7 +139,7 @@ class MergingTest extends WithPort {
   void competingValuesNameTheirAuthorsUntilANewWriteResolvesThem() {
     share("{\"frame12\": \"sound\"}");
     Hash pitted = first.put("{\"frame12\": \"pitted\"}");
-    second.put("{\"frame12\": \"cracked\"}");
+    second.overwrite("{\"frame12\": \"cracked\"}");
     Port.meet(crew);
 
     Conflict conflict = third.conflicts().get(0);

@@ -121,7 +121,7 @@ class SnapshotsTest extends WithPort {
 
     Port.sync(newcomer);
     assertThat(document.warnings()).isEmpty();
-    document.put("{}");
+    document.overwrite("{}");
     assertThat(document.json()).isEqualTo("{}");
   }
 

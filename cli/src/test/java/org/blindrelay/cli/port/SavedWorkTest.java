@@ -274,7 +274,7 @@ class SavedWorkTest extends WithPort {
     Port.meet(leavers[1], port.admin);
     Space office = port.admin.space(space);
     for (Device leaver : leavers) {
-      report(leaver, space).put(CRACKED);
+      report(leaver, space).overwrite(CRACKED);
       office.withoutSync().remove(leaver.name());
     }
     sync(port.admin);
@@ -370,7 +370,7 @@ class SavedWorkTest extends WithPort {
 
   private static void save(Device device, String space, String json) {
     sync(device);
-    report(device, space).put(json);
+    report(device, space).overwrite(json);
     sync(device);
   }
 

@@ -263,7 +263,7 @@ class StorageControlTest extends WithPort {
     assertThat(log.isDownloaded("photo")).isFalse();
     assertThatThrownBy(() -> read(log, "photo")).hasMessageContaining("not on this device");
 
-    log.put("{\"seen\": true}");
+    log.overwrite("{\"seen\": true}");
     assertThat(sync(tablet).changesSent()).isEqualTo(1);
     tablet.fetchAttachment("satellite", "log", "photo", SYNC);
     assertThat(read(log, "photo")).isEqualTo(PHOTO);

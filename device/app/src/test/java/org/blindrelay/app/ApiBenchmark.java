@@ -92,19 +92,21 @@ class ApiBenchmark {
 
   private void timeDocument() {
     time("get", "GET", DOC, "");
-    time("put", run -> api.ok("PUT", SPACE + "/documents/report-0", "{'n': " + run + "}"));
-    time("edit", "POST", DOC + "/edits", "{" + SPLICE + "}");
+    time(
+        "put",
+        run -> api.ok("PUT", SPACE + "/documents/report-0?seen=latest", "{'n': " + run + "}"));
+    time("edit", "POST", DOC + "/edits", "{'seen': 'latest', " + SPLICE + "}");
     time(
         "edit, get and list",
         run -> {
-          api.ok("POST", DOC + "/edits", "{" + SPLICE + "}");
+          api.ok("POST", DOC + "/edits", "{'seen': 'latest', " + SPLICE + "}");
           api.get(DOC);
           api.ok("POST", SPACE + "/query", "{'order_by': 'date', 'limit': 50, 'select': []}");
         });
     time("undo", "POST", DOC + "/undo", "");
     time("redo", "POST", DOC + "/redo", "");
     JsonElement heads = api.get(DOC).get("heads");
-    api.ok("POST", DOC + "/edits", "{" + SPLICE + "}");
+    api.ok("POST", DOC + "/edits", "{'seen': 'latest', " + SPLICE + "}");
     time(
         "edit of an older version",
         "POST",

@@ -128,7 +128,7 @@ class ErasureApiTest {
       String old = judged.get();
       assertThat(admin.ok("POST", ERASURE + "plan", old).getAsJsonArray("documents")).hasSize(1);
       ship.theirs("memo").put("{\"year\": 2016}");
-      ship.ours("memo").put("{\"year\": 2026}");
+      ship.ours("memo").overwrite("{\"year\": 2026}");
       ship.meet();
       admin.fails(409, "POST", ERASURE + "plan", old, "not at the version");
       admin.fails(409, "POST", ERASURE + "plan", judged.get(), "open conflict");
@@ -142,7 +142,7 @@ class ErasureApiTest {
       memo.put("{\"year\": 2024}");
       ship.meet();
       memo.put("{\"year\": 2019}");
-      ship.ours("memo").put("{\"year\": 2026}");
+      ship.ours("memo").overwrite("{\"year\": 2026}");
       ship.meet();
       var deleted = List.of(memo.delete());
       Erasures erasures = ship.shipmate.space(Ship.SPACE).erasures();

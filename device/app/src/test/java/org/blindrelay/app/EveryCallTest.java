@@ -61,7 +61,7 @@ class EveryCallTest {
 
   @Test
   void aReadThatWaitsForRoomHoldsUpNoEdit() throws Exception {
-    api.ok("PUT", SURVEY, "{'notes': '" + "x".repeat(100_000) + "'}");
+    api.ok("PUT", SURVEY + "?seen=latest", "{'notes': '" + "x".repeat(100_000) + "'}");
     CompletableFuture<?> read;
     try (Scarcity unused = new Scarcity()) {
       read = CompletableFuture.runAsync(() -> api.ok("GET", SURVEY, ""));

@@ -147,7 +147,7 @@ class HiddenEditsTest {
   @Test
   void anExportNamesTheDocumentsWhoseLosingValuesItLeavesOut() {
     assertThat(export().warnings()).isEmpty();
-    ship.theirs("survey").put("{\"weld\": \"worn\"}");
+    ship.theirs("survey").overwrite("{\"weld\": \"worn\"}");
     ship.ours("survey").put("{\"weld\": \"CRACKED\"}");
     ship.meet();
     assertThat(export().warnings()).singleElement().asString().contains("'survey' has conflicts");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
 import java.io.ByteArrayInputStream;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -49,8 +50,45 @@ class LocalApiTest {
     String log = "/v1/spaces/aurora/documents/log";
     String change = api.ok("PUT", log, "{'n': 1}").get("change").getAsString();
     assertThat(api.ok("GET", log + "?have=" + change, "").get("value").isJsonNull()).isTrue();
-    api.ok("PUT", log, "{'n': 2}");
+    api.ok("PUT", log + "?seen=" + change, "{'n': 2}");
     assertThat(api.ok("GET", log + "?have=" + change, "").get("value")).hasToString("{\"n\":2}");
+  }
+
+  // plumb-1
+  @Test
+  void aWriteThatDependsOnAVersionMustNameIt() {
+    String path = DOCS + "blind";
+    String first = "{'verdict': 'fit', 'berth': 1, 'tanks': [{'mm': 12}], 'by': {'7': 'x'}}";
+    String read = api.ok("PUT", path, first).get("change").getAsString();
+    api.ok("PUT", path, first);
+    ship.meet();
+    ship.theirs("blind").edit(edit -> edit.set("/verdict", "unsafe"));
+    ship.theirs("blind").edit(edit -> edit.insert("/tanks", 0, new JsonPrimitive("fore")));
+    ship.meet();
+
+    String second = first.replace("'berth': 1", "'berth': 7");
+    api.fails(409, "PUT", path, second, "?seen=");
+    for (String step :
+        List.of(
+            "{'op': 'replace', 'path': '/tanks/0', 'value': 9}",
+            "{'op': 'copy', 'from': '/tanks/1/mm', 'path': '/berth'}",
+            "{'op': 'move', 'from': '/tanks', 'path': '/t'}, {'op': 'remove', 'path': '/t/0'}",
+            "{'op': 'splice', 'path': '/verdict', 'at': 1, 'delete': 1}",
+            "{'op': 'replace', 'path': '', 'value': {}}")) {
+      api.fails(409, "POST", path + "/edits", "{'patch': [" + step + "]}", "which version");
+    }
+    api.ok("PUT", path + "?seen=" + read, second);
+    String byName =
+        "{'op': 'add', 'path': '/tanks/-', 'value': 1}, {'op': 'remove', 'path': '/by/7'}";
+    api.ok("POST", path + "/edits", "{'patch': [" + byName + "]}");
+    assertThat(ship.ours("blind").json().replace('"', '\''))
+        .isEqualTo("{'berth':7,'by':{},'tanks':['fore',{'mm':12},1],'verdict':'unsafe'}");
+
+    String removal = "{'seen': 'latest', 'patch': [{'op': 'remove', 'path': '/tanks/0'}]}";
+    api.ok("POST", path + "/edits", removal);
+    assertThat(ship.ours("blind").json()).doesNotContain("fore");
+    api.ok("PUT", path + "?seen=latest", "{}");
+    assertThat(ship.ours("blind").json()).isEqualTo("{}");
   }
 
   @Test
@@ -114,7 +152,7 @@ class LocalApiTest {
   @Test
   void historyIsPagedLatestFirstAndLeadsToPastVersions() {
     for (int n = 1; n <= 3; n++) {
-      api.ok("PUT", DOCS + "past", "{'n': " + n + "}");
+      api.ok("PUT", DOCS + "past?seen=latest", "{'n': " + n + "}");
     }
     JsonObject page = api.get(DOCS + "past/history?skip=2&limit=1");
     assertThat(page.get("total").getAsInt()).isEqualTo(3);
@@ -130,9 +168,9 @@ class LocalApiTest {
     JsonElement wanted = api.ok("PUT", path + "/attachments/bow", "old").get("change");
     api.ok("PUT", path + "/attachments/bow", "new");
     api.ok("PUT", path + "/attachments/keel", "new");
-    api.ok("PUT", path, "{'n': 2}");
+    api.ok("PUT", path + "?seen=latest", "{'n': 2}");
     JsonElement seen = api.get(path + "/history?limit=1").get("heads");
-    api.ok("PUT", path, "{'n': 2, 'unseen': true}");
+    api.ok("PUT", path + "?seen=latest", "{'n': 2, 'unseen': true}");
 
     String back = "{'back_to': [%s], 'seen': %s, 'repeat': true}".formatted(wanted, seen);
     assertThat(api.ok("POST", path + "/edits", back))
@@ -184,8 +222,8 @@ class LocalApiTest {
   @Test
   void undoTakesBackTheLatestEditOrNamedOnes() {
     api.ok("PUT", DOCS + "oops", "{'a': 1}");
-    JsonElement second = api.ok("PUT", DOCS + "oops", "{'a': 2}").get("change");
-    api.ok("PUT", DOCS + "oops", "{'a': 2, 'b': 3}");
+    JsonElement second = api.ok("PUT", DOCS + "oops?seen=latest", "{'a': 2}").get("change");
+    api.ok("PUT", DOCS + "oops?seen=latest", "{'a': 2, 'b': 3}");
     api.ok("POST", DOCS + "oops/undo", "");
     assertThat(ship.ours("oops").json()).isEqualTo("{\"a\":2}");
     api.ok("POST", DOCS + "oops/redo", "");
@@ -263,7 +301,8 @@ class LocalApiTest {
       ship.meet();
       assertThat(next(lines, "\"first\"")).contains("borealis");
     }
-    api.fails(409, "PUT", "/v1/spaces/borealis/documents/first", "{'n': 1}", "'reader'");
+    api.fails(
+        409, "PUT", "/v1/spaces/borealis/documents/first?seen=latest", "{'n': 1}", "'reader'");
   }
 
   // signal-7
@@ -324,7 +363,12 @@ class LocalApiTest {
     api.fails(405, "POST", doc, "", "GET, PUT, DELETE");
     api.fails(409, "POST", SPACE + "/query", "{'order_by': 'absent'}", "absent");
     api.fails(409, "POST", "/v1/sync", "", "offline");
-    api.fails(409, "PUT", doc, "{'n': '" + "x".repeat(300_000) + "'}", "nothing was written");
+    api.fails(
+        409,
+        "PUT",
+        doc + "?seen=latest",
+        "{'n': '" + "x".repeat(300_000) + "'}",
+        "nothing was written");
     String half = "{'patch': [{'op': 'remove', 'path': '/n'}, {'op': 'remove', 'path': '/n'}]}";
     api.fails(409, "POST", doc + "/edits", half, "operation 2");
 
@@ -357,7 +401,12 @@ class LocalApiTest {
         List.of(
             "{'op': 'splice', 'path': '/notes', 'at': 8, 'delete': 5, 'value': 'cracked'}",
             "{'op': 'increment', 'path': '/n', 'by': 1, 'value': 5}")) {
-      api.fails(409, "POST", path + "/edits", "{'patch': [" + step + "]}", "is unknown");
+      api.fails(
+          409,
+          "POST",
+          path + "/edits",
+          "{'seen': 'latest', 'patch': [" + step + "]}",
+          "is unknown");
     }
     for (String end : List.of("/restore", "/redo", "/admit", "/attachments/a/fetch")) {
       api.fails(400, "POST", path + end, "{'only': 1}", "is unknown");

@@ -110,7 +110,7 @@ class PrintTest extends OpenSurvey {
   private void showALongReport() {
     String finding = "{\"text\": \"%s\", \"severity\": \"major\", \"closed\": true}";
     ship.ours(SURVEY)
-        .put(
+        .overwrite(
             """
             {"title": "%s", "date": "2027-01-05", "hull": {"plating": "defect"},
              "notes": "%s", "findings": [%s]}"""

@@ -86,6 +86,10 @@ public interface Document {
    * Creates or saves the document, writing only what differs, and brings it back if it was deleted.
    * If nothing differs it writes nothing, and returns an id that names the present version on this
    * device, for {@link #editAt} or {@link #readAt}.
+   *
+   * <p>It is refused if it would overwrite what has arrived since this handle or this thread last
+   * called {@link #read}, or, if neither has, what any other device wrote. Where a user edits a
+   * value for a while, or threads take turns, give the version instead.
    */
   Hash put(JsonObject value);
 
@@ -93,7 +97,23 @@ public interface Document {
     return put(Json.parseObject(json));
   }
 
-  /** Applies a JSON Patch (RFC 6902, plus {@code splice} and {@code increment}) whole or not. */
+  /**
+   * Saves a value that was made from a version, named as for {@link #editAt}. It writes what
+   * differs from that version, and so merges with whatever has arrived since.
+   */
+  Hash put(List<Hash> seen, JsonObject value);
+
+  /** Saves a value over whatever is there, even colleagues' edits that nobody here has read. */
+  Hash overwrite(JsonObject value);
+
+  default Hash overwrite(String json) {
+    return overwrite(Json.parseObject(json));
+  }
+
+  /**
+   * Applies a JSON Patch (RFC 6902, plus {@code splice} and {@code increment}) whole or not.
+   * Positions count in the present version; for those of one that was read, use {@link #editAt}.
+   */
   default Hash patch(JsonElement patch) {
     return edit(transaction -> transaction.patch(patch));
   }

@@ -287,7 +287,7 @@ class RottenKeyTest {
   private static String work(Path home) {
     try (Device tablet = Device.open(home, KEY, OPTIONS)) {
       tablet.core().seal();
-      tablet.space("aurora").document("hull").put("{\"verdict\": \"repaired\"}");
+      tablet.space("aurora").document("hull").overwrite("{\"verdict\": \"repaired\"}");
       tablet.core().seal();
     }
     return reads(home);

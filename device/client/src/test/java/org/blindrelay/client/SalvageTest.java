@@ -399,7 +399,7 @@ class SalvageTest {
         hull(tablet).edit(edit -> edit.set("/n", 100));
         sealALargeEdit(tablet);
       } else {
-        hull(tablet).put("{\"n\": 100, \"log\": \"" + "x".repeat(4000) + "\"}");
+        hull(tablet).overwrite("{\"n\": 100, \"log\": \"" + "x".repeat(4000) + "\"}");
       }
       hull(tablet).edit(edit -> edit.increment("/n", 5));
       hull(tablet).edit(edit -> edit.set("/verdict", "seaworthy"));

@@ -193,7 +193,7 @@ class UpheldWorkTest {
     admin.grant(office.space, Map.of("rita", Role.WRITER));
     assertThatThrownBy(() -> history(rita)).hasMessageContaining("the device that exported it");
     office.carry(admin, rita);
-    office.report(rita).put("{\"fit\":1}");
+    office.report(rita).overwrite("{\"fit\":1}");
     assertThat(history(rita)).isEqualTo("{\"fit\":1}");
   }
 

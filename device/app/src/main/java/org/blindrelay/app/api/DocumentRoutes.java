@@ -27,6 +27,7 @@ import org.blindrelay.client.Space;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.ConflictedVersionException;
+import org.blindrelay.merge.Json;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
@@ -122,7 +123,11 @@ final class DocumentRoutes {
   }
 
   private static List<Hash> ids(Fields asked, String key) {
-    return Targets.changes(List.of(asked.requiredText(key).split(",", -1)));
+    return ids(asked.requiredText(key));
+  }
+
+  private static List<Hash> ids(String list) {
+    return Targets.changes(List.of(list.split(",", -1)));
   }
 
   /** Where a selection in a text of an earlier version is now, if that is asked and can be told. */
@@ -157,7 +162,23 @@ final class DocumentRoutes {
     if (!(call.json() instanceof JsonObject value)) {
       throw HttpError.badRequest("a document is a JSON object; wrap it in { }");
     }
-    return new Written(document.put(value));
+    Optional<String> seen = call.parameters("seen").text("seen");
+    if (seen.isEmpty()) {
+      List<Hash> heads = targets.device().readTogether(() -> headsIfNew(document, value));
+      return new Written(document.put(heads, value));
+    }
+    return new Written(
+        seen.get().equals(BlindWrites.LATEST)
+            ? document.overwrite(value)
+            : document.put(ids(seen.get()), value));
+  }
+
+  /** A creation may be sent again. */
+  private static List<Hash> headsIfNew(Document document, JsonObject value) {
+    if (document.isDeleted() || (document.exists() && !Json.equal(document.read(), value))) {
+      throw BlindWrites.refusal("the document exists already", "?seen=ID,ID", "?seen=latest");
+    }
+    return document.heads();
   }
 
   private Written edit(Call call) throws IOException {
@@ -173,7 +194,9 @@ final class DocumentRoutes {
 
   private static Written edit(Document document, Fields body) {
     Consumer<Transaction> edit = editOf(document, body);
-    Optional<List<Hash>> seen = body.texts("seen").map(Targets::changes);
+    boolean takesLatest = body.value("seen").filter(BlindWrites::isLatest).isPresent();
+    Optional<List<Hash>> seen =
+        takesLatest ? Optional.empty() : body.texts("seen").map(Targets::changes);
     Optional<String> id = body.text("id");
     boolean isRepeat = body.flag("repeat");
     boolean restores = body.value("deleted").isPresent() && !body.flag("deleted");
@@ -183,7 +206,10 @@ final class DocumentRoutes {
     if (seen.isEmpty()) {
       if (isRepeat || id.isPresent()) {
         throw HttpError.badRequest(
-            (isRepeat ? "\"repeat\"" : "\"id\"") + " needs \"seen\"; add it");
+            (isRepeat ? "\"repeat\"" : "\"id\"") + " needs \"seen\", as a list; add it");
+      }
+      if (!takesLatest && body.value("patch").isPresent()) {
+        edit = BlindWrites.refusingPositions(body.required("patch")).andThen(edit);
       }
       return new Written(
           restores && document.isDeleted() ? document.restore() : document.edit(edit));

@@ -54,11 +54,18 @@ public final class Committer {
   private final DocumentCache cache;
   private final PublicKey self;
   private final AuthorClock clock;
+  private final LastReads lastReads;
   private boolean roomChecked;
   private boolean mayBeResent;
   private long written;
 
-  Committer(DocumentSource.Shared shared, DocumentCache cache, PublicKey self, AuthorClock clock) {
+  Committer(
+      DocumentSource.Shared shared,
+      DocumentCache cache,
+      PublicKey self,
+      AuthorClock clock,
+      LastReads lastReads) {
+    this.lastReads = lastReads;
     this.clock = clock;
     this.shared = shared;
     this.cache = cache;
@@ -273,6 +280,7 @@ public final class Committer {
           throw new IllegalStateException("a change does not fit in an empty bundle");
         }
       }
+      lastReads.written(request.address(), edit.decrypted().get(i));
       try {
         current.committed(edit.decrypted().get(i));
       } catch (SnapshotException e) {

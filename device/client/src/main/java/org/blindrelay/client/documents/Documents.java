@@ -58,6 +58,7 @@ public final class Documents {
   final DocumentCache cache;
   public final Committer committer;
   final AuthorClock clock;
+  final LastReads lastReads;
   public final Upkeep upkeep;
   public final Previews previews;
   public final Uploads uploads;
@@ -98,7 +99,8 @@ public final class Documents {
             folder);
     cache = new DocumentCache(shared);
     clock = new AuthorClock(time);
-    committer = new Committer(shared, cache, signer.publicKey(), clock);
+    lastReads = new LastReads(signer.publicKey());
+    committer = new Committer(shared, cache, signer.publicKey(), clock, lastReads);
     upkeep = new Upkeep(shared, cache, signer);
     previews = new Previews(engine);
     uploads = new Uploads(verifiedStore, signer.publicKey());

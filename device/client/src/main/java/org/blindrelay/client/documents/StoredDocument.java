@@ -57,6 +57,7 @@ import org.blindrelay.client.documents.history.PastVersions;
 import org.blindrelay.client.documents.history.SeenVersion;
 import org.blindrelay.client.documents.history.ValueHistory;
 import org.blindrelay.client.documents.history.VersionNames;
+import org.blindrelay.client.documents.snapshots.LoadedDocument;
 import org.blindrelay.client.documents.snapshots.PreviewFork;
 import org.blindrelay.client.documents.snapshots.PublishedSnapshots;
 import org.blindrelay.format.BlindrelayException;
@@ -65,6 +66,7 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
+import org.blindrelay.merge.Json;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
@@ -106,12 +108,31 @@ final class StoredDocument implements Document {
 
   @Override
   public boolean exists() {
-    return viewWhole(merged -> merged.exists() && !merged.isDeleted());
+    return !readsAsAbsent(true, merged -> !merged.exists() || merged.isDeleted());
   }
 
   @Override
   public boolean isDeleted() {
-    return view(merged -> merged.isDeleted());
+    return readsAsAbsent(false, merged -> merged.isDeleted());
+  }
+
+  /** That there is no value is all that can be read of such a version. */
+  private boolean readsAsAbsent(
+      boolean whole, Predicate<org.blindrelay.merge.edit.Document> isAbsent) {
+    return locked(
+        () -> {
+          boolean absent = show(whole, isAbsent::test);
+          if (absent) {
+            noteRead();
+          }
+          return absent;
+        });
+  }
+
+  private void noteRead() {
+    if (!isPreview()) {
+      documents.lastReads.note(this, documents.cache.with(address(), loaded -> loaded));
+    }
   }
 
   @Override
@@ -121,7 +142,12 @@ final class StoredDocument implements Document {
 
   @Override
   public JsonObject read() {
-    return viewExisting(merged -> merged.value());
+    return locked(
+        () -> {
+          JsonObject value = viewExisting(merged -> merged.value());
+          noteRead();
+          return value;
+        });
   }
 
   @Override
@@ -171,6 +197,41 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash put(JsonObject value) {
+    return locked(
+        () -> {
+          requireHistory();
+          if (documents.cache.with(address(), loaded -> overwritesUnread(value, loaded))) {
+            throw new BlindrelayException(
+                quoted()
+                    + " has edits that have not been read here, which this value would overwrite;"
+                    + " read it again, or give put the heads of the version that was read");
+          }
+          Hash change = overwrite(value);
+          noteRead();
+          return change;
+        });
+  }
+
+  private boolean overwritesUnread(JsonObject value, LoadedDocument loaded) {
+    return !documents.lastReads.hasReadAll(this, loaded)
+        && loaded.merged().exists()
+        && (loaded.merged().isDeleted() || !Json.equal(loaded.merged().value(), value));
+  }
+
+  @Override
+  public Hash put(List<Hash> seen, JsonObject value) {
+    // An older version gets a change even if nothing differs, since only that can name it.
+    return locked(
+        () -> {
+          SeenVersion.Base base = base(seen, null);
+          return documents.cache.with(address(), now -> base.names(now.merged(), now.held()))
+              ? overwrite(value)
+              : editAt(seen, transaction -> transaction.put(value));
+        });
+  }
+
+  @Override
+  public Hash overwrite(JsonObject value) {
     return locked(() -> commit(transaction -> transaction.put(value), List.of(), false));
   }
 

@@ -158,7 +158,7 @@ class OwnPastTest {
   @CsvSource({"1", "2", "3", "4"})
   void soItDoesAmongUndosAndRowsThatShift(int seed) {
     Random random = new Random(seed);
-    office.report(cy).put("{\"rows\":[" + row(0) + "," + row(1) + "]}");
+    office.report(cy).overwrite("{\"rows\":[" + row(0) + "," + row(1) + "]}");
     office.settle(cy, ben, rita);
     Map<Hash, Set<String>> disputed = new HashMap<>();
     for (int step = 2; step < 120; step++) {
@@ -323,7 +323,7 @@ class OwnPastTest {
   // index-7
   @Test
   void aHeldCopyOfAnEditInEffectDoesNotMakeItUnseen() {
-    office.report(rita).put("{\"mm\":2,\"remark\":\"wrong tank\"}");
+    office.report(rita).overwrite("{\"mm\":2,\"remark\":\"wrong tank\"}");
     Core restored = tablet.backup().core;
     office.report(rita).edit(edit -> edit.set("/a", 1));
     office.settle(rita, ben, office.admin);
@@ -351,7 +351,7 @@ class OwnPastTest {
   @ParameterizedTest
   @CsvSource({"0", "1"})
   void aHeldCopyOfAnEditInEffectIsNotReportedAsHeld(int late) {
-    office.report(rita).put("{\"mm\":2}");
+    office.report(rita).overwrite("{\"mm\":2}");
     office.report(rita).edit(edit -> edit.set("/saved", 1));
     Core restored = tablet.backup().core;
     office.report(rita).edit(edit -> edit.set("/a", 1));
@@ -374,7 +374,7 @@ class OwnPastTest {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void theHistoryCountsWorkAsItWasHeldForEachAuthor(boolean increments, boolean admits) {
-    office.report(rita).put("{\"mm\":50,\"tank\":2}");
+    office.report(rita).overwrite("{\"mm\":50,\"tank\":2}");
     office.carry(rita, cy);
     office.report(cy).edit(edit -> edit.set("/tank", 3));
     office.admin.remove(office.space, "rita");
@@ -395,7 +395,7 @@ class OwnPastTest {
   // ledger-11
   @Test
   void theHistoryKeepsTheFigureThatWasIncrementedBeforeItWasHeld() {
-    office.report(rita).put("{\"mm\":50}");
+    office.report(rita).overwrite("{\"mm\":50}");
     office.carry(rita, cy);
     office.report(cy).edit(edit -> edit.increment("/mm", 1));
     office.admin.remove(office.space, "rita");
@@ -407,7 +407,7 @@ class OwnPastTest {
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void soItDoesIfAnEarlierReleaseMadeTheIncrementOrItGivesNoFigure(
       boolean hasNewKey, boolean admits) {
-    office.report(rita).put("{\"mm\":50}");
+    office.report(rita).overwrite("{\"mm\":50}");
     carryAsOfTheFourthRelease(rita, cy, ben);
     if (hasNewKey) {
       office.member("dot", Role.WRITER);

@@ -147,7 +147,7 @@ class SignOffTest {
   @Test
   void itIsRefusedToAWriterForAnUnseenEditAndBesideAConflict() {
     assertThatThrownBy(() -> sign(ben, "")).hasMessageContaining("approver");
-    office.report(rita).put("{\"mm\":9}");
+    office.report(rita).overwrite("{\"mm\":9}");
     List<Hash> seen = office.report(rita).heads();
     office.report(ben).put("{\"mm\":8}");
     settle();
@@ -159,8 +159,8 @@ class SignOffTest {
 
   @Test
   void twoSignOffsMadeApartBothShowAndTheLosingValueIsNotCalledSigned() {
-    office.report(rita).put("{\"mm\":9}");
-    office.report(office.admin).put("{\"mm\":8}");
+    office.report(rita).overwrite("{\"mm\":9}");
+    office.report(office.admin).overwrite("{\"mm\":8}");
     List<SignOff> both = List.of(sign(rita, ""), sign(office.admin, ""));
     settle();
 
@@ -245,10 +245,10 @@ class SignOffTest {
     appoint(office.admin, "ben", true);
     settle();
     appoint(office.admin, "rita", false);
-    office.report(rita).put("{\"mm\":9}");
+    office.report(rita).overwrite("{\"mm\":9}");
     sign(rita, "At sea");
     office.carry(rita, ben);
-    office.report(ben).put("{\"mm\":7.9}");
+    office.report(ben).overwrite("{\"mm\":7.9}");
     SignOff last = sign(ben, "The gauge was wrong");
     office.report(ben).put(APPROVED);
     settle();
@@ -604,12 +604,12 @@ class SignOffTest {
 
   @Test
   void aSealReplacesTheOtherVersionsInItsPastThoughItListsNone() {
-    office.report(rita).put("{\"mm\":9}");
+    office.report(rita).overwrite("{\"mm\":9}");
     SignOff first = sign(rita, "");
     office.report(rita).put(APPROVED);
     settle();
     forge(office.admin, "report");
-    office.report(office.admin).put("{\"mm\":9}");
+    office.report(office.admin).overwrite("{\"mm\":9}");
     settle();
 
     assertThat(of(ben).state()).isEqualTo(AMENDED);
@@ -619,7 +619,7 @@ class SignOffTest {
   @Test
   void theFirstSignatureOfAVersionIsIssuedAndASealNamesItsSignOff() {
     for (int mm = 0; mm < 8; mm++) {
-      office.report(rita).put("{\"mm\":" + mm + "}");
+      office.report(rita).overwrite("{\"mm\":" + mm + "}");
       SignOff first = sign(rita, "Measured");
       settle();
       IssuedReport second = issued(office.admin, sign(office.admin, "").id());
@@ -694,7 +694,7 @@ class SignOffTest {
             "{\"$id\":\"gauge\",\"title\":\"Gauge\",\"type\":\"object\",\"properties\":{\"mm\":{\"type\":\"number\"}}}");
     new StoredForms(chief.documents(), chief, office.space).publish(form);
     office.carry(chief, rita);
-    office.report(rita).put("{\"$form\":\"" + form.id() + "\",\"mm\":7.9}");
+    office.report(rita).overwrite("{\"$form\":\"" + form.id() + "\",\"mm\":7.9}");
     SignOff signed = sign(rita, "");
     office.admin.remove(office.space, "chief");
     settle();
@@ -709,7 +709,7 @@ class SignOffTest {
     appoint(office.admin, "rita", false);
     sign(rita, "");
     settle();
-    office.report(office.admin).put("{}");
+    office.report(office.admin).overwrite("{}");
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     of(office.admin).issue(sign(office.admin, "").id(), file);
 

@@ -115,7 +115,7 @@ class FreshCopyTest {
     }
     Document document = document(device, Model.pick(random, NAMES));
     switch (document.exists() ? random.nextInt(6) : 0) {
-      case 0 -> document.put(Model.document(random));
+      case 0 -> document.overwrite(Model.document(random));
       case 1 -> document.delete();
       case 2 -> document.attach("photo", new byte[] {(byte) random.nextInt()});
       case 3 -> document.edit(edit -> edit.set("/a", Model.scalar(random)));

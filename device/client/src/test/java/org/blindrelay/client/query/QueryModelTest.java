@@ -175,7 +175,7 @@ class QueryModelTest {
       String name = NAMES.get(random.nextInt(random.nextBoolean() ? 5 : NAMES.size()));
       Document document = device.documents().document(device, office.space, name);
       switch (document.exists() ? random.nextInt(5) : 0) {
-        case 0 -> document.put(Model.document(random));
+        case 0 -> document.overwrite(Model.document(random));
         case 1 -> document.delete();
         case 2 -> document.edit(edit -> edit.set("/notes", "rust, hum"));
         default -> document.edit(edit -> edit.set("/a", Model.scalar(random)));
