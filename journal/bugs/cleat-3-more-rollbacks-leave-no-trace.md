@@ -1,5 +1,7 @@
 # cleat-3: More rollbacks leave no trace
 
+Status: fixed, by [one change for every try](../one-change-for-every-try.md), which overrules what follows.
+
 **Found by** the tester of the fix of [signal-10](signal-10-a-retry-counted-twice-after-a-restore.md). A resent row showed twice after three kinds of rollback. Each left a trace that nothing read:
 
 | Rollback | What shows it now |

@@ -1,5 +1,7 @@
 # fairlead-1 and fairlead-5: the wrong tries were paired
 
+Status: fixed, by [one change for every try](../one-change-for-every-try.md), which overrules what follows.
+
 Status: fixed.
 
 **Found** by the tester of the fix of [gimbal-3](gimbal-3-an-increment-after-a-repeat-counted-twice.md). Both gave a wrong count on a restored tablet, with no conflict.

@@ -1,5 +1,7 @@
 # marlin-1: Two increments with one id counted once
 
+Status: fixed, by [one change for every try](../one-change-for-every-try.md), which overrules what follows.
+
 **Found by** the tester of the fixes on devices. Two windows branched from one version, and each added 1 with the same `id` but its own `seen`. Both were confirmed, and the count was 1. The fix of [cleat-3](cleat-3-more-rollbacks-leave-no-trace.md) caused it.
 
 **Cause.** Twins need only the same depth, since what they follow may have been made twice too. The merge cannot tell that from two different edits.

@@ -1,5 +1,7 @@
 # pennant-4: an edit was answered 200 and not made
 
+Status: fixed, by [one change for every try](../one-change-for-every-try.md), which overrules what follows.
+
 **Found** by the tester of the local API, feeds and imports. The fix of [signal-2](signal-2-a-made-edit-was-answered-not-made.md) caused it.
 
 **Cause.** Once a restore had dropped the note of what `seen` meant, any change with the edit's id was taken for its first try.

@@ -1,6 +1,6 @@
 # sextant-3: A resent edit is made twice if the node with its first try was replaced
 
-Status: open. `known-bugs/run sextant-3` shows it.
+Status: fixed, by [one change for every try](../one-change-for-every-try.md), which overrules what follows.
 
 **Found** by the tester of the last fixes to devices. A first try reached one replica alone, which died and was replaced. The restored tablet read the three present replicas and took the edit again. The dead node started and offered its copy. The row showed twice, with conflicts listed.
 

@@ -1,5 +1,7 @@
 # signal-10: a retry counted twice after a restore
 
+Status: fixed, by [one change for every try](../one-change-for-every-try.md), which overrules what follows.
+
 **Found** by the tester of the local API. An increment with an `id` was sent again to a restored device that had not yet synced. The count became 2, with no conflict.
 
 **Cause.** Only the writer looked for an earlier try, among the changes that it held.

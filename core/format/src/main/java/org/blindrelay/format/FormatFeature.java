@@ -9,6 +9,7 @@ import static org.blindrelay.format.FormatLevel.V0_6;
  */
 public enum FormatFeature {
   LEVEL_RECORD(V0_6, "The record that asks earlier releases to upgrade"),
+  UNKNOWN_TIME(V0_6, "A change whose time is unknown"),
   ;
 
   final FormatLevel level;

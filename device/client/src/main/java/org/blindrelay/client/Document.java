@@ -141,7 +141,8 @@ public interface Document {
    * id and version, one makes the change, and each returns it. Another edit under them is refused.
    * So is one that a restored device may have made before, until that has synced.
    *
-   * @param id any text that no other write of this version has, such as a random UUID
+   * @param id from {@link WriteIds#next}, which gives the change its time; or any text that no
+   *     other write of this version has
    */
   Hash editAt(List<Hash> seen, String id, Consumer<Transaction> edit);
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.blindrelay.client.tooling.Internals;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.TooLargeException;
@@ -57,8 +58,7 @@ class TinyHeapTest {
   }
 
   @Test
-  void anEditIsKnownByItsIdThoughItsVersionCannotBeRebuilt() throws Exception {
-    Hash made;
+  void aUsedIdAnswersNoEditIfItsVersionCannotBeRebuilt() throws Exception {
     try (Device device = create()) {
       Document log = device.createSpace("s").document("log");
       log.put("{}");
@@ -66,9 +66,10 @@ class TinyHeapTest {
         log.edit(edit -> edit.set("/scan", "x".repeat(160_000)));
       }
       Files.writeString(dir.resolve("seen"), log.heads().get(0).toString());
-      made = log.editAt(log.heads(), "first", edit -> edit.set("/n", 1));
+      log.editAt(log.heads(), "first", edit -> edit.set("/n", 1));
     }
-    assertThat(run(Repeat.class)).containsExactly(made.toString(), "too large");
+    // pennant-4
+    assertThat(run(Repeat.class)).containsExactly("an edit with that id was made", "too large");
   }
 
   static final class Repeat {
@@ -77,10 +78,14 @@ class TinyHeapTest {
       try (Device device = Device.open(Path.of("home"), KEY, OPTIONS)) {
         for (String id : List.of("first", "second")) {
           Document log = device.space("s").document("log");
-          System.out.println(log.editAt(seen, id, edit -> edit.set("/n", 1)));
+          try {
+            System.out.println(log.editAt(seen, id, edit -> edit.set("/n", 2)));
+          } catch (TooLargeException e) {
+            System.out.println("too large");
+          } catch (BlindrelayException e) {
+            System.out.println(e.getMessage().split(",", -1)[0]);
+          }
         }
-      } catch (TooLargeException e) {
-        System.out.println("too large");
       }
     }
   }

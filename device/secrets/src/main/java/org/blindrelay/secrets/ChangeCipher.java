@@ -1,11 +1,15 @@
 package org.blindrelay.secrets;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.LruMap;
 import org.blindrelay.format.Nonces;
@@ -41,8 +45,41 @@ public final class ChangeCipher {
       Topic document,
       List<Hash> dependencies,
       byte[] plaintext) {
-    byte[] nonce = nextNonce(context);
+    return encrypt(key, context, document, dependencies, plaintext, data -> nextNonce(context));
+  }
+
+  /**
+   * Gives the same change whenever all its arguments are the same. The nonce is a synthetic IV, as
+   * in Rogaway and Shrimpton's SIV: a PRF of all that is encrypted or authenticated, under a key of
+   * its own. So two different changes share a nonce no more often than random ones would.
+   *
+   * @param write keeps apart the equal changes of different writes
+   */
+  public Change encryptRepeatably(
+      DocumentKey key,
+      ChangeContext context,
+      Topic document,
+      List<Hash> dependencies,
+      byte[] plaintext,
+      String write) {
+    ContentKey epochKey = Objects.requireNonNull(key.epochKey);
+    UnaryOperator<byte[]> nonce =
+        associatedData -> {
+          byte[] all = new Encoder().string(write).bytes(associatedData).bytes(plaintext).toBytes();
+          return Arrays.copyOf(epochKey.mac("nonces " + document, all), Change.NONCE_BYTES);
+        };
+    return encrypt(key, context, document, dependencies, plaintext, nonce);
+  }
+
+  private Change encrypt(
+      DocumentKey key,
+      ChangeContext context,
+      Topic document,
+      List<Hash> dependencies,
+      byte[] plaintext,
+      UnaryOperator<byte[]> nonceFor) {
     byte[] associatedData = Change.associatedData(context, document, dependencies);
+    byte[] nonce = nonceFor.apply(associatedData);
     byte[] ciphertext = gcm.encrypt(key.secret, nonce, associatedData, plaintext);
     return new Change(context, document, dependencies, nonce, ciphertext);
   }

@@ -79,14 +79,24 @@ public final class ContentKey {
 
   /** HKDF-Expand with SHA-256, whose first block is one HMAC. The platform's is in hardware. */
   byte[] derive(String label) {
+    Mac hmac = hmac();
+    hmac.update(label.getBytes(UTF_8));
+    return hmac.doFinal(new byte[] {1});
+  }
+
+  /** HMAC-SHA256 of a message, under the key for one purpose. */
+  byte[] mac(String purpose, byte[] message) {
+    return new ContentKey(derive("mac " + purpose)).hmac().doFinal(message);
+  }
+
+  private Mac hmac() {
     Mac hmac = HMAC.get();
     try {
       hmac.init(new SecretKeySpec(secret, hmac.getAlgorithm()));
     } catch (InvalidKeyException e) {
       throw new IllegalStateException(e);
     }
-    hmac.update(label.getBytes(UTF_8));
-    return hmac.doFinal(new byte[] {1});
+    return hmac;
   }
 
   private static Mac newHmac() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.blindrelay.format.Change;
@@ -34,6 +35,29 @@ class ChangeCipherTest {
   void onlyItsDocumentsKeyOpensAChange() {
     assertThat(cipher.decrypt(key, change)).isEqualTo(TEXT);
     assertThat(cipher.decrypt(DocumentKey.of(epochKey, epochKey.blind("other")), change)).isNull();
+  }
+
+  @Test
+  void aRepeatableChangeSharesItsNonceOnlyWithAnEqualOne() {
+    List<Hash> after = List.of(hash(4));
+    Change first = cipher.encryptRepeatably(key, context, topic, after, TEXT, "a");
+    ChangeCipher restored = new ChangeCipher(new Random(2));
+    assertThat(restored.encryptRepeatably(key, context, topic, after, TEXT, "a").id())
+        .isEqualTo(first.id());
+    assertThat(cipher.decrypt(key, first)).isEqualTo(TEXT);
+
+    ChangeContext regranted = ChangeContext.of(hash(1), author, hash(9), hash(3));
+    DocumentKey rotated = DocumentKey.of(ContentKey.generate(random), topic);
+    assertThat(
+            List.of(
+                first,
+                cipher.encryptRepeatably(key, context, topic, after, TEXT, "b"),
+                cipher.encryptRepeatably(key, context, topic, after, new byte[1], "a"),
+                cipher.encryptRepeatably(key, context, topic, List.of(), TEXT, "a"),
+                cipher.encryptRepeatably(key, regranted, topic, after, TEXT, "a"),
+                cipher.encryptRepeatably(rotated, context, topic, after, TEXT, "a")))
+        .extracting(each -> HexFormat.of().formatHex(each.nonce()))
+        .doesNotHaveDuplicates();
   }
 
   @Test

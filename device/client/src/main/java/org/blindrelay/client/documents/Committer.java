@@ -1,5 +1,6 @@
 package org.blindrelay.client.documents;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.WriteIds;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.AuthorClock;
 import org.blindrelay.client.documents.changes.DocumentSource;
@@ -21,6 +23,8 @@ import org.blindrelay.client.documents.snapshots.LoadedDocument;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.FormatFeature;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.SnapshotException;
@@ -29,6 +33,7 @@ import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.crdt.Draft;
 import org.blindrelay.merge.crdt.PieceMark;
 import org.blindrelay.merge.crdt.SeenMark;
+import org.blindrelay.merge.crdt.Timestamp;
 import org.blindrelay.merge.crdt.WriteMark;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.secrets.DocumentKey;
@@ -50,6 +55,16 @@ public final class Committer {
       boolean evenIfEmpty,
       SeenVersion.@Nullable Base base) {}
 
+  /**
+   * A caller's id, and the time of each try. With none, each has the clock's, so they may differ.
+   */
+  record WriteId(String text, @Nullable Instant time) {
+    static WriteId of(String text, FormatLevel level) {
+      Instant unknown = level.allows(FormatFeature.UNKNOWN_TIME) ? Timestamp.UNKNOWN : null;
+      return new WriteId(text, WriteIds.timeOf(text).orElse(unknown));
+    }
+  }
+
   private final DocumentSource.Shared shared;
   private final DocumentCache cache;
   private final PublicKey self;
@@ -57,6 +72,7 @@ public final class Committer {
   private final LastReads lastReads;
   private boolean roomChecked;
   private boolean mayBeResent;
+  private @Nullable WriteId writeId;
   private long written;
 
   Committer(
@@ -93,15 +109,17 @@ public final class Committer {
   }
 
   /**
-   * Runs an edit with an id. If a restore may have lost its first try, it is refused unless that
-   * try is found. So is an increment: a twin has another id, by which later writes would miss
-   * theirs.
+   * Runs a write that may have been sent before. With an id, each try under one key and grant makes
+   * the same changes, so it counts once even after a rollback that leaves no trace. If a restore is
+   * known to have perhaps lost its first try, it is refused unless that try is found.
    */
-  Hash withId(boolean mayPrecedeRestore, Supplier<Hash> write) {
+  Hash repeatable(@Nullable WriteId id, boolean mayPrecedeRestore, Supplier<Hash> write) {
+    writeId = id;
     mayBeResent = mayPrecedeRestore;
     try {
       return write.get();
     } finally {
+      writeId = null;
       mayBeResent = false;
     }
   }
@@ -114,7 +132,7 @@ public final class Committer {
           "this device's folder was restored or copied, and it cannot tell whether this write was"
               + " made before that; sync, and send it again. That sync must reach all of the"
               + " space's servers. If it is a new write, read the document again and make it there,"
-              + " or send it with no id");
+              + " or send it with no id and no repeat");
     }
     return context;
   }
@@ -258,8 +276,12 @@ public final class Committer {
     document.source.requireNotErased();
     DocumentKey key = Objects.requireNonNull(document.source.keys.key(context.epoch()));
     Address address = document.source.address;
+    String id = writeId == null ? null : writeId.text();
     return clock.stamp(
-        address, draft, timed -> Edit.of(timed, shared.cipher(), key, context, address.topic()));
+        address,
+        draft,
+        writeId == null ? null : writeId.time(),
+        timed -> Edit.of(timed, shared.cipher(), key, context, address.topic(), id));
   }
 
   private Hash store(

@@ -40,6 +40,7 @@ import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.Version;
 import org.blindrelay.client.coverage.AttachmentPolicies;
+import org.blindrelay.client.documents.Committer.WriteId;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.attachments.AttachmentStatuses;
 import org.blindrelay.client.documents.changes.Address;
@@ -242,7 +243,7 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash editAt(List<Hash> seen, Consumer<Transaction> edit) {
-    return editTagged(seen, null, edit);
+    return editTagged(seen, null, null, edit);
   }
 
   @Override
@@ -251,26 +252,24 @@ final class StoredDocument implements Document {
       String tag = WriteMark.tagOf(id, asked.request());
       return locked(() -> earlierTry(seen, tag::equals))
           .map(Change::id)
-          .orElseGet(() -> editOnce(seen, tag, edit));
+          .orElseGet(() -> editOnce(seen, id, tag, edit));
     }
-    return editOnce(seen, WriteMark.tagOf(id), edit);
+    return editOnce(seen, id, WriteMark.tagOf(id), edit);
   }
 
   private Optional<Change> earlierTry(List<Hash> seen, Predicate<@Nullable String> isTag) {
     return Tries.find(past(), host.signer().publicKey(), base(seen, null).heads(), isTag);
   }
 
-  private Hash editOnce(List<Hash> seen, String tag, Consumer<Transaction> edit) {
+  private Hash editOnce(List<Hash> seen, String id, String tag, Consumer<Transaction> edit) {
     try {
-      return editTagged(seen, tag, edit);
+      return editTagged(seen, id, tag, edit);
     } catch (TooLargeException | SeenVersion.Unknown e) {
       // That version cannot be rebuilt, but another try is still known by its id.
       Change earlier =
           locked(() -> earlierTry(seen, other -> WriteMark.haveOneId(tag, other)))
               .orElseThrow(() -> e);
-      if (e instanceof SeenVersion.Unknown) {
-        Tries.requireSame(earlier, () -> locked(() -> draftAsHeldNow(seen, edit)));
-      }
+      Tries.requireSame(earlier, () -> locked(() -> draftAsHeldNow(seen, edit)));
       return earlier.id();
     }
   }
@@ -282,10 +281,11 @@ final class StoredDocument implements Document {
 
   @Override
   public Hash repeatEditAt(List<Hash> seen, Consumer<Transaction> edit) {
-    return editTagged(seen, WriteMark.REPEAT, edit);
+    return editTagged(seen, null, WriteMark.REPEAT, edit);
   }
 
-  private Hash editTagged(List<Hash> seen, @Nullable String tag, Consumer<Transaction> edit) {
+  private Hash editTagged(
+      List<Hash> seen, @Nullable String id, @Nullable String tag, Consumer<Transaction> edit) {
     Consumer<Transaction> unlessItStaysDeleted =
         transaction -> {
           boolean wasDeleted = transaction.isDeleted();
@@ -296,8 +296,9 @@ final class StoredDocument implements Document {
         };
     return locked(
         () ->
-            documents.committer.withId(
-                WriteMark.isId(tag) && new VersionNames(source()).mayPrecedeRestore(seen),
+            documents.committer.repeatable(
+                id == null ? null : WriteId.of(id, host.level()),
+                tag != null && new VersionNames(source()).mayPrecedeRestore(seen),
                 () -> commit(request(unlessItStaysDeleted, List.of(), true, base(seen, tag)))));
   }
 
@@ -405,7 +406,7 @@ final class StoredDocument implements Document {
   public Hash undo(Collection<Hash> changes, String id) {
     Encoder request = new Encoder().string(id).string("undo").ids(changes);
     Predicate<VersionNames> areOld = names -> names.mayPrecedeRestore(List.copyOf(changes));
-    return reverse(log -> log.named(changes), new Once(request, areOld), NONE_NAMED);
+    return reverse(log -> log.named(changes), new Once(id, request, areOld), NONE_NAMED);
   }
 
   @Override
@@ -473,7 +474,7 @@ final class StoredDocument implements Document {
   @Override
   public Hash resolve(String conflict, int choice, String id) {
     Encoder request = new Encoder().string(id).string(conflict).fixed(choice, Integer.BYTES);
-    Once once = new Once(request, names -> names.mayPrecedeRestore(conflict));
+    Once once = new Once(id, request, names -> names.mayPrecedeRestore(conflict));
     return locked(() -> once(once, mark -> choose(resolution(conflict, choice), mark)));
   }
 
@@ -482,7 +483,7 @@ final class StoredDocument implements Document {
   }
 
   /** A write with an id that names no version. */
-  private record Once(Encoder request, Predicate<VersionNames> mayPrecedeRestore) {}
+  private record Once(String id, Encoder request, Predicate<VersionNames> mayPrecedeRestore) {}
 
   private Hash once(Once once, Function<Consumer<Transaction>, Hash> write) {
     return Tries.once(
@@ -493,7 +494,8 @@ final class StoredDocument implements Document {
           // What it names may be absent for the same reason as its first try.
           documents.committer.checkFirstTry(
               space, once.mayPrecedeRestore.test(new VersionNames(source())));
-          return write.apply(mark);
+          return documents.committer.repeatable(
+              WriteId.of(once.id, host.level()), false, () -> write.apply(mark));
         });
   }
 

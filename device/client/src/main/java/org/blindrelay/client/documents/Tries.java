@@ -127,13 +127,18 @@ final class Tries {
     return !tries.isEmpty();
   }
 
-  /** Takes two changes of one version. Ids tell, or else what they do. */
+  /**
+   * Takes two changes of one version. Ids tell, or else that one is a repeat of what the other
+   * does.
+   */
   private static boolean areTwoTries(Change one, Change other) {
     String tag = WriteMark.read(one);
     String otherTag = WriteMark.read(other);
     boolean hasId = WriteMark.isId(tag) || WriteMark.isId(otherTag);
     return one.author().equals(other.author())
-        && (hasId ? Objects.equals(tag, otherTag) : WriteMark.doTheSame(one, other));
+        && (hasId
+            ? Objects.equals(tag, otherTag)
+            : (tag != null || otherTag != null) && WriteMark.doTheSame(one, other));
   }
 
   private static Change lastOf(Draft draft, PublicKey self) {

@@ -3,6 +3,7 @@ package org.blindrelay.client.documents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,8 +32,15 @@ class LateRetryTest {
     bo.pullFrom(ada);
   }
 
-  private int sentAgainBeforeASync(Function<Document, Hash> request) {
+  /** As they do under another key or grant. Only this one gives its changes a time. */
+  private Tablet backupWhoseTriesDiffer() {
     Tablet restored = ada.backup();
+    restored.core.setClock(() -> Instant.EPOCH);
+    return restored;
+  }
+
+  private int sentAgainBeforeASync(Function<Document, Hash> request) {
+    Tablet restored = backupWhoseTriesDiffer();
     assertThat(request.apply(ada.report())).isNotEqualTo(request.apply(restored.report()));
     restored.pullFrom(ada);
     assertThat(restored.report().conflicts()).isEmpty();
@@ -98,16 +106,16 @@ class LateRetryTest {
     }
   }
 
-  // fairlead-5
+  // fairlead-1
   @Test
-  void anIncrementAfterAnUnmarkedEditThatWasMadeTwiceCountsOnce() {
-    Tablet restored = ada.backup();
-    Hash first = ada.report().edit(edit -> edit.set("/bow", 7));
-    ada.report().editAt(List.of(first), "count", edit -> edit.increment("/n", 1));
-    Hash again = restored.report().edit(edit -> edit.set("/bow", 7));
-    restored.pullFrom(ada);
-    restored.report().editAt(List.of(again), "count", edit -> edit.increment("/n", 1));
-    assertThat(restored.report().read().get("n").getAsInt()).isEqualTo(1);
+  void equalEditsWithNeitherAnIdNorARepeatAreTwoVersionsAndEachCounts() {
+    Document report = ada.report();
+    List<Hash> seen = report.heads();
+    for (int window = 0; window < 2; window++) {
+      Hash opened = report.editAt(seen, edit -> edit.set("/bow", 7));
+      report.editAt(List.of(opened), "count", edit -> edit.increment("/n", 1));
+    }
+    assertThat(report.read().get("n").getAsInt()).isEqualTo(2);
   }
 
   // fairlead-1
@@ -140,7 +148,7 @@ class LateRetryTest {
   @Test
   void anIncrementAfterAWriteThatWasMadeTwiceCountsOnceAcrossASync() {
     List<Hash> seen = ada.report().heads();
-    Tablet restored = ada.backup();
+    Tablet restored = backupWhoseTriesDiffer();
     countAfter(ada.report(), seen, "bow");
     List<Hash> again = List.of(restored.report().editAt(seen, "bow", edit -> edit.set("/bow", 7)));
     restored.pullFrom(ada);
@@ -207,6 +215,13 @@ class LateRetryTest {
     assertWaitsForASync(doc -> doc.editAt(seen, "a", edit -> edit.increment("/n", 1)));
     List<Hash> last = ada.report().heads();
     assertWaitsForASync(doc -> doc.undo(last, "b"));
+  }
+
+  // marlin-1
+  @Test
+  void norARepeat() {
+    List<Hash> seen = ada.report().heads();
+    assertWaitsForASync(doc -> doc.repeatEditAt(seen, edit -> edit.increment("/n", 1)));
   }
 
   @Test

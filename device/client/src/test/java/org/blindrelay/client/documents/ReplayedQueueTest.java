@@ -30,11 +30,19 @@ class ReplayedQueueTest {
   @Test
   void aRandomQueueIsMadeOnce() {
     for (int seed = 0; seed < STORIES; seed++) {
-      replay(seed);
+      replay(seed, "second");
     }
   }
 
-  private static void replay(int seed) {
+  // signal-10, sextant-3
+  @Test
+  void soItIsAfterARollbackThatLeavesNoTrace() {
+    for (int seed = 0; seed < STORIES; seed++) {
+      replay(seed, "first");
+    }
+  }
+
+  private static void replay(int seed, String restoredAs) {
     Random random = new Random(seed);
     Office office = new Office(seed);
     Tablet ada = Tablet.join(office, "ada");
@@ -61,7 +69,7 @@ class ReplayedQueueTest {
     }
 
     Tablet restored = backups.get(backedUp);
-    restored.core.setFolder(new Encoder().string("second").hash(), false);
+    restored.core.setFolder(new Encoder().string(restoredAs).hash(), false);
     Runnable sync =
         () -> {
           restored.pullFrom(backups.get(saved));

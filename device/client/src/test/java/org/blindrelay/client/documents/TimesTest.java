@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.VerifiedHistory;
+import org.blindrelay.client.WriteIds;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.format.FormatLevel;
+import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Test;
 
 class TimesTest {
@@ -39,6 +42,36 @@ class TimesTest {
     ben.report().exportHistory(file);
     assertThat(VerifiedHistory.read(new ByteArrayInputStream(file.toByteArray())).revisions())
         .isEqualTo(ben.report().history());
+  }
+
+  // signal-10
+  @Test
+  void aWriteWithAnIdHasItsTimeFromThatAndIsOneChangeWheneverItIsTried() {
+    anna.core.setClock(() -> NOON);
+    anna.count(0);
+    Tablet restored = anna.backup();
+    restored.core.setClock(() -> NOON.plusSeconds(7200));
+    String id = WriteIds.at(NOON.plusSeconds(20));
+    List<Hash> seen = anna.report().heads();
+    for (Tablet tablet : List.of(anna, restored)) {
+      Hash timed = tablet.report().editAt(seen, id, edit -> edit.set("/a", 1));
+      tablet.report().editAt(List.of(timed), "no time", edit -> edit.set("/b", 1));
+    }
+    assertThat(restored.report().heads()).isEqualTo(anna.report().heads());
+    anna.count(1);
+
+    assertThat(anna.report().history())
+        .extracting(Revision::writtenAt)
+        .containsExactly(NOON, NOON, null, NOON);
+  }
+
+  @Test
+  void besideTheReleaseThatWouldShowAnUnknownTimeAs1970ItHasTheClocks() {
+    Tablet cy = Tablet.join(new Office(2, FormatLevel.V0_5), "cy");
+    cy.core.setClock(() -> NOON);
+    cy.report().editAt(List.of(), "no time", edit -> edit.set("/b", 1));
+
+    assertThat(cy.report().history()).extracting(Revision::writtenAt).containsExactly(NOON);
   }
 
   @Test

@@ -16,6 +16,9 @@ public final class Timestamp {
 
   private static final int WIDTH = Integer.BYTES;
 
+  /** Stands for a time that is not known, which must not be taken from the change before. */
+  public static final Instant UNKNOWN = Instant.EPOCH;
+
   private Timestamp() {}
 
   /** Null if the change has none. */

@@ -21,6 +21,12 @@ const GO_BACK_ANYWAY =
   'That version had a conflict, so its text may be a mix that nobody wrote. ' +
   'Going back writes it as your own, with nothing left to decide. Go back anyway?';
 
+/** A UUID of version 7, whose time becomes the change's. */
+export function writeId() {
+  const millis = Date.now().toString(16).padStart(12, '0');
+  return `${millis.slice(0, 8)}-${millis.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+}
+
 /**
  * A command that is an edit of whatever version is there when its turn comes, as `headsAt` tells.
  * That version goes into the draft first, so a repeat cannot override what was done since.
@@ -113,7 +119,7 @@ async function sendCommand(editor, command, write) {
   try {
     if (command.headsAt && !command.body.seen) {
       const { heads } = await call('GET', editor.path(...command.headsAt));
-      command.body = { ...command.body, seen: heads, id: crypto.randomUUID() };
+      command.body = { ...command.body, seen: heads, id: writeId() };
       await editor.redraft();
     }
     const { change } = await call(method, editor.path(...target), command.body);

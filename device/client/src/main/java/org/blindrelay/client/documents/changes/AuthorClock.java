@@ -33,12 +33,20 @@ public final class AuthorClock {
     return now == null ? null : now.truncatedTo(ChronoUnit.MINUTES);
   }
 
-  public Edit stamp(Address document, Draft draft, Function<Draft, Edit> encrypt) {
-    Instant minute = now();
-    if (minute == null) {
+  /**
+   * Encrypts a draft with its time.
+   *
+   * @param given the time that came with the write. It is never left out, since another try may not
+   *     know the change before.
+   */
+  public Edit stamp(
+      Address document, Draft draft, @Nullable Instant given, Function<Draft, Edit> encrypt) {
+    Instant now = now();
+    if (now == null) {
       return encrypt.apply(draft);
     }
-    Last last = lastChanges.get(document);
+    Instant minute = given == null ? now : given.truncatedTo(ChronoUnit.MINUTES);
+    Last last = given == null ? lastChanges.get(document) : null;
     boolean isImplied =
         last != null && last.minute.equals(minute) && draft.heads().equals(List.of(last.change));
     Edit edit = encrypt.apply(isImplied ? draft : draft.at(minute));

@@ -11,6 +11,7 @@ import org.blindrelay.merge.crdt.Draft;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.secrets.ChangeCipher;
 import org.blindrelay.secrets.DocumentKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A draft, encrypted. It is one change, unless the document had more heads than a change may name:
@@ -32,6 +33,17 @@ public record Edit(List<Change> changes, List<org.blindrelay.merge.Change> decry
   /** Encrypts a draft, or refuses it if it is too large ever to be synced. */
   public static Edit of(
       Draft draft, ChangeCipher cipher, DocumentKey key, ChangeContext context, Topic topic) {
+    return of(draft, cipher, key, context, topic, null);
+  }
+
+  /** With a write's id, each try gives the same changes. */
+  public static Edit of(
+      Draft draft,
+      ChangeCipher cipher,
+      DocumentKey key,
+      ChangeContext context,
+      Topic topic,
+      @Nullable String id) {
     if (draft.size() > ChangeCipher.MAX_PLAINTEXT_BYTES) {
       throw new TooLong(
           "this edit takes "
@@ -43,7 +55,10 @@ public record Edit(List<Change> changes, List<org.blindrelay.merge.Change> decry
     List<Change> changes = new ArrayList<>(1);
     Draft.Sealer sealer =
         (dependencies, plaintext) -> {
-          Change change = cipher.encrypt(key, context, topic, dependencies, plaintext);
+          Change change =
+              id == null
+                  ? cipher.encrypt(key, context, topic, dependencies, plaintext)
+                  : cipher.encryptRepeatably(key, context, topic, dependencies, plaintext, id);
           changes.add(change);
           return change.id();
         };

@@ -71,6 +71,6 @@ final class Revisions {
     if (time != null) {
       runs.put(change.id(), new Stamp(change.author(), time));
     }
-    return time;
+    return Timestamp.UNKNOWN.equals(time) ? null : time;
   }
 }

@@ -1,0 +1,54 @@
+# One change for every try
+
+## Problem
+
+A write with an id must count once however often it is sent. After a rollback that leaves no trace, the second try meets the very state that the first met, and made a second change:
+a row or a sentence showed twice (signal-10). So did a first try that had reached only a node which was replaced and came back (sextant-3). Three releases tried to detect the rollback, and each left a case.
+`ReplayedQueueTest` now replays random queues after such a rollback. Before the change it failed at its second seed; a study that we were given counted 666 failures in 1,000 (not our figure).
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Detect more rollbacks | Impossible for a whole disk. Kept for what it does see, since tries under two keys still differ. |
+| Merge two rows into one | Changes what stored changes mean, so 0.5.0 would show other values. Not built. |
+| Undo the second try when the two meet | The rest of the queue rests on the second try's row. Not built. |
+| **Make each try the same bytes** | Chosen. The id is a hash of the bytes, so stores and the merge see one change, 0.5.0 too. |
+
+Two things differed between tries: the nonce, and the author's time.
+
+## The nonce
+
+The study's trial derived it from the document's own encryption key, through the label of a key derivation. We use the generic SIV construction instead: an HMAC-SHA256 of the write's id, the associated data and the plaintext,
+each with its length, under a key that is derived for this alone, cut to 96 bits. AES-GCM-SIV would be the packaged form, but 0.5.0 could not decrypt it.
+Two different changes share a nonce with the chance of random ones, so NIST's bound of 2^32 messages a key applies, and a key serves one document in one epoch. The host learns only that two tries were one change.
+
+The write's id is an input because of the empty changes that join very many heads: two writes of one version would otherwise make the same join twice in one bundle. I first missed that.
+
+It costs 12 bytes for the nonce, which a counted one does not need, and 5 for a time that can no longer be left out. The merge's mark of such a write already takes more.
+
+## The time
+
+| Option | Why not |
+| --- | --- |
+| No time at all, as in the trial | The page gives every edit an id, so no history would have times. Worse, a change with none inherits its predecessor's, which is a wrong answer. |
+| An empty change after it, with the time | It becomes the head, so the caller's next edit is of an old version, which costs a replay. |
+| The time of the bundle | A bundle is sealed up to three weeks later. |
+| A `time` beside the id | Three calls of the library, three of the local API and the page's drafts would each gain a field. |
+| **The id is a UUID of version 7** | Chosen. It is standard, and whoever keeps the id keeps the time. |
+
+Any other id gives the change minute 0, which reads as unknown. That is the price: such programs lose `written_at` until they change their ids. We chose a missing time over a doubled finding.
+0.5.0 would show minute 0 as 1970, so below format level 0.6 those ids keep the device's clock, and the old risk.
+
+## Three admissions that proved real
+
+| Bug | Cause | Rule now |
+| --- | --- | --- |
+| fairlead-1 | Two equal edits with no id were taken for one write, so the increments after them, with one id, counted once. No restore was needed. | Only an id or a `repeat` says that two edits are one. This reverses fairlead-5, whose story has the very same bytes: a caller who sends an edit again with neither has made two. |
+| marlin-1 | A restored device refused old writes with ids, but made repeats anew, and the increments after them counted again. | It refuses both until it has synced. |
+| pennant-4 | If a version was too large to rebuild, any edit with a used id was answered as made. | It is refused, saying that an edit with that id was made. A true retry gets that refusal too. |
+
+## What is left
+
+Tries under different keys or grants are different changes. A restored folder waits for a sync, and after a rollback with no trace the merge still counts increments once, and shows doubled rows as a conflict.
+That is why `Twins` and `Tries.passesForAnother` stay, though the study hoped to delete the second.
