@@ -48,6 +48,9 @@ Any other id gives the change minute 0, which reads as unknown. That is the pric
 | marlin-1 | A restored device refused old writes with ids, but made repeats anew, and the increments after them counted again. | It refuses both until it has synced. |
 | pennant-4 | If a version was too large to rebuild, any edit with a used id was answered as made. | It is refused, saying that an edit with that id was made. A true retry gets that refusal too. |
 
+A tester then found two more ways to forget one's own write. After a salvage gave up a bundle that a courier had saved (keelson-3), the second try is now the same change. After a space was erased and granted again (keelson-2), the grant
+differs, so the device counts as restored in that space. The row that records the erasure already says so, and no new one was needed.
+
 ## What is left
 
 Tries under different keys or grants are different changes. A restored folder waits for a sync, and after a rollback with no trace the merge still counts increments once, and shows doubled rows as a conflict.

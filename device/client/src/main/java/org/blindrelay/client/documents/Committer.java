@@ -129,8 +129,8 @@ public final class Committer {
     ChangeContext context = checkWritable(space);
     if (mayPrecedeRestore) {
       throw new BlindrelayException(
-          "this device's folder was restored or copied, and it cannot tell whether this write was"
-              + " made before that; sync, and send it again. That sync must reach all of the"
+          "this device's folder was restored or copied, or it erased the space, and it cannot tell"
+              + " whether this write was made before that; sync, and send it again. That sync must reach all of the"
               + " space's servers. If it is a new write, read the document again and make it there,"
               + " or send it with no id and no repeat");
     }

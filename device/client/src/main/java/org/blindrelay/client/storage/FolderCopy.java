@@ -5,6 +5,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -55,13 +56,18 @@ public final class FolderCopy {
     return folder;
   }
 
-  /** This folder's name, if it is a copy that has not caught up in the space. */
+  /**
+   * A name for this folder, if it is a copy that has not caught up in the space. Erasing the space
+   * drops the device's own changes as a restore does, so each erasure makes it another copy there.
+   */
   public @Nullable Hash ifBehindIn(Hash space) {
-    if (!isCopy || folder == null) {
+    byte[] erasure = engine.getUnlessDamaged(PRIVATE, PrivateRow.ERASED.key(space));
+    if ((!isCopy && erasure == null) || folder == null) {
       return null;
     }
+    Hash name = erasure == null ? folder : new Encoder().id(folder).raw(erasure).hash();
     byte[] last = engine.getUnlessDamaged(PRIVATE, PrivateRow.CAUGHT_UP_COPY.key(space));
-    return Arrays.equals(last, folder.toBytes()) ? null : folder;
+    return Arrays.equals(last, name.toBytes()) ? null : name;
   }
 
   /** Whether it has all that another of the device's folders saved before this one was opened. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.format.Encoder;
@@ -215,6 +216,39 @@ class LateRetryTest {
     assertWaitsForASync(doc -> doc.editAt(seen, "a", edit -> edit.increment("/n", 1)));
     List<Hash> last = ada.report().heads();
     assertWaitsForASync(doc -> doc.undo(last, "b"));
+  }
+
+  // keelson-2
+  @Test
+  void norDoesADeviceThatErasedTheSpaceAndWasAddedAgain() {
+    office.carry(ada.core, office.admin);
+    for (int time = 1; time <= 2; time++) {
+      List<Hash> seen = ada.report().heads();
+      Function<Document, Hash> request = doc -> doc.editAt(seen, "a", e -> e.increment("/n", 1));
+      Hash made = request.apply(ada.report());
+      bo.pullFrom(ada);
+      office.admin.remove(office.space, "ada");
+      office.carry(office.admin, ada.core);
+      ada.core.with(
+          parts -> {
+            parts.erasure().erase(office.space, true);
+            return true;
+          });
+      office.admin.grant(office.space, Map.of("ada", Role.WRITER));
+      office.carry(office.admin, ada.core);
+
+      assertThatThrownBy(() -> request.apply(ada.report())).hasMessageContaining("sync, and send");
+      office.carry(bo.core, office.admin);
+      office.admitAll(office.admin);
+      office.carry(office.admin, ada.core);
+      assertThat(request.apply(ada.report())).isEqualTo(made);
+      assertThat(ada.report().read().get("n").getAsInt()).isEqualTo(time);
+      if (time == 2) {
+        ada.core.caughtUp(office.space);
+        ada.core.readEveryReplica(office.space);
+        ada.report().editAt(seen, "b", edit -> edit.set("/b", 1));
+      }
+    }
   }
 
   // marlin-1
