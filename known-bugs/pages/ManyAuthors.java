@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.*;
+import org.blindrelay.client.tooling.Internals;
 
 /**
  * Twenty authors insert lines all over a report's text or its list, and sync in turn. Prints the CPU
@@ -20,7 +21,7 @@ public class ManyAuthors {
     DeviceOptions options = DeviceOptions.defaults().withoutFsync();
     Random random = new Random(1);
     List<Device> crew = new ArrayList<>();
-    try (Device admin = Device.createOrganization(dir.resolve("admin"), key, "Tidewater", options);
+    try (Device admin = Internals.createOrganization(dir.resolve("admin"), key, "Tidewater", options);
         PeerServer server = admin.servePeers(new InetSocketAddress("127.0.0.1", 0))) {
       String address = "127.0.0.1:" + server.port();
       admin.createSpace("s").document("log").put("{\"text\": \"\", \"list\": []}");
