@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * Trusts one certificate for one connection: the pinned one or, given no pin, the first it sees.
  */
 public final class PinnedTrust extends X509ExtendedTrustManager {
+  static final String SOMETHING_ELSE =
+      "; something else answers at that address, such as a login page";
+  static final String REFUSAL = Link.OTHER_CERTIFICATE + SOMETHING_ELSE + " or another cluster";
+
   private volatile @Nullable Hash pin;
+  private volatile boolean hasRefused;
 
   public PinnedTrust(@Nullable Hash pin) {
     this.pin = pin;
@@ -25,13 +30,17 @@ public final class PinnedTrust extends X509ExtendedTrustManager {
     return Objects.requireNonNull(pin);
   }
 
+  /** Android 10's engine ends such a handshake without the reason. */
+  boolean hasRefused() {
+    return hasRefused;
+  }
+
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
     Hash seen = TlsIdentity.pinOf(chain[0]);
     if (pin != null && !seen.equals(pin)) {
-      throw new CertificateException(
-          Link.OTHER_CERTIFICATE
-              + "; something else answers at that address, such as a login page or another cluster");
+      hasRefused = true;
+      throw new CertificateException(REFUSAL);
     }
     pin = seen;
   }

@@ -70,7 +70,12 @@ final class SocketLink extends FramedLink {
   private Connection greet(Socket socket, @Nullable Hash tlsPin) throws IOException {
     PinnedTrust trust = new PinnedTrust(tlsPin);
     SSLContext tls = Tls.dialling(Tls.installed(), trust);
-    Connection connection = new Connection(socket, () -> Tls.engine(tls, true), trust::pin);
+    Connection connection;
+    try {
+      connection = new Connection(socket, () -> Tls.engine(tls, true), trust::pin);
+    } catch (IOException e) {
+      throw trust.hasRefused() ? new IOException(PinnedTrust.REFUSAL, e) : e;
+    }
     synchronized (state) {
       rivals.add(connection);
       releaseLosers();

@@ -24,6 +24,9 @@ final class TlsStream {
   /** Room for the largest TLS record, encrypted or not. */
   private static final int RECORD_BYTES = 18 << 10;
 
+  private static final byte ALERT_RECORD = 21;
+  private static final byte HANDSHAKE_RECORD = 22;
+
   final Socket socket;
   private final SSLEngine engine;
   private final InputStream in;
@@ -57,6 +60,12 @@ final class TlsStream {
   void shakeHands() throws IOException {
     try {
       engine.beginHandshake();
+      if (engine.getUseClientMode()) {
+        doChores();
+        if (receive() && incoming[0] != HANDSHAKE_RECORD && incoming[0] != ALERT_RECORD) {
+          throw new SSLException("its answer is not in TLS" + PinnedTrust.SOMETHING_ELSE);
+        }
+      }
       while (doChores() == HandshakeStatus.NEED_UNWRAP) {
         if (!decryptRecord()) {
           throw new EOFException(FramedLink.ENDED);

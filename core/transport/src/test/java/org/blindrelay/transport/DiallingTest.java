@@ -1,5 +1,6 @@
 package org.blindrelay.transport;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -144,6 +145,21 @@ class DiallingTest {
     assertThat(open(port, pin, "127.0.0.2", "127.0.0.3", "127.0.0.1")).isEqualTo(pin);
     assertThatThrownBy(() -> open(port, pin, "127.0.0.2", "127.0.0.3"))
         .hasMessageContainingAll("its certificate is not the one", "refused");
+  }
+
+  // field-6
+  @Test
+  void aLoginPageInPlainHttpIsNamed() throws Exception {
+    ServerSocket page = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+    resources.add(page);
+    End end = new End();
+    dial(end, page.getLocalPort(), Hash.ZERO, "127.0.0.1");
+
+    try (Socket caller = page.accept()) {
+      caller.getOutputStream().write("HTTP/1.1 302 Found\r\n\r\n".getBytes(US_ASCII));
+      assertThatThrownBy(() -> end.pin.get(PATIENCE_SECONDS, SECONDS))
+          .hasMessageContaining("something else answers at that address, such as a login page");
+    }
   }
 
   @Test

@@ -29,8 +29,11 @@ public final class ClusterSync {
   public static final String SLOW_LINK =
       "the link's round trip is too long to prove that nothing newer has been saved";
   public static final String SLOW_ROUNDS =
-      "reading every space takes too long to prove that nothing newer has been saved; if this device"
-          + " is in thousands of spaces, have it follow fewer";
+      "receiving and storing the news takes too long to prove that nothing newer has been saved;"
+          + " this device's disk, its processor or its link is too slow";
+  private static final String TOO_MANY_SPACES =
+      "reading every space takes too long to prove that nothing newer has been saved; have this"
+          + " device follow fewer";
   private static final int UNTOLD_TROUBLE_MILLIS = 3000;
   private static final int MIN_BULK_BYTES = 32 * 1024;
 
@@ -339,7 +342,8 @@ public final class ClusterSync {
           giveUp(List.of(SyncProblem.of(SyncProblem.Kind.TOO_SLOW, SLOW_LINK)));
         }
       } else if (rounds.pacing.isAlwaysLate(round)) {
-        giveUp(List.of(SyncProblem.of(SyncProblem.Kind.TOO_SLOW, SLOW_ROUNDS)));
+        String why = rounds.pacing.readsManySpaces() ? TOO_MANY_SPACES : SLOW_ROUNDS;
+        giveUp(List.of(SyncProblem.of(SyncProblem.Kind.TOO_SLOW, why)));
       } else {
         troubles.add(
             SyncProblem.of(

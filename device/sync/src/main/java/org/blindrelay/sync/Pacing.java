@@ -80,7 +80,7 @@ final class Pacing {
    * that has few enough asks about all.
    */
   boolean triesOneRead(Round late) {
-    boolean fitsAll = spacesRead < MANY_SPACES;
+    boolean fitsAll = !readsManySpaces();
     boolean tries =
         triesOfOneRead < (fitsAll ? 2 : MAX_LATE_ROUNDS_AT_CAP)
             && late.roundTripMillis > QUICK_HANDSHAKE_MILLIS
@@ -144,7 +144,11 @@ final class Pacing {
     boolean pastCap = !stands(ReceiptDigests.LEASE_CAP_MILLIS, round.nowMillis() - round.startedAt);
     lateRoundsAtCap = pastCap && !round.wasHeld ? lateRoundsAtCap + 1 : 0;
     return lateRoundsAtCap
-        >= (spacesRead < MANY_SPACES ? MAX_LATE_ROUNDS_AT_CAP : MAX_LATE_ROUNDS_WITH_MANY_SPACES);
+        >= (readsManySpaces() ? MAX_LATE_ROUNDS_WITH_MANY_SPACES : MAX_LATE_ROUNDS_AT_CAP);
+  }
+
+  boolean readsManySpaces() {
+    return spacesRead >= MANY_SPACES;
   }
 
   /** From the last body stored to its receipts, which may wait for another reader's lease. */

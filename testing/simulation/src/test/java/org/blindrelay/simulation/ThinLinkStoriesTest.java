@@ -141,6 +141,9 @@ class ThinLinkStoriesTest {
 
     assertThat(quay.scheduler.await(600 * SECOND, () -> !results.isEmpty())).isTrue();
     assertThat(results.get(0).problems()).containsExactly(ClusterSync.SLOW_ROUNDS);
+    assertThat(results.get(0).problems().get(0))
+        .contains("disk")
+        .doesNotContain("spaces"); // field-7
     assertThat(results.get(0).currentAsOf()).isNotNull();
   }
 
