@@ -89,6 +89,32 @@ final class OrgCommand {
     Output.note("Pinned the cluster in " + file + ".");
   }
 
+  @Command(
+      description = {
+        "Print the organization's format level, or raise it.",
+        "Devices write nothing that a release as old as the level cannot read."
+      })
+  void level(
+      @Parameters(
+              paramLabel = "LEVEL",
+              arity = "0..1",
+              converter = Converters.Level.class,
+              description = "The level to raise it to, such as 0.6.")
+          @Nullable FormatLevel level,
+      @Option(names = "--yes", description = "Raise it. Without this, only say what would stop.")
+          boolean yes,
+      @Option(names = "--force", description = "Go on though some nodes cannot be asked.")
+          boolean force) {
+    if (level != null) {
+      home.run(device -> OrgLevelCommand.raise(device, level, yes, force));
+    } else if (yes || force) {
+      throw new Exit.UsageException(
+          "name the level to raise it to, such as " + FormatLevel.NEWEST + ".");
+    } else {
+      Output.print(home.get(device -> device.organization().level()).toString());
+    }
+  }
+
   @Command(description = "Make an enrolled device an administrator, of every space too.")
   void promote(@Parameters(paramLabel = "DEVICE", description = "Its name.") String name) {
     try (Device device = home.open()) {

@@ -2,6 +2,7 @@ package org.blindrelay.access;
 
 import java.util.List;
 import java.util.SortedSet;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -66,6 +67,17 @@ public sealed interface Action {
    * earlier release cannot store it, and so asks for an upgrade instead of showing something else.
    */
   record Upgrade(FormatVersion version) implements Action {
+    @Override
+    public Role requires() {
+      return Role.READER;
+    }
+  }
+
+  /**
+   * Says that the organization's format level was raised. It changes nothing either, and no other
+   * record needs it, so a release that does not know the level still hears of removals.
+   */
+  record Level(FormatLevel level) implements Action {
     @Override
     public Role requires() {
       return Role.READER;

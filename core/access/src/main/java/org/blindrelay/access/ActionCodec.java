@@ -11,6 +11,7 @@ import org.blindrelay.access.Action.Admit;
 import org.blindrelay.access.Action.Dating;
 import org.blindrelay.access.Action.Erase;
 import org.blindrelay.access.Action.Found;
+import org.blindrelay.access.Action.Level;
 import org.blindrelay.access.Action.Note;
 import org.blindrelay.access.Action.Proof;
 import org.blindrelay.access.Action.Remove;
@@ -23,6 +24,7 @@ import org.blindrelay.access.Action.Witness;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.NewerFormatException;
@@ -55,6 +57,7 @@ final class ActionCodec {
 
   private static final int FOUND = 48;
   private static final int UPGRADE = 49;
+  private static final int LEVEL = 64;
 
   private ActionCodec() {}
 
@@ -84,6 +87,8 @@ final class ActionCodec {
       out.u8(NOTE).ids(note.epochs()).bytes(note.sealedEntries());
     } else if (action instanceof Upgrade upgrade) {
       out.u8(upgradeTag(upgrade.version()));
+    } else if (action instanceof Level raised) {
+      out.u8(LEVEL).varint(raised.level().number());
     } else if (action instanceof RequestErasure request) {
       out.u8(REQUEST_ERASURE).ids(request.documents()).ids(request.withdraws());
     } else if (action instanceof Erase erase) {
@@ -110,6 +115,7 @@ final class ActionCodec {
       case UPGRADE -> new Upgrade(FormatVersion.V0_5);
       case UPGRADE_V0_4 -> new Upgrade(FormatVersion.V0_4);
       case UPGRADE_V0_3 -> new Upgrade(FormatVersion.V0_3);
+      case LEVEL -> level(in.varint(Integer.MAX_VALUE));
       case ADD -> new Add(epochs(in), grants(in), in.bytes());
       case REMOVE -> removal(in.publicKey(), in.hashes(), in.hashes(), in.varint(1) == 1);
       case REMOVE_REVOKED ->
@@ -128,6 +134,14 @@ final class ActionCodec {
       case ERASE -> new Erase(documents(in), in.hashes(), new ErasedItems(in));
       default -> throw new NewerFormatException("an access record");
     };
+  }
+
+  private static Level level(int number) {
+    if (number > FormatLevel.NEWEST.number()) {
+      throw new NewerFormatException("an access record");
+    }
+    check(number > FormatLevel.OLDEST.number(), "nothing is raised to the oldest level");
+    return new Level(FormatLevel.upTo(number));
   }
 
   private static SortedSet<Topic> documents(Decoder in) {

@@ -70,6 +70,8 @@ public final class RevocationList {
         reinstatements.merge(reinstate.device(), 1, Integer::sum);
       } else if (entry.content() instanceof Vouch vouch && !isLate(entry)) {
         vouchers.computeIfAbsent(vouch.subject(), id -> new ArrayList<>()).add(entry.credential());
+      }
+      if (!entry.isLate() || !isLate(entry)) {
         raisedTo = Math.max(raisedTo, Raises.levelOf(entry));
       }
     }
@@ -138,8 +140,9 @@ public final class RevocationList {
   }
 
   /**
-   * The number of the highest level of any {@linkplain Raises raise} that is not late, or zero. A
-   * raise stays whatever becomes of its issuer.
+   * The number of the highest level of any {@linkplain Raises raise} that came in time, by its mark
+   * or as this holder knows, or zero. A raise stays whatever becomes of its issuer. One that is
+   * late only here counts too, or this holder would stay behind all others.
    */
   public int raisedTo() {
     return raisedTo;

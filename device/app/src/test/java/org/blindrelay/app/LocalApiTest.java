@@ -92,6 +92,11 @@ class LocalApiTest {
   }
 
   @Test
+  void theStatusHasTheFormatLevel() {
+    assertThat(api.get("/v1/status").get("format_level").getAsString()).isEqualTo("0.6");
+  }
+
+  @Test
   void aDocumentKeepsAnyNameAndEveryDigit() {
     String path = DOCS + "a%2Fb%20+%C3%A5%3F";
     api.ok("PUT", path, "{'n': 12345678901234567890.10, 'gone': null}");

@@ -244,7 +244,7 @@ public final class Device implements AutoCloseable {
 
   /** The organization's name, fingerprint and directory. */
   public OrganizationView organization() {
-    return new OrganizationView(core, presence::trySync);
+    return new OrganizationView(core, presence::trySync, this::syncer);
   }
 
   /** The organization's public file, as its host needs it. */

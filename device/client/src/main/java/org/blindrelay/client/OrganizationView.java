@@ -5,22 +5,28 @@ import static java.util.stream.Collectors.toList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.client.auth.Administration;
+import org.blindrelay.client.auth.LevelRaiser;
 import org.blindrelay.client.auth.RecoveryFile;
 import org.blindrelay.client.auth.identity.EnrolmentRequest;
 import org.blindrelay.client.auth.identity.Invite;
 import org.blindrelay.client.names.Fingerprint;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
+import org.blindrelay.sync.NodeLevels;
 
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
 public final class OrganizationView {
   private final Core core;
   private final BooleanSupplier syncFirst;
+  private final Supplier<Syncer> syncer;
 
-  OrganizationView(Core core, BooleanSupplier syncFirst) {
+  OrganizationView(Core core, BooleanSupplier syncFirst, Supplier<Syncer> syncer) {
+    this.syncer = syncer;
     this.syncFirst = syncFirst;
     this.core = core;
   }
@@ -60,6 +66,28 @@ public final class OrganizationView {
   /** What its devices may write, as far as this one has heard. */
   public FormatLevel level() {
     return core.level();
+  }
+
+  /** Syncs briefly, asks every node, and says what raising the level to that one would stop. */
+  public LevelPlan planLevel(FormatLevel to) {
+    syncFirst.getAsBoolean(); // If it fails, the nodes' answers show what that left out.
+    FormatLevel from = core.with(parts -> new LevelRaiser(parts).check(to));
+    List<String> stops = from == to ? List.of() : LevelRaiser.stops(to);
+    if (from == to || core.transact(() -> core.identity().clusterJson().isEmpty())) {
+      return new LevelPlan(from, to, stops, List.of(), List.of());
+    }
+    NodeLevels nodes = syncer.get().askNodes(to);
+    return new LevelPlan(from, to, stops, nodes.behind(), nodes.unknown());
+  }
+
+  /**
+   * Raises the level for good. Other devices hear of it as they hear of a revocation, so sync next.
+   * Throws if a node is behind.
+   *
+   * @param force whether to go on though some nodes could not be asked
+   */
+  public void raiseLevel(LevelPlan plan, boolean force) {
+    core.run(() -> new LevelRaiser(core.workspace()).raise(plan, force));
   }
 
   /** Whether this device may enrol, appoint and revoke devices, and found spaces. */

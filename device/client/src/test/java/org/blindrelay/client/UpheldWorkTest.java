@@ -2,6 +2,7 @@ package org.blindrelay.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -394,7 +395,7 @@ class UpheldWorkTest {
               .toList();
       return PublicFile.fromJson(
           new UpheldWork(admin, gaps::add)
-              .in(new OrganizationView(admin, () -> true), spaces)
+              .in(new OrganizationView(admin, () -> true, () -> fail("it is offline")), spaces)
               .toJson());
     }
   }

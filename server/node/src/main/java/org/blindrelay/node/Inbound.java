@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.PublicKey;
@@ -152,7 +153,10 @@ final class Inbound implements Link.Listener {
   private void sendMap(Link link, MapRequest request) {
     if (request.getCluster().equals(Wire.bytes(config.map().cluster()))) {
       link.send(
-          (nodeKey == null ? maps.directions(request) : maps.update(request.getSince())).build());
+          (nodeKey == null
+                  ? maps.directions(request).setNewestLevel(FormatLevel.NEWEST.number())
+                  : maps.update(request.getSince()))
+              .build());
     }
   }
 

@@ -7,7 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
 import org.blindrelay.access.Organization;
+import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.simulation.machine.Disk;
@@ -22,10 +24,20 @@ final class Founding {
 
   /** The first tablet is the administrator. */
   static void populate(World world, Function<Tablet.Image, Tablet> maker) {
+    populate(world, FormatLevel.NEWEST, maker);
+  }
+
+  static void populate(World world, FormatLevel level, Function<Tablet.Image, Tablet> maker) {
     Program bench = new Program(world.scheduler, "bench", 1);
     List<Disk> disks = new ArrayList<>(List.of(world.newDisk()));
     Core admin =
-        Core.createOrganization(disks.get(0).open(bench), world.newRandom(), BUNDLE_LIMIT, "line");
+        Core.createOrganization(
+            disks.get(0).open(bench),
+            world.newRandom(),
+            BUNDLE_LIMIT,
+            "line",
+            RecoveryKit.Keeper.ON_DEVICE,
+            level);
     admin.connect(ClusterMapJson.print(world.map));
     while (disks.size() < world.scenario.devices()) {
       Disk disk = world.newDisk();

@@ -23,6 +23,7 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.simulation.check.Edits;
@@ -66,9 +67,13 @@ final class Quay {
   }
 
   Quay(long seed, Scenario scenario, long roundTrip) {
+    this(seed, scenario, roundTrip, FormatLevel.NEWEST);
+  }
+
+  Quay(long seed, Scenario scenario, long roundTrip, FormatLevel level) {
     scheduler = new Scheduler(seed, null);
     world = new World(scheduler, scenario);
-    Founding.populate(world, image -> new Tablet(world, image, roundTrip / 2, false));
+    Founding.populate(world, level, image -> new Tablet(world, image, roundTrip / 2, false));
     admin = world.tablets.get(0);
     anna = world.tablets.get(1);
     ben = world.tablets.get(2);

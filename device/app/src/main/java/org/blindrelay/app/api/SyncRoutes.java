@@ -31,6 +31,7 @@ final class SyncRoutes {
 
   record Status(
       String device,
+      String formatLevel,
       List<SpaceInfo> spaces,
       long unackedChanges,
       AttachmentProgress attachments,
@@ -84,6 +85,7 @@ final class SyncRoutes {
     DeviceStatus status = device.status();
     return new Status(
         device.name(),
+        device.organization().level().toString(),
         device.spaces().stream()
             .map(space -> new SpaceInfo(space.name(), space.role(), space.maySign()))
             .toList(),

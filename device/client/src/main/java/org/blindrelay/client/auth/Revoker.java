@@ -252,7 +252,7 @@ public final class Revoker {
     publish(authors.stream().map(RevocationEntry.Vouch::new).collect(toList()));
   }
 
-  private void publish(List<? extends RevocationEntry.Content> contents) {
+  void publish(List<? extends RevocationEntry.Content> contents) {
     List<RevocationEntry> entries = new ArrayList<>();
     for (RevocationEntry.Content content : contents) {
       entries.add(

@@ -42,7 +42,7 @@ public final class Spaces {
   static final byte[] REVOCATIONS_SEEN = PrivateRow.REVOCATIONS_SEEN.key();
 
   /** Goes up when the same records may give other rights, or call for an upgrade. */
-  private static final int RULES_VERSION = 4;
+  private static final int RULES_VERSION = 5;
 
   private static final int FEED_PAGE_ENTRIES = 256;
 
@@ -259,7 +259,7 @@ public final class Spaces {
             role != null && !new KeyGaps(auth, access).epochs().isEmpty(),
             !access.rights().removals().isEmpty(),
             role == Role.ADMIN && Demotions.mayBeDue(auth, access),
-            role != null && Upgrades.isDue(access));
+            role != null && Upgrades.isDue(auth, access));
     engine.write(batch.put(PRIVATE, PrivateRow.SPACE_STATE.key(space), state.encode()));
     watchedLabels.replace(space, state.label());
     return state;

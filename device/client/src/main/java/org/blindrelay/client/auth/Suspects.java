@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.Raises;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationList;
 import org.blindrelay.access.Role;
@@ -45,7 +46,7 @@ final class Suspects {
 
   /**
    * The entries that clear those whom the directory lists, report those that it has as cut, and
-   * repeat the saved revocations that a restored cluster takes for late.
+   * repeat the saved revocations and the raise that a restored cluster takes for late.
    */
   List<RevocationEntry.Content> verdicts() {
     Set<Hash> cleared = new TreeSet<>();
@@ -64,6 +65,9 @@ final class Suspects {
     cleared.forEach(subject -> verdicts.add(new RevocationEntry.Vouch(subject)));
     reported.forEach(device -> verdicts.add(RevocationEntry.Revoke.report(device)));
     verdicts.addAll(list().toRepeat(auth.identity.id()));
+    if (list().asMarked().raisedTo() < list().raisedTo()) {
+      verdicts.add(Raises.to(list().raisedTo()));
+    }
     return verdicts;
   }
 

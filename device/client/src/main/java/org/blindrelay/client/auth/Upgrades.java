@@ -1,22 +1,32 @@
 package org.blindrelay.client.auth;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
+import org.blindrelay.access.Raises;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.Wrapping;
+import org.blindrelay.format.FormatFeature;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 
 /**
- * Stops earlier releases in a space that one of them founded. They read the same changes by other
- * rules, so even a member who only reads must let them know, or two devices could both be up to
- * date and show different things.
+ * Stops, space by space, the releases that would misread it: those before 0.5.0 if one of them
+ * founded it, and those before a format level that the organization was raised to. Even a member
+ * who only reads must let them know, or two devices could both be up to date and show different
+ * things.
  */
 public final class Upgrades {
   private Upgrades() {}
 
-  static boolean isDue(SpaceAccess access) {
+  static boolean isDue(AuthContext auth, SpaceAccess access) {
+    return lacksUpgrade(access) || lacksLevel(auth, access);
+  }
+
+  private static boolean lacksUpgrade(SpaceAccess access) {
     for (AccessRecord record : access.records()) {
       if ((record.action() instanceof Action.Upgrade upgrade
               && upgrade.version() == FormatVersion.CURRENT)
@@ -28,6 +38,15 @@ public final class Upgrades {
     return true;
   }
 
+  /** No earlier release can join an organization that was founded at its present level. */
+  private static boolean lacksLevel(AuthContext auth, SpaceAccess access) {
+    FormatLevel level = auth.level();
+    return level.allows(FormatFeature.LEVEL_RECORD)
+        && auth.identity.foundingLevel().isBelow(level)
+        && access.records().stream()
+            .noneMatch(each -> each.action() instanceof Action.Level its && its.level() == level);
+  }
+
   /**
    * Returns whether it published anything. Call it only when the space has just been read from the
    * cluster, so that a large space does not get a record from every member.
@@ -37,8 +56,17 @@ public final class Upgrades {
     if (state == null || !state.awaitsUpgrade() || auth.verifiedStore.isAccessDamaged(space)) {
       return false;
     }
-    auth.recorder.record(
-        space, new Action.Upgrade(FormatVersion.CURRENT), Wrapping.NONE, new Batch());
-    return true;
+    SpaceAccess access = auth.verifiedStore.access(space);
+    List<Action> due = new ArrayList<>();
+    if (lacksUpgrade(access)) {
+      due.add(new Action.Upgrade(FormatVersion.CURRENT));
+    }
+    // Until the cluster has acked a raise, it may yet find that its issuer had been revoked.
+    if (lacksLevel(auth, access)
+        && auth.revocations.unacked().stream().allMatch(entry -> Raises.levelOf(entry) == 0)) {
+      due.add(new Action.Level(auth.level()));
+    }
+    due.forEach(action -> auth.recorder.record(space, action, Wrapping.NONE, new Batch()));
+    return !due.isEmpty();
   }
 }

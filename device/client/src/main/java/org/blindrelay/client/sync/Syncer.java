@@ -11,6 +11,7 @@ import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Primitives;
 import org.blindrelay.reconcile.Dialer;
@@ -19,6 +20,7 @@ import org.blindrelay.reconcile.LoopListener;
 import org.blindrelay.sync.ClusterSync;
 import org.blindrelay.sync.Lookups;
 import org.blindrelay.sync.Moved;
+import org.blindrelay.sync.NodeLevels;
 import org.blindrelay.sync.PeerSync;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.transport.Daemons;
@@ -106,6 +108,18 @@ public final class Syncer {
   public Lookups lookUp(Hash space, @Nullable Duration timeout) {
     DeviceLoop loop = loopOnThisThread();
     return host.transact(() -> new Lookups(host, loop, loop::runUntil, dialer, space, timeout));
+  }
+
+  /** Asks every node whether it can store what a level allows, and waits for the answers. */
+  public NodeLevels askNodes(FormatLevel level) {
+    DeviceLoop loop = loopOnThisThread();
+    NodeLevels nodes = host.transact(() -> new NodeLevels(host.map(), level, loop, dialer));
+    try {
+      loop.runUntil(nodes::isDone);
+    } finally {
+      nodes.giveUp();
+    }
+    return nodes;
   }
 
   /** Syncs both ways with the device that listens at {@code host:port}, or throws. */

@@ -18,6 +18,7 @@ import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.MapCodec;
@@ -114,6 +115,7 @@ class ParserFuzzTest {
         List.of(
             new Action.Request(List.of(space), admin.identity().keys().encryptionKey()),
             new Action.Repair(List.of(space), space),
+            new Action.Level(FormatLevel.NEWEST),
             new Action.Note(List.of(space), new byte[40]))) {
       admin.with(parts -> parts.recorder.record(space, action, Wrapping.NONE, new Batch()));
     }
