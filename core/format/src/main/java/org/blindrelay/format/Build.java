@@ -4,10 +4,26 @@ package org.blindrelay.format;
 public final class Build {
   public static final String VERSION = "0.6.0";
 
+  /** The earliest version that may run beside this one. What earlier ones stored still opens. */
+  public static final String OLDEST_PEER = "0.5.0";
+
   /** The last version that did not say which it is. */
   private static final String UNNAMED = "0.1.0";
 
   private Build() {}
+
+  /** Whether another side says that it is from before {@link #OLDEST_PEER}. */
+  public static boolean isTooOld(String version) {
+    return claimed(version).matches("0\\.[1-4]\\..*");
+  }
+
+  /** What to tell the user of such a version. Each of them shows it, in words of its own. */
+  public static String adviceFor(String tooOld) {
+    return ("blindrelay " + VERSION + " works only with " + OLDEST_PEER + " or later. Upgrade")
+        + (" the side that has "
+            + claimed(tooOld)
+            + ", and keep its folder: nothing in it is lost");
+  }
 
   /** Whether another side says that it is 0.1.0 or 0.2.0. */
   public static boolean isBeforeThird(String version) {

@@ -223,25 +223,16 @@ public record ClusterMap(
     return generation + 1;
   }
 
-  /** For devices, which have no use for fences, and before 0.4.0 cannot read them. */
+  /** For devices, which have no use for fences. */
   public ClusterMap withoutFences() {
     return fences.isEmpty()
         ? this
         : new ClusterMap(cluster, version, nodes, partitions, seeds, generation);
   }
 
-  /** For devices. Those before 0.3.0 cannot read a generation, and receipts do not need it. */
+  /** For a file of receipts, which do not need it. */
   public ClusterMap withoutGeneration() {
     return new ClusterMap(cluster, version, nodes, partitions, seeds);
-  }
-
-  /** For nodes before 0.3.0 it is no news, and it leads such a device to a gateway. */
-  public ClusterMap asFirstVersion() {
-    List<Node> plain = new ArrayList<>();
-    nodes.forEach(node -> plain.add(node.stamped(node.state, 1)));
-    List<Partition> placed = new ArrayList<>();
-    partitions.forEach(partition -> placed.add(new Partition(1, partition.replicas)));
-    return new ClusterMap(cluster, 1, plain, placed, seeds);
   }
 
   /** Whether it is of a later generation than the other, or a later version of the same. */

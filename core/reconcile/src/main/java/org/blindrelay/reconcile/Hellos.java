@@ -59,6 +59,8 @@ public final class Hellos {
       throw new FormatException(
           (own + " and " + other + " speak different protocols; upgrade the side that has ")
               + (hello.getVersion() > VERSION ? own : other));
+    } else if (Build.isTooOld(hello.getRelease())) {
+      throw new FormatException(Build.adviceFor(hello.getRelease()));
     }
   }
 

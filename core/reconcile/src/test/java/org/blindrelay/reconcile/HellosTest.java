@@ -1,6 +1,7 @@
 package org.blindrelay.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
@@ -9,6 +10,9 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.wire.Hello;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HellosTest {
   private static final String THIS = "blindrelay " + Build.VERSION;
@@ -21,6 +25,20 @@ class HellosTest {
         .content()
         .contains("blindrelay-parent</artifactId>\n  <version>" + Build.VERSION + "<");
     assertThat(OWN.getRelease()).isEqualTo(Build.VERSION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 0.1.0", "0.2.0, 0.2.0", "0.3.0, 0.3.0", "0.4.0, 0.4.0"})
+  void aReleaseBeforeTheLastIsRefusedWithAdvice(String said, String release) {
+    assertThatThrownBy(() -> Hellos.checkProtocol(OWN.clone().setRelease(said).build()))
+        .hasMessageContainingAll(THIS, "Upgrade the side that has " + release, "keep its folder");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Build.OLDEST_PEER, Build.VERSION, "0.10.0", "0.40.1", "1.1.0"})
+  void theLastAndLaterOnesAreNot(String release) {
+    assertThatCode(() -> Hellos.checkProtocol(OWN.clone().setRelease(release).build()))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -83,7 +83,6 @@ final class RecordReader {
   private int checkedLength() {
     int length = header & ((1 << Records.LENGTH_BITS) - 1);
     check(!ended, "bytes follow the end of the link");
-    check(!stranger || header != Http2Farewell.PREFACE, Http2Farewell.WORDS);
     if (kind() == Records.FRAME) {
       check(
           !stranger || length <= MAX_FIRST_FRAME_BYTES,

@@ -55,7 +55,7 @@ public final class Records {
   }
 
   void addGoodbye(String reason) {
-    goodbye = reason.equals(Http2Farewell.WORDS) ? Http2Farewell.bytes() : record(reason);
+    goodbye = record(reason);
     size += goodbye.length;
   }
 

@@ -9,7 +9,6 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.RevocationSync;
 import org.blindrelay.reconcile.RevocationWire;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Revocations;
 import org.jspecify.annotations.Nullable;
 
@@ -57,21 +56,18 @@ final class RevocationRound {
 
   private void compared(Frame last) {
     level = last.hasRevocations() && RevocationWire.isSame(store.list(), last.getRevocations());
-    boolean gatewayIsOld = last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
     differs = last.hasRevocations() && !level;
     if (last.hasRevocations()) {
       if (last.getRevocations().getDoubt() == Revocations.Doubt.SURE) {
         store.acked(unacked);
       }
-    } else if (!unacked.isEmpty() || !gatewayIsOld) {
+    } else {
       failed = true;
       round.gatewayCutOff = true;
       String cause = round.refused(round.gateway, last.getRefusal());
       round.troubles.add(
           SyncProblem.of(
-              SyncProblem.Kind.REVOCATIONS_DIFFER,
-              "a revocation is not saved: "
-                  + (gatewayIsOld ? "the servers need an upgrade" : cause)));
+              SyncProblem.Kind.REVOCATIONS_DIFFER, "a revocation is not saved: " + cause));
     }
     if (afterComparison != null) {
       afterComparison.run();

@@ -524,7 +524,7 @@ final class SpaceUpload {
 
   /**
    * Whether a reply that is still to come may decide that a part is given up. The first quorum to
-   * answer may always include a node of 0.2.0, which does not say why it lacks a part.
+   * answer may always include a replica that has the part, but damaged.
    */
   private boolean awaitsWitness() {
     Set<Integer> silent = new HashSet<>(replicas);

@@ -4,7 +4,6 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.transport.Http2Farewell;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,6 @@ final class FirstFrame implements Link.Listener {
   public void closed(Link link, String reason) {
     if (chosen != null) {
       chosen.closed(link, reason);
-    } else if (reason.equals(Http2Farewell.WORDS)) {
-      Log.line(reason);
     }
   }
 }

@@ -20,11 +20,9 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.transport.Acceptor;
-import org.blindrelay.transport.Http2Farewell;
 import org.blindrelay.transport.PinnedTrust;
 import org.blindrelay.transport.Tls;
 import org.blindrelay.transport.TlsIdentity;
-import org.conscrypt.Conscrypt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,7 +191,7 @@ final class Network implements Dialer, AutoCloseable {
             acceptor.dropOldestSilent(); // So that the next try finds room.
             return;
           }
-          Conscrypt.setApplicationProtocols(engine, new String[] {Http2Farewell.ALPN});
+
           ChannelLink.accept(reactor, budget, accepted, engine, tlsPin, acceptor, pace);
         }
       } catch (IOException e) {

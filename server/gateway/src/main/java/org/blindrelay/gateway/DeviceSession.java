@@ -88,7 +88,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   private final ReadAhead reading;
   private final Relay relay;
   private final Map<ByteString, Integer> pushed = new LruMap<>(REMEMBERED_PUSHES);
-  private final String release;
   private final Heartbeats heartbeats;
 
   /** When the sync began that the link was opened for. Time at other gateways counts. */
@@ -129,7 +128,6 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
     this.revocations = gateway.revocations;
     this.gateway = gateway;
     this.mapVersion = Math.max(1, hello.getMapVersion());
-    this.release = hello.getHello().getRelease();
     this.loop = gateway.loop;
     this.device = device;
     this.account = account;
@@ -217,7 +215,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
       stage = Stage.SHUT_OUT;
       serveNoMore();
       if (mapVersion < gateway.maps.current().version()) {
-        link.send(gateway.maps.update(mapVersion, release).build()); // This node may have left.
+        link.send(gateway.maps.updateForDevice(mapVersion).build()); // This node may have left.
       }
       Reception.sendOn(link, hindrance);
     }
@@ -554,7 +552,7 @@ final class DeviceSession implements Link.Listener, Admission.Waiter, ByteBudget
   }
 
   private void sendMap(long since) {
-    Frame.Builder update = gateway.maps.update(since, release);
+    Frame.Builder update = gateway.maps.updateForDevice(since);
     mapVersion = update.getMapVersion();
     send(update);
   }

@@ -17,8 +17,6 @@ import org.blindrelay.host.Maps;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.RevocationWire;
-import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Revocations;
 import org.blindrelay.wire.Revocations.Doubt;
 import org.jspecify.annotations.Nullable;
@@ -139,7 +137,9 @@ final class RevocationLease {
         node,
         last -> {
           asking.remove(node);
-          if (last != null && settles(last)) {
+          if (last != null
+              && last.hasRevocations()
+              && RevocationWire.isSame(known.list(), last.getRevocations())) {
             answered(node, askedAt, last.getRevocations(), last.getMapVersion());
           }
         });
@@ -153,13 +153,6 @@ final class RevocationLease {
         judge();
       }
     }
-  }
-
-  /** A node of 0.1.0 has no list, and so has no part in any ack. */
-  private boolean settles(Frame last) {
-    return last.hasRevocations()
-        ? RevocationWire.isSame(known.list(), last.getRevocations())
-        : last.getRefusal().getReason() == Refusal.Reason.MALFORMED;
   }
 
   /**

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Invariant;
@@ -118,31 +117,14 @@ public final class Maps {
     return Frame.newBuilder().setMapUpdate(update).setMapVersion(map.version());
   }
 
-  /** The same for a device of this release. Those before 0.3.0 cannot read a generation. */
-  public Frame.Builder update(long since, String release) {
-    ClusterMap map = current;
-    if (map.generation() == 0 || !Build.isBeforeThird(release)) {
-      return cachedUpdate(since, false);
-    }
-    return whole(map.withoutGeneration());
+  /** The same for a device, which has no use for fences. */
+  public Frame.Builder updateForDevice(long since) {
+    return cachedUpdate(since, false);
   }
 
-  /**
-   * The reply to a search for the cluster, which may come from a node or a device of an earlier
-   * release. No node may take a version without its fences.
-   */
+  /** The reply to a search for the cluster. */
   public Frame.Builder directions(MapRequest request) {
-    ClusterMap map = current;
-    return (map.generation() == 0 || request.getReadsGeneration())
-            && (map.fences().isEmpty() || request.getReadsFences())
-        ? update(request.getSince())
-        : whole(map.asFirstVersion());
-  }
-
-  private static Frame.Builder whole(ClusterMap map) {
-    return Frame.newBuilder()
-        .setMapUpdate(Wire.bytes(MapCodec.encode(map)))
-        .setMapVersion(map.version());
+    return update(request.getSince());
   }
 
   private static boolean isNewer(ClusterMap one, ClusterMap other) {

@@ -120,9 +120,6 @@ final class Reads {
     Listing.Status status = listed.listing().getStatus();
     if (status == Listing.Status.FOLLOWS || status == Listing.Status.DIVERGED) {
       nameDamage(replica.verifiedStore.store().space(space), listed.listing());
-      if (!read.getChecksPastGaps() && LossPrompt.isDue(replica, ask, shard.host.config().map())) {
-        listed.listing().setMoreDamaged(true);
-      }
       addReceipt(replica, space, ask, listed.listing());
     }
     streamBytesLeft -= listed.listing().getStreamedBytes();

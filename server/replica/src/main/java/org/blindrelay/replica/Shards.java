@@ -289,7 +289,7 @@ public final class Shards {
         reply.accept(Frame.newBuilder().setPulse(Pulse.getDefaultInstance()));
       } else if (frame.hasInspect() && frame.getInspect().getSpace().isEmpty()) {
         NodeStatus.Builder status =
-            standing.status(frame.getInspect().getVotesInList()).toBuilder()
+            standing.status().toBuilder()
                 .setRevocationsFromBackup(revocations.doubt() == Revocations.Doubt.RESTORED);
         if (status.getPartitions() > 0 && environment.events().isRecovering()) {
           status.setBehind(true);
@@ -298,7 +298,7 @@ public final class Shards {
       } else {
         check(frame.hasInspect(), "a node does not take this frame");
         owner(Shard.spaceOf(frame))
-            .offer(frame, found -> reply.accept(found.mergeNodeStatus(standing.status(List.of()))));
+            .offer(frame, found -> reply.accept(found.mergeNodeStatus(standing.status())));
       }
     } catch (FormatException e) {
       reply.accept(malformed(e));

@@ -97,13 +97,12 @@ public final class Standing {
     return List.copyOf(reports.values());
   }
 
-  synchronized NodeStatus status(List<Integer> asked) {
+  synchronized NodeStatus status() {
     return NodeStatus.newBuilder()
         .setPartitions(seats.size())
         .setVoting((int) seats.stream().filter(this::votesIn).count())
         .setBehind(!behind.isEmpty())
         .setUnconfirmed(reports.values().stream().anyMatch(one -> one.phase() == Phase.UNCONFIRMED))
-        .addAllVotesIn(asked.stream().filter(this::votesIn).toList())
         .build();
   }
 

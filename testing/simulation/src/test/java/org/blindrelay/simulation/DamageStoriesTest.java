@@ -384,9 +384,9 @@ class DamageStoriesTest {
     quay.upToDate(quay.ben);
   }
 
-  /** A node of 0.2.0 does not say why it lacks a part, and this one is never the last to answer. */
+  /** One node does not call the part absent, as if it had a damaged copy, and it answers first. */
   @Test
-  void aQuickNodeOfAnEarlierVersionDoesNotKeepWorkOnALostPhotoUnsaved() {
+  void aQuickNodeWithADamagedCopyDoesNotKeepWorkOnALostPhotoUnsaved() {
     quay.scheduler.sleep(4 * SECOND);
     Runnable restore = quay.backUp();
     photoThatBenLeftOut();

@@ -193,7 +193,7 @@ class ManySpacesStoriesTest {
     }
   }
 
-  /** As a release before 0.4.0 does, they skip the fields that they do not know. */
+  /** The asks arrive without their brief fields, and so are malformed. */
   @Test
   void replicasThatRefuseBriefAsksAreAskedInFull() {
     bensEdit();

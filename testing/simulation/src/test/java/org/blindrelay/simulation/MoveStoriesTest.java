@@ -46,7 +46,6 @@ import org.blindrelay.store.Store;
 import org.blindrelay.sync.FileReceipts;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.Inspect;
 import org.blindrelay.wire.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -514,44 +513,6 @@ class MoveStoriesTest {
   }
 
   @Test
-  void aSearchThatCannotReadAGenerationStillFindsARestoredCluster() {
-    Generation restored =
-        new Generation(ClusterConfig.founding(world.map), 0, Instant.parse("2027-01-01T00:00:00Z"));
-    for (Server server : world.servers) {
-      Signer key = Signer.generate(quay.scheduler.random);
-      world.nodeKeys.set(server.node(), key);
-      restored.restoreKeys(server.node(), world.newEntry(server.node(), key));
-    }
-    restored.endorse(world.operator);
-    world.decided(restored.build().map());
-    for (Server server : world.servers) {
-      server.configure();
-      server.kill(quay.scheduler.now());
-    }
-    quay.scheduler.sleep(10 * SECOND);
-    List<ClusterMap> replies = new ArrayList<>();
-    world.network.tap(
-        (from, frame) -> {
-          if (frame.hasMapUpdate() && Quay.sends(quay.anna, from.other())) {
-            replies.add(MapCodec.decode(frame.getMapUpdate().toByteArray()));
-          }
-          Frame.Builder older = frame.toBuilder();
-          return List.of(
-              frame.hasMapRequest()
-                  ? older
-                      .setMapRequest(frame.getMapRequest().toBuilder().clearReadsGeneration())
-                      .build()
-                  : frame);
-        });
-
-    quay.upToDate(quay.anna);
-
-    assertThat(replies.get(0).generation()).isZero();
-    assertThat(replies.get(0).version()).as("no node would adopt it").isOne();
-    assertThat(Quay.core(quay.anna).map()).isEqualTo(world.map);
-  }
-
-  @Test
   void aNodeTakesNoMapOfAnEarlierGenerationHoweverHighItsVersion() {
     ClusterConfig backup = ClusterConfig.founding(world.map);
     Instant now = Instant.parse("2027-01-01T00:00:00Z");
@@ -693,25 +654,6 @@ class MoveStoriesTest {
 
     assertThat(asked).isEmpty();
     await(() -> full.disk().bodies().equals(world.servers.get(1).disk().bodies()));
-  }
-
-  @Test
-  void aLeaverOfTheLastReleaseIsToldWhereANodeVotes() {
-    List<Frame> answers = new ArrayList<>();
-    Inspect question = Inspect.newBuilder().addVotesIn(0).addVotesIn(7).build();
-    world.network.tap(
-        (from, frame) -> {
-          if (frame.hasNodeStatus()) {
-            answers.add(frame);
-          }
-          return frame.hasNews()
-              ? List.of(frame, Frame.newBuilder().setInspect(question).build())
-              : List.of(frame);
-        });
-
-    await(() -> !answers.isEmpty());
-
-    assertThat(answers.get(0).getNodeStatus().getVotesInList()).containsExactly(0);
   }
 
   @Test

@@ -1,21 +1,14 @@
 package org.blindrelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.blindrelay.simulation.Quay.core;
-import static org.blindrelay.simulation.WordForLostWorkStoriesTest.publishFounding;
-import static org.blindrelay.simulation.machine.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Bundle;
-import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.Listing;
 import org.blindrelay.wire.Objects;
-import org.blindrelay.wire.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +19,6 @@ class NewerFormatStoriesTest {
   private final Quay quay = new Quay(Scenario.Host.FORGETFUL);
   private Hash space = Hash.ZERO;
   private boolean upgraded;
-  private boolean isOfFourthRelease;
 
   @BeforeEach
   void bothEdit() {
@@ -75,52 +67,6 @@ class NewerFormatStoriesTest {
     assertThat(result.problems()).singleElement().asString().contains("upgrade");
     assertThat(quay.sync(quay.anna).warnings()).isEmpty();
     assertThat(quay.upToDate(quay.admin).changesReceived()).isEqualTo(2);
-  }
-
-  @Test
-  void replicasPromptATabletOfTheFourthReleaseInAnUpgradedSpaceOnceTheClusterWasRestored() {
-    Hash old = core(quay.admin).with(auth -> publishFounding(auth, FormatVersion.V0_4));
-    quay.world.spaces.add(old);
-    quay.grant(old, quay.anna);
-    List.of(quay.admin, quay.anna).forEach(quay::upToDate);
-    quay.scheduler.sleep(4 * SECOND);
-    assertThat(isPrompted(true)).isFalse();
-
-    quay.comeBackFrom(quay.backUp());
-
-    assertThat(isPrompted(false)).isFalse();
-    assertThat(isPrompted(true)).isTrue();
-  }
-
-  /** A courier can bring newer bundles long before anyone adds the Upgrade record. */
-  @Test
-  void theyPromptItInAnySpaceWhileItsCursorsFail() {
-    Runnable backup = quay.backUp();
-    quay.upToDate(quay.anna);
-    quay.scheduler.sleep(4 * SECOND);
-    assertThat(isPrompted(true)).isFalse();
-
-    quay.comeBackFrom(backup);
-
-    assertThat(isPrompted(true)).isTrue();
-    quay.scheduler.sleep(4 * SECOND);
-    assertThat(isPrompted(true)).isFalse();
-  }
-
-  private boolean isPrompted(boolean asFourthRelease) {
-    isOfFourthRelease = asFourthRelease;
-    List<Listing> heard = new ArrayList<>();
-    quay.world.network.tap(
-        (from, frame) -> {
-          heard.addAll(frame.getAnswer().getListingsList());
-          Read old = frame.getRead().toBuilder().clearChecksPastGaps().build();
-          return List.of(
-              isOfFourthRelease && frame.hasRead()
-                  ? frame.toBuilder().setRead(old).build()
-                  : frame);
-        });
-    quay.upToDate(quay.anna);
-    return heard.stream().anyMatch(Listing::getMoreDamaged);
   }
 
   private static Frame newer(Frame frame) {

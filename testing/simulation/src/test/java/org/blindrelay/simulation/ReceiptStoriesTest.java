@@ -292,9 +292,9 @@ class ReceiptStoriesTest {
         .hasMessageContaining("wrongly signed");
   }
 
-  /** To a node, an earlier device is one that does not ask. An earlier node ignores the asking. */
+  /** The uploads in sync files from before 0.4.0 ask for no context. */
   @Test
-  void withAnEarlierReleaseOnEitherSideWorkIsSavedAndIsProvedAfterTheUpgrade() {
+  void workThatWasSavedWithoutAContextIsProvedLater() {
     boolean[] isUpgraded = {false};
     quay.world.network.tap((from, frame) -> List.of(isUpgraded[0] ? frame : notAsking(frame)));
     List<Frame> frames = record();

@@ -155,43 +155,6 @@ class RevocationStoriesTest {
   }
 
   @Test
-  void restoredNodesDoNotAnswerASurvivorThatKeepsNoLease() {
-    crewed();
-    Server old = replicas().get(0);
-    quay.world.network.tap(
-        (from, frame) ->
-            List.of(
-                frame.hasHello() && from.program().equals(old.program())
-                    ? frame.toBuilder()
-                        .setHello(frame.getHello().toBuilder().setRelease("0.2.0"))
-                        .build()
-                    : frame));
-    Set<Socket> dialled = new HashSet<>();
-    List<Frame> answers = new ArrayList<>();
-    quay.loses =
-        (from, frame) -> {
-          if (frame.hasHello() && from.program().equals(old.program())) {
-            dialled.add(from);
-          } else if (dialled.contains(from.other()) && !frame.hasPulse() && !frame.hasMapUpdate()) {
-            answers.add(frame);
-          }
-          return false;
-        };
-    old.kill(quay.scheduler.now() + SECOND);
-    for (Server each : quay.world.servers) {
-      if (!each.equals(old)) {
-        each.restore(each.disk().backUp(), quay.scheduler.now() + SECOND);
-      }
-    }
-    quay.scheduler.sleep(30 * SECOND);
-    assertThat(answers).isEmpty();
-
-    quay.sync(quay.admin);
-    quay.scheduler.sleep(30 * SECOND);
-    assertThat(answers).anyMatch(Frame::hasRevocations);
-  }
-
-  @Test
   void itIsNotAckedWhileTwoReplicasOfAPartitionAreOutOfReach() {
     revokeAnna();
     quay.loses =

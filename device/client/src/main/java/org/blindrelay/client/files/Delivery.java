@@ -1,6 +1,5 @@
 package org.blindrelay.client.files;
 
-import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
@@ -16,7 +15,6 @@ import org.blindrelay.client.FileResult;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
-import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.MapCodec;
@@ -80,9 +78,6 @@ public final class Delivery {
       throw new BlindrelayException(
           file + " holds receipts. Take it back to the device, and run 'file read' there.");
     }
-    if (asksForContextsOfOldWork(file)) {
-      out.announceContexts();
-    }
     BitSet delivered = new BitSet();
     int node = ThreadLocalRandom.current().nextInt(map.nodes().size());
     for (int trips = 0, refused = 0; refused < REFUSED_TRIPS_TO_GIVE_UP; trips++) {
@@ -109,27 +104,6 @@ public final class Delivery {
     }
     writeMap();
     return new FileResult(FileResult.Kind.RECEIPTS, changes, attachments, List.copyOf(troubles));
-  }
-
-  /**
-   * A release before 0.4.0 takes a receipt with a context for a forgery. Other receipts keep the
-   * version that 0.4.0 reads.
-   */
-  private static boolean asksForContextsOfOldWork(Path file) {
-    try (FrameReader reader = new FrameReader(file)) {
-      for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
-        if (frame.getPut().getWithContext()
-            && frame.getPut().getItemsList().stream().anyMatch(Delivery::isOldBundle)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private static boolean isOldBundle(ByteString item) {
-    FormatVersion version = item.isEmpty() ? null : FormatVersion.ofBundleKind(item.byteAt(0));
-    return version != null && version.compareTo(FormatVersion.V0_4) < 0;
   }
 
   long millisLeft() {

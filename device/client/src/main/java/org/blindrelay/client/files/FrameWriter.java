@@ -24,7 +24,6 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
   private final MessageDigest digest = FrameReader.newDigest();
   private final FileOutputStream disk;
   private final DataOutputStream out;
-  private int version = FrameReader.PLAIN;
 
   /** Refuses to replace a file, which may be somebody's only copy. */
   public FrameWriter(Path file) {
@@ -42,24 +41,24 @@ public final class FrameWriter implements Consumer<Frame>, AutoCloseable {
     }
   }
 
-  /** Call it before the first frame. */
-  void announceContexts() {
-    version = FrameReader.WITH_CONTEXTS;
-  }
-
   @Override
   public void accept(Frame frame) {
     try {
       if (out.size() == 0) {
-        out.writeBytes(
-            FrameReader.firstLine(
-                UploadTokens.announcesList(frame) ? FrameReader.WITH_LIST : version));
+        out.writeBytes(FrameReader.firstLine(versionFor(frame)));
       }
       out.writeInt(frame.getSerializedSize());
       frame.writeTo(out);
     } catch (IOException e) {
       throw unwritable(e);
     }
+  }
+
+  private static int versionFor(Frame first) {
+    if (first.hasMapUpdate()) {
+      return FrameReader.WITH_CONTEXTS;
+    }
+    return UploadTokens.announcesList(first) ? FrameReader.WITH_LIST : FrameReader.PLAIN;
   }
 
   public void finish() {

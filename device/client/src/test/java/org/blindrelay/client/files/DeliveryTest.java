@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import java.util.Random;
 import javax.net.SocketFactory;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
-import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.MapCodec;
 import org.blindrelay.format.Signer;
@@ -22,11 +20,8 @@ import org.blindrelay.reconcile.Wire;
 import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Hello;
-import org.blindrelay.wire.Put;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class DeliveryTest {
   private static final int FIRST_KEYS = 1;
@@ -49,17 +44,10 @@ class DeliveryTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"V0_3, true, 3", "V0_1, true, 3", "V0_3, false, 1", "V0_4, true, 1"})
-  void receiptsThatAnAuthorCannotCheckAreOfAVersionThatItDoesNotKnow(
-      FormatVersion author, boolean withContext, int version, @TempDir Path dir) {
-    ByteString bundle = ByteString.copyFrom(new byte[] {(byte) author.bundleKind()});
+  @Test
+  void receiptsAreOfAVersionThatHasTheirAuthorUpgradeIfItCannotCheckThem(@TempDir Path dir) {
     try (FrameWriter work = new FrameWriter(dir.resolve("work"))) {
       work.accept(Frame.newBuilder().setHello(Hello.getDefaultInstance()).build());
-      work.accept(
-          Frame.newBuilder()
-              .setPut(Put.newBuilder().addItems(bundle).setWithContext(withContext))
-              .build());
       work.finish();
     }
     Dialer noNetwork =
@@ -73,9 +61,7 @@ class DeliveryTest {
       out.finish();
     }
 
-    assertThat(dir.resolve("receipts"))
-        .content(ISO_8859_1)
-        .startsWith("blindrelay sync file " + version);
+    assertThat(dir.resolve("receipts")).content(ISO_8859_1).startsWith("blindrelay sync file 3");
     assertThat(FrameReader.firstOfSound(dir.resolve("receipts")).hasMapUpdate()).isTrue();
   }
 

@@ -52,23 +52,7 @@ final class Acceptance {
   }
 
   Pledge.Builder show() {
-    return pledge.toBuilder().clearSeating().clearUpgraded();
-  }
-
-  boolean isUpgraded(int node) {
-    return pledge.getUpgradedList().contains(node);
-  }
-
-  void noteUpgraded(int node, boolean upgraded) {
-    if (upgraded && !isUpgraded(node)) {
-      save(pledge.toBuilder().addUpgraded(node));
-    } else if (!upgraded && isUpgraded(node)) {
-      save(
-          pledge.toBuilder()
-              .clearUpgraded()
-              .addAllUpgraded(
-                  pledge.getUpgradedList().stream().filter(each -> each != node).toList()));
-    }
+    return pledge.toBuilder().clearSeating();
   }
 
   /** Keeps the highest turn of each voter. A number belongs to the first process recorded. */

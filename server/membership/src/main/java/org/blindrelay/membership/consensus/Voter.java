@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.consensus.ConsensusStorage.Tenure;
@@ -18,8 +19,6 @@ import org.blindrelay.membership.link.Calls;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.wire.control.Accepted;
-import org.blindrelay.wire.control.Condition;
-import org.blindrelay.wire.control.Condition.Seat;
 import org.blindrelay.wire.control.Note;
 import org.blindrelay.wire.control.Pledge;
 import org.blindrelay.wire.control.RollCall;
@@ -63,7 +62,6 @@ public final class Voter {
   private static final int MAX_DECISIONS = 200;
 
   private static final int NODE_BITS = 16;
-  private static final Set<Seat> RETURNED = Set.of(Seat.READY, Seat.SITTING, Seat.LEADING);
 
   /**
    * What a voter runs on.
@@ -98,9 +96,6 @@ public final class Voter {
   private boolean sure;
   private boolean met;
 
-  /** Whether the other of two voters was seen to have returned under a release before 0.5.0. */
-  private boolean olderHasReturned;
-
   /**
    * The oldest version that a sitting of this process began from. No later one was decided before
    * this process ran.
@@ -108,7 +103,6 @@ public final class Voter {
   private long earliestStart = Long.MAX_VALUE;
 
   private final Set<Integer> outsidersHeard = new HashSet<>();
-  private Set<Integer> lastExcused = Set.of();
   private boolean diskIsCurrent;
   private boolean pledgeIsCurrent;
   private boolean asking;
@@ -230,7 +224,6 @@ public final class Voter {
    * @param excused the nodes that the operator has given up on
    */
   public void tick(boolean business, Set<Integer> excused) {
-    lastExcused = excused;
     ConsensusGroup sitting = sitting();
     if (sitting != null) {
       ledAt = sitting.hasLeader() ? now() : ledAt;
@@ -255,11 +248,6 @@ public final class Voter {
     return voters.size() == 2 && !met;
   }
 
-  /** Whether that voter, if it is unseated while it is stopped, will know that it is unmet. */
-  public boolean mayUnseat(int node) {
-    return acceptance.isUpgraded(node);
-  }
-
   /** Ends this voter. Whatever it leaves on disk is for its successor to read. */
   public void close() {
     closed = true;
@@ -268,11 +256,10 @@ public final class Voter {
 
   public void serve(Note request, Consumer<Note.Builder> reply) {
     ConsensusGroup sitting = sitting();
-    if (request.hasRollCall() && request.getRollCall().getVotersSince() == since) {
-      reply.accept(
-          mayAnswer(request.getRollCall())
-              ? Note.newBuilder().setPledge(answer(request.getRollCall()))
-              : Calls.failure("node " + self + " has yet to hear from the other nodes"));
+    if (request.hasRollCall() && !request.getRollCall().hasCaller()) {
+      reply.accept(Calls.failure("a voter needs blindrelay " + Build.OLDEST_PEER + " or later"));
+    } else if (request.hasRollCall() && request.getRollCall().getVotersSince() == since) {
+      reply.accept(Note.newBuilder().setPledge(answer(request.getRollCall())));
     } else if (request.hasSeating() && sit(request.getSeating())) {
       reply.accept(Calls.done());
     } else if (sitting != null
@@ -283,20 +270,7 @@ public final class Voter {
     }
   }
 
-  /**
-   * A release before 0.5.0 returns from any pledge. So one of two voters gives it none that could
-   * lack what either has decided alone.
-   */
-  private boolean mayAnswer(RollCall call) {
-    return call.hasCaller()
-        || voters.size() != 2
-        || (!mayDecideAlone && ((sure && met) || diskIsCurrent || hasHeardOutsiders(lastExcused)));
-  }
-
   private Pledge.Builder answer(RollCall call) {
-    if (call.hasCaller() && voters.contains(call.getCaller())) {
-      acceptance.noteUpgraded(call.getCaller(), true);
-    }
     merge(call.getTurnsMap());
     ConsensusGroup sitting = sitting();
     boolean occupied = sitting != null && (sitting.hasLeader() || now() - ledAt < CALL_MILLIS);
@@ -348,7 +322,7 @@ public final class Voter {
           } else if (acceptance.turn(self).equals(own)
               && (diskIsCurrent
                   || pledgeIsCurrent
-                  || pledges.values().stream().noneMatch(this::mayBeUnmet)
+                  || pledges.values().stream().noneMatch(Pledge::getUnmet)
                   || hasHeardOutsiders(excused))
               && (pledges.size() >= othersToReturn()
                   || allElseExcused(pledges.keySet(), excused))) {
@@ -357,14 +331,6 @@ public final class Voter {
             retryMillis = FIRST_RETRY_MILLIS;
           }
         });
-  }
-
-  /**
-   * A release before 0.5.0 does not say. But it never resumes, so one that has returned has met
-   * this node's voter; see {@link #mayAnswer}.
-   */
-  private boolean mayBeUnmet(Pledge pledge) {
-    return pledge.hasUnmet() ? pledge.getUnmet() : voters.size() == 2 && !olderHasReturned;
   }
 
   /** If not, it asks them. A reply brings any newer charter. */
@@ -507,31 +473,14 @@ public final class Voter {
         (node, reply) -> {
           if (reply.hasPledge()) {
             pledges.put(node, reply.getPledge());
-            meet(node, reply.getPledge());
             merge(reply.getPledge().getTurnsMap());
             highestBallot = Math.max(highestBallot, reply.getPledge().getPromised());
           }
         });
     answered = Set.copyOf(pledges.keySet());
+    pledges.values().removeIf(pledge -> !pledge.hasUnmet()); // Its release is too old to count.
+    met |= pledges.values().stream().anyMatch(pledge -> !pledge.getUnsettled());
     then.accept(pledges);
-  }
-
-  /** A release before 0.5.0 says only in a survey whether it has returned. */
-  private void meet(int node, Pledge pledge) {
-    acceptance.noteUpgraded(node, pledge.hasUnmet());
-    if (pledge.hasUnmet() || voters.size() != 2) {
-      met |= !pledge.getUnsettled();
-    } else if (!olderHasReturned) {
-      world.calls.call(
-          node,
-          Note.newBuilder().setSurvey(true),
-          CALL_MILLIS,
-          reply -> {
-            Condition other = reply.getCondition();
-            olderHasReturned |= RETURNED.contains(other.getSeat()) && !other.hasProcess();
-            met |= olderHasReturned;
-          });
-    }
   }
 
   /** Whether every voter but these and this one is both silent and given up on. */

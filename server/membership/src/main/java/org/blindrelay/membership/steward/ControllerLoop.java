@@ -106,14 +106,6 @@ final class ControllerLoop {
             && AdminCommands.standIn(
                     order.getStopped(), configStore.clusterConfig(), watch.failureDetector())
                 .isPresent();
-    if (unseats && !voter.mayUnseat(order.getStopped())) {
-      reply.accept(
-          Note.newBuilder()
-              .setRefusal(
-                  ("node " + order.getStopped() + " is not known to have run 0.5.0, so it cannot")
-                      + " be unseated safely; start it, or declare it lost"));
-      return;
-    }
     for (int node : unseats ? List.of(order.getStopped()) : order.getLoseList()) {
       Excuse earlier = excuses.get(node);
       long since = earlier == null ? loop.nowMillis() : earlier.since;

@@ -34,7 +34,7 @@ final class Parliament {
   /** The pairs, from and to, whose messages are lost. */
   final Set<List<Integer>> cuts = new HashSet<>();
 
-  /** The nodes that act as 0.4.0 does, which never resumes, and knows nothing of being unmet. */
+  /** The nodes whose calls and pledges are those of a release that is too old. */
   final Set<Integer> notUpgraded = new HashSet<>();
 
   double loss;
@@ -88,7 +88,7 @@ final class Parliament {
     kill(node);
     return () -> {
       start(node, disk(node));
-      if (tenure != null && !notUpgraded.contains(node)) {
+      if (tenure != null) {
         members.get(node).consensusStorage.note(tenure);
       }
     };
@@ -185,7 +185,7 @@ final class Parliament {
       Consumer<Note> once =
           note -> {
             if (alive && !replied.getAndSet(true)) {
-              reply.accept(asHeard(note));
+              reply.accept(note);
             }
           };
       loop.after(timeoutMillis, () -> once.accept(Calls.failure("late").build()));
@@ -221,16 +221,6 @@ final class Parliament {
       }
     }
 
-    private Note asHeard(Note note) {
-      Note.Builder heard = note.toBuilder();
-      if (notUpgraded.contains(self) && note.hasPledge()) {
-        heard.setPledge(note.getPledge().toBuilder().setUnmet(false));
-      } else if (notUpgraded.contains(self) && note.hasRollCall()) {
-        heard.setRollCall(note.getRollCall().toBuilder().setCaller(self));
-      }
-      return heard.build();
-    }
-
     private Note.Builder asSent(Note.Builder answer) {
       if (answer.hasPledge() && notUpgraded.contains(self)) {
         answer.setPledge(answer.getPledge().toBuilder().clearUnmet());
@@ -246,7 +236,7 @@ final class Parliament {
       } else if (voter() == null) {
         reply.accept(Calls.failure("no voter"));
       } else {
-        voter.serve(asHeard(request), answer -> reply.accept(asSent(answer)));
+        voter.serve(request, answer -> reply.accept(asSent(answer)));
       }
     }
   }

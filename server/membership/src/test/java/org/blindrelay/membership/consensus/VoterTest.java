@@ -13,8 +13,6 @@ import java.util.stream.LongStream;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.Maps;
 import org.blindrelay.membership.consensus.ModelChamber.Image;
-import org.blindrelay.wire.control.Note;
-import org.blindrelay.wire.control.RollCall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,13 +82,9 @@ class VoterTest {
     assertThat(decidesAgain(house)).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void whatOneOfTwoDecidedWhileTheOtherWasStoppedOutlivesItsDisk(boolean otherIsUpgraded) {
+  @Test
+  void whatOneOfTwoDecidedWhileTheOtherWasStoppedOutlivesItsDisk() {
     Parliament house = ofTwo();
-    if (!otherIsUpgraded) {
-      house.notUpgraded.add(1);
-    }
     Runnable resume = house.interrupt(1);
     Image old = house.disk(0);
     decideAloneAndDie(house);
@@ -102,18 +96,6 @@ class VoterTest {
 
     house.start(2, house.disk(2));
     assertThat(decidesAgain(house)).isTrue();
-  }
-
-  @Test
-  void twoVotersAreUpgradedInTurnBesideADeadNode() {
-    Parliament house = ofTwo();
-    house.notUpgraded.addAll(List.of(0, 1));
-    house.kill(2);
-    for (int node : List.of(0, 1)) {
-      house.interrupt(node).run();
-      house.notUpgraded.remove(node);
-      assertThat(decidesAgain(house)).isTrue();
-    }
   }
 
   @Test
@@ -155,54 +137,18 @@ class VoterTest {
   }
 
   @Test
-  void anUnmetVoterGivesAnOlderReleaseNoPledgeUntilItHasHeardTheThirdNode() {
-    Parliament house = ofTwo();
-    List.of(2, 0).forEach(house::kill);
-    house.interrupt(1).run();
-    assertThat(pledgesToOlderRelease(house)).isFalse();
+  void aVoterOfAReleaseThatIsTooOldNeitherGetsAPledgeNorGivesOne() {
+    for (int restarted : List.of(0, 1)) {
+      Parliament house = ofTwo();
+      house.notUpgraded.add(0);
+      house.kill(restarted);
+      house.start(restarted, house.disk(restarted));
+      assertThat(decidesAgain(house)).isFalse();
+      assertThat(house.members.get(restarted).voter().isSure()).isFalse();
 
-    house.start(2, house.disk(2));
-    pledgesToOlderRelease(house);
-    assertThat(pledgesToOlderRelease(house)).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aVoterOfAnOlderReleaseCountsAsMetOnlyIfItIsSure(boolean sure) {
-    Parliament house = ofTwo();
-    house.business = false;
-    house.loop.run(RECOVERY_MILLIS);
-    house.notUpgraded.add(0);
-    house.kill(2);
-    house.interrupt(1).run();
-    if (!sure) {
-      house.kill(0);
-      house.start(0, house.disk(0));
+      house.notUpgraded.clear();
+      assertThat(decidesAgain(house)).isTrue();
     }
-    house.loop.run(RECOVERY_MILLIS);
-
-    assertThat(pledgesToOlderRelease(house)).isEqualTo(sure);
-  }
-
-  @Test
-  void onlyAVoterThatWasLastSeenUpgradedMayBeUnseated() {
-    Parliament house = ofTwo();
-    house.kill(1);
-    house.interrupt(0).run();
-    assertThat(house.members.get(0).voter().mayUnseat(1)).isTrue();
-
-    house.notUpgraded.add(1);
-    house.start(1, house.disk(1));
-    house.loop.run(RECOVERY_MILLIS);
-    assertThat(house.members.get(0).voter().mayUnseat(1)).isFalse();
-  }
-
-  private static boolean pledgesToOlderRelease(Parliament house) {
-    List<Note.Builder> replies = new ArrayList<>();
-    Note call = Note.newBuilder().setRollCall(RollCall.newBuilder().setVotersSince(1)).build();
-    house.members.get(1).voter().serve(call, replies::add);
-    house.loop.run(3000);
-    return replies.get(0).hasPledge();
   }
 
   @ParameterizedTest
