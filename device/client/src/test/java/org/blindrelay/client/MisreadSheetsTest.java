@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
@@ -11,13 +13,18 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.file.Path;
+import java.text.NumberFormat;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.blindrelay.client.csv.Sheet;
 import org.blindrelay.client.tooling.Internals;
@@ -81,6 +88,8 @@ class MisreadSheetsTest {
     "14:30:59.7,2:31:00 PM,14:31:01",
     "2027-03-04 14:30:15.678,30:15.7,30:15.8",
     "2027-03-04 14:30:59.678,2027-03-04 14:31:00,2027-03-05 14:31:00",
+    "23:59:59.7,00:00:00,00:00:01",
+    "2027-03-31 23:59:59.7,2027-04-01 00:00:00,2027-04-02 00:00:00",
     "5:30.25,05:30.3,5:30.2",
     "1:5,01:05,1:50",
     "3:01,03:01,3:1",
@@ -150,6 +159,128 @@ class MisreadSheetsTest {
           .as("%s for %s", other, stored)
           .isZero();
     }
+  }
+
+  // porthole-2
+  @Test
+  void aRandomDayDoesNotEndInTheNextOnesMidnight() {
+    Random random = new Random(1);
+    String days = "yyyy-MM-dd|M/d/yyyy|dd/MM/yyyy|dd.MM.yyyy|d MMM yyyy|d-MMM-yy";
+    for (int i = 0; i < 100; i++) {
+      LocalDate day = LocalDate.of(2020, 1, 1).plusDays(random.nextInt(4000));
+      String stored = anyOf(days, random).format(day) + " 23:59:59." + random.nextInt(500, 1000);
+      String cell =
+          anyOf(days, random).format(day.plusDays(1))
+              + List.of(" 00:00:00", " 0:00", " 12:00:00 AM").get(random.nextInt(3));
+      rows("{'ref':'%s'},{'ref':'Bow','serial':'%s'}".formatted(stored, stored));
+      assertThat(table("ref,serial\n%1$s,x\nBow,%1$s".formatted(cell), BY_REF).refused())
+          .as("%s for %s", cell, stored)
+          .isEqualTo(2);
+    }
+  }
+
+  // page-8
+  @ParameterizedTest
+  @ValueSource(chars = {',', ';', '\t', '|'})
+  void aNumberInAnyLocaleIsReadAsItWasMeantOrRefused(char separator) {
+    Random random = new Random(separator);
+    for (Locale locale : List.of(Locale.US, Locale.GERMANY, Locale.FRANCE, Locale.ITALY)) {
+      NumberFormat shown = NumberFormat.getInstance(locale);
+      Map<String, BigDecimal> meant = new HashMap<>();
+      StringBuilder file = new StringBuilder("ref" + separator + "pit\n");
+      for (int i = 0; i < 200; i++) {
+        long digits = random.nextLong((long) Math.pow(10, 1 + random.nextInt(8)));
+        BigDecimal number = BigDecimal.valueOf(digits - 5, random.nextInt(4));
+        meant.put("P" + i, number);
+        file.append("P" + i + separator + '"' + shown.format(number) + "\"\n");
+      }
+      rows("");
+      assertThat(table(file.toString(), BY_REF).added()).isPositive();
+      for (JsonElement each : survey.read().getAsJsonArray("rows")) {
+        JsonObject row = each.getAsJsonObject();
+        assertThat(row.get("pit").getAsBigDecimal())
+            .as("in %s", locale)
+            .isEqualByComparingTo(meant.get(row.get("ref").getAsString()));
+      }
+    }
+  }
+
+  @Test
+  void theAdviceOnADoubtfulNumberLeadsToEitherMeaning() {
+    assertThat(table("ref;pit\na;12,500", BY_REF).problems().toString())
+        .contains("12500", "12,5000");
+    assertThat(table("ref;pit\na;12500\nb;12,5000", BY_REF).added()).isEqualTo(2);
+    assertThat(survey.json()).contains(json("'pit':12500"), json("'pit':12.5"));
+  }
+
+  // plumb-5
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRandomKeyNamesOneReportWithAndWithoutItsForm(boolean isFormFirst) {
+    Random random = new Random(1);
+    Map<String, List<String>> spellings =
+        Map.of(
+            "'type':'number'", List.of("%d", "0%d", "+%d", "%d.0", "%de0", "−%d", "00%d.50"),
+            "'type':'string','format':'date'", List.of("2027-3-%d", "%d.3.2027", "%d March 2027"),
+            "'enum':['a1','a2'],'x-labels':{'a1':'Hold 1'}", List.of("Hold 1", "A2"));
+    for (String type : new TreeSet<>(spellings.keySet())) {
+      space = device.createSpace("of " + type.length());
+      Form keyed = Form.parse(json("{'$id':'k','properties':{'ref':{" + type + "}}}"));
+      space.forms().publish(keyed);
+      for (int i = 1; i <= Math.min(28, 9 * spellings.get(type).size()); i++) {
+        String key = spellings.get(type).get(random.nextInt(spellings.get(type).size()));
+        String file = "ref\n" + key.formatted(i);
+        documents(isFormFirst ? keyed : null, file, BY_REF);
+        assertThat(documents(isFormFirst ? null : keyed, file, BY_REF).added()).as(file).isZero();
+      }
+      assertThat(space.documents()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aKeyColumnThatTheFormLacksOnlyNamesTheReport() {
+    CsvOptions byJob = CsvOptions.keyedBy("Job no");
+    assertThat(documents(form, "Job no,pit\nJ-1,4", byJob).added()).isEqualTo(1);
+    assertThat(documents(null, "Job no,pit\nJ-1,5", byJob).changed()).isEqualTo(1);
+    assertThat(space.document("J-1").json()).contains(json("'pit':5")).doesNotContain("Job no");
+
+    assertThatThrownBy(() -> table("Job no,pit\nJ-1,4", byJob)).hasMessageContaining("no field");
+    rows("{'Job no':'J-1'}");
+    assertThat(table("Job no,pit\nJ-1,4", byJob).changed()).isEqualTo(1);
+  }
+
+  @Test
+  void aHeadingMayBeTheTitleOfOneFieldInASection() {
+    assertThat(documents(Form.builtIn(), "ref,Shell plating\na,Good", BY_REF).added()).isEqualTo(1);
+    assertThat(space.document("a").json()).contains(json("'hull':{'plating':'good'}"));
+
+    String section = "{'type':'object','properties':{'name':{'type':'string'}}}";
+    Form two = Form.parse(json("{'$id':'t','properties':{'a':%1$s,'b':%1$s}}".formatted(section)));
+    assertThatThrownBy(() -> documents(two, "ref,Name\nb,Olsen", BY_REF))
+        .hasMessageContaining("no field");
+  }
+
+  @Test
+  void aSummaryUnderTheRowsIsNoRowAndDotsNameNoReport() {
+    documents(null, "ref,n\nAverage,1\n.,2\n..,2\nb,3\nSum,6\nMax.,3\nMean:,2", BY_REF);
+    assertThat(space.documents()).containsExactly("Average", "b", "survey");
+    assertThat(documents(null, "ref,n\nb,3\nAverage,2", BY_REF).changed()).isEqualTo(1);
+  }
+
+  @Test
+  void aListOfRefusedRowsThatIsCutSaysSo() {
+    assertThat(table("ref,pit" + "\n,1".repeat(1000), BY_REF).warnings()).isEmpty();
+    assertThat(table("ref,pit" + "\n,1".repeat(1001), BY_REF).warnings().toString())
+        .contains("first 1000");
+  }
+
+  // chandler-2
+  @Test
+  void aLineThatIsShapedLikeTheNumberedRowAboveItIsNoHeader() {
+    String file = "ref,member,mm,remark\n12,Web,11.5,\n13,Shell,9,\n14,Ref,8.5,";
+    assertThat(documents(null, file, BY_REF).added()).isEqualTo(3);
+    assertThatThrownBy(() -> documents(null, "ref,By,On,At\n12,Web,1,\nno,ref,2027", BY_REF))
+        .hasMessageContaining("may be the header");
   }
 
   private static DateTimeFormatter anyOf(String patterns, Random random) {

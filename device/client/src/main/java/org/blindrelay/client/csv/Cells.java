@@ -53,7 +53,9 @@ final class Cells {
   private static final Pattern LOOSE_NUMBER =
       Pattern.compile("[-+]?[0-9]{0,100}\\.?[0-9]{1,100}([eE][-+]?[0-9]{1,2})?");
   private static final Pattern MAYBE_THOUSANDS =
-      Pattern.compile("[-+]?[1-9][0-9]{0,2}[.,][0-9]{3}");
+      Pattern.compile("[-+−]?[1-9][0-9]{0,2}[.,][0-9]{3}");
+  private static final Pattern DECIMAL_COMMA =
+      Pattern.compile("[-+−]?([0-9.]++,([0-9]{1,2}|[0-9]{4,})|(0|[0-9.]{4,}+),[0-9]{3})");
 
   private static final String NO_LISTS =
       "cannot be filled in from a cell; copy lists as JSON Lines";
@@ -130,15 +132,28 @@ final class Cells {
 
   private static JsonElement number(String given, char separator) {
     String cell = given.replace('−', '-');
-    boolean isSure = separator == ',' || (separator == ';' && cell.contains(","));
-    FormatException.check(
-        isSure || !MAYBE_THOUSANDS.matcher(cell).matches(),
-        "may have a thousands separator; save the file with commas between its columns");
+    if (separator != ',') {
+      checkHasOneMeaning(cell);
+    }
     String digits = withPoint(cell, separator);
     FormatException.check(
         LOOSE_NUMBER.matcher(digits).matches(),
         "is not a number; write it as 1234.5, with no unit or thousands separator");
     return Json.parse(new BigDecimal(digits).toPlainString());
+  }
+
+  /** Throws for 12,500 and 12.500, which are twelve and a half in some places only. */
+  static void checkHasOneMeaning(String number) {
+    if (MAYBE_THOUSANDS.matcher(number).matches()) {
+      throw new FormatException(
+          ("may have a thousands separator; write " + number.replaceAll("[.,]", ""))
+              + (" if it has, and " + number + "0 if it has not"));
+    }
+  }
+
+  /** Whether it is a number whose comma cannot separate thousands, such as 11,5 or 1.234,5. */
+  static boolean hasDecimalComma(String cell) {
+    return DECIMAL_COMMA.matcher(cell).matches();
   }
 
   private static JsonElement truth(String cell) {

@@ -7,6 +7,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +31,7 @@ final class Columns {
   private static final Pattern WHITE_SPACE = Pattern.compile("\\s+");
 
   /** {@code path} is empty for a column with no heading. */
-  private record Column(String heading, List<String> path, @Nullable Field field) {}
+  private record Column(int index, String heading, List<String> path, @Nullable Field field) {}
 
   private final String key;
   private final List<Field> fields;
@@ -38,22 +39,30 @@ final class Columns {
   private final char separator;
   private final Column keyColumn;
 
+  /** Where the file has a decimal comma, so that a point may separate thousands. */
+  private final BitSet decimalCommas;
+
   /** With no {@code fields} there is no form, and any heading is taken as it is. */
-  Columns(List<String> header, char separator, String key, List<Field> fields) {
+  Columns(
+      List<String> header, char separator, String key, List<Field> fields, BitSet decimalCommas) {
+    this.decimalCommas = decimalCommas;
     this.key = key;
     this.fields = fields;
     this.separator = separator;
-    columns = header.stream().map(this::column).collect(toList());
-    keyColumn = column(key);
+    columns =
+        IntStream.range(0, header.size()).mapToObj(i -> column(i, header.get(i))).collect(toList());
+    Column named = column(0, key);
+    keyColumn =
+        columns.stream().filter(each -> each.path.equals(named.path)).findFirst().orElse(named);
     check(!keyColumn.path.isEmpty(), "name the key column, whose cells tell the rows apart");
   }
 
   /** A heading is a field's key or title, or a JSON Pointer. */
-  private Column column(String cell) {
+  private Column column(int index, String cell) {
     String heading = Cells.unguard(cell);
     boolean isPointer = heading.startsWith("/") && !heading.matches(".*~(?![01]).*");
     List<String> steps =
-        isPointer ? Pointer.tokens(heading) : heading.isEmpty() ? List.of() : List.of(heading);
+        isPointer ? Pointer.tokens(heading) : heading.isEmpty() ? List.of() : stepsTo(heading);
     List<String> path = new ArrayList<>();
     List<Field> candidates = fields;
     Field field = null;
@@ -62,7 +71,29 @@ final class Columns {
       path.add(field != null ? field.key() : readsAs(step, key) ? key : step);
       candidates = field != null && field.kind() == Kind.SECTION ? field.fields() : List.of();
     }
-    return new Column(heading, path, field);
+    return new Column(index, heading, path, field);
+  }
+
+  /** A word that names no field at the top may name one field in the sections. */
+  private List<String> stepsTo(String word) {
+    List<List<String>> found = new ArrayList<>();
+    if (named(word, fields) == null && !readsAs(word, key) && !word.equals(ID)) {
+      search(word, fields, List.of(), found);
+    }
+    return found.size() == 1 ? found.get(0) : List.of(word);
+  }
+
+  private static void search(
+      String word, List<Field> fields, List<String> path, List<List<String>> found) {
+    for (Field field : fields) {
+      List<String> below = new ArrayList<>(path);
+      below.add(field.key());
+      if (field.kind() == Kind.SECTION) {
+        search(word, field.fields(), below, found);
+      } else if (named(word, List.of(field)) != null) {
+        found.add(below);
+      }
+    }
   }
 
   private static @Nullable Field named(String word, List<Field> fields) {
@@ -88,13 +119,18 @@ final class Columns {
   /** Where a line has the key's heading, or -1. */
   int keyIn(List<String> line) {
     return IntStream.range(0, line.size())
-        .filter(i -> column(line.get(i)).path.equals(keyColumn.path))
+        .filter(i -> column(i, line.get(i)).path.equals(keyColumn.path))
         .findFirst()
         .orElse(-1);
   }
 
   boolean isKeyedById() {
     return keyColumn.path.equals(List.of(ID));
+  }
+
+  /** Whether there is a form, and the key is none of its fields. */
+  boolean isKeyOutsideForm() {
+    return keyColumn.field == null && !fields.isEmpty();
   }
 
   boolean isKeyedByNumber() {
@@ -153,8 +189,9 @@ final class Columns {
    * A copy of an object with a row's cells written in. An empty cell leaves its place alone.
    *
    * @param fixed the members that no cell may change
+   * @param writesKey whether the key's cell is written too
    */
-  JsonObject fill(JsonObject start, List<String> cells, Set<String> fixed) {
+  JsonObject fill(JsonObject start, List<String> cells, Set<String> fixed, boolean writesKey) {
     JsonObject row = start.deepCopy();
     Set<List<String>> written = new HashSet<>();
     for (int i = 0; i < cells.size(); i++) {
@@ -166,6 +203,9 @@ final class Columns {
           i < columns.size() && !columns.get(i).path.isEmpty(),
           "it has a cell under no heading; quote cells that hold the separator");
       Column column = columns.get(i);
+      if (!writesKey && column.equals(keyColumn)) {
+        continue;
+      }
       checkSpelling(start, column);
       JsonElement present = at(row, column.path);
       if (!column.heading.equals(Index.NAME)
@@ -210,9 +250,14 @@ final class Columns {
       if (column.field == null || column.field.kind() != Kind.DATE) { // Dates are read by value.
         Respellings.check(Cells.withPoint(cell, separator), present);
       }
-      return column.field == null
-          ? Cells.readUntyped(cell, present, separator, column.path.equals(keyColumn.path))
-          : Cells.read(cell, column.field, separator);
+      JsonElement value =
+          column.field == null
+              ? Cells.readUntyped(cell, present, separator, column.path.equals(keyColumn.path))
+              : Cells.read(cell, column.field, separator);
+      if (Json.isNumber(value) && decimalCommas.get(column.index)) {
+        Cells.checkHasOneMeaning(cell);
+      }
+      return value;
     } catch (FormatException e) {
       String start = cell.substring(0, Math.min(cell.length(), MAX_QUOTED_CHARACTERS));
       throw new FormatException(column.heading + " '" + start + "' " + e.getMessage(), e);

@@ -44,6 +44,11 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
     for (int i = 0; i < rows.size(); i++) {
       places.merge(file.columns.keyOf(rows.get(i).getAsJsonObject()), i, (one, other) -> AMBIGUOUS);
     }
+    check(
+        !file.columns.isKeyOutsideForm()
+            || file.columns.isKeyedById()
+            || places.keySet().stream().anyMatch(key -> !key.isEmpty()),
+        "the form has no field for the key column '" + options.key() + "'; choose another");
     places.keySet().forEach(file.keys::addStored);
     RowIds ids = new RowIds(table);
     Set<String> fixed = file.columns.isKeyedById() ? Set.of() : Set.of(Columns.ID);
@@ -57,7 +62,10 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
           JsonObject before = place == null ? null : rows.get(place).getAsJsonObject();
           JsonObject after =
               file.columns.fill(
-                  before == null ? RowForms.defaults(table.columns()) : before, row.cells(), fixed);
+                  before == null ? RowForms.defaults(table.columns()) : before,
+                  row.cells(),
+                  fixed,
+                  true);
           String id = file.columns.cell(row.cells(), Columns.ID);
           if (place == null) {
             row.checkMayBeAdded();
@@ -122,10 +130,17 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
           JsonObject before = document.value();
           if (before == null) {
             check(!document.wasWritten(), "its document was deleted; restore it first");
+            check(
+                !row.key().matches("\\.\\.?"), "its key is only dots, which cannot name a report");
             row.checkMayBeAdded();
+            forms.checkIsNew(row, name -> new WholeDocument(host, space, name).value());
           }
           RowForms.Reading reading = forms.of(row.cells(), before);
-          JsonObject after = reading.columns().fill(reading.start(), row.cells(), Set.of(Form.KEY));
+          // A report with a key that its form lacks could not be issued, and perhaps not signed.
+          boolean writesKey =
+              !reading.start().has(Form.KEY) || !reading.columns().isKeyOutsideForm();
+          JsonObject after =
+              reading.columns().fill(reading.start(), row.cells(), Set.of(Form.KEY), writesKey);
           Tally.Step step = Tally.Step.of(row.key(), before, after);
           if (!step.differences().isEmpty()) {
             check(

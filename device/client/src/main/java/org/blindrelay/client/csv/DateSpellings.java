@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.toList;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +34,7 @@ final class DateSpellings {
       Pattern.compile("(?:" + DAY + ")?(?:(?:^|[ t])" + TIME + ")?");
 
   private static final BigDecimal SIXTY = BigDecimal.valueOf(60);
+  private static final int MINUTES_A_DAY = 24 * 60;
 
   private DateSpellings() {}
 
@@ -57,7 +60,39 @@ final class DateSpellings {
     int minutes = minutesOf(date) + carried[0].intValue();
     String rest = minutes % 60 + ":" + carried[1].setScale(decimals, RoundingMode.HALF_UP);
     String whole = (date.group(1) == null ? "" : date.group(1) + " ") + minutes / 60 + ":" + rest;
-    return decimals == 1 ? Stream.of(whole, rest) : Stream.of(whole);
+    return Stream.concat(
+        decimals == 1 ? Stream.of(whole, rest) : Stream.of(whole),
+        minutes == MINUTES_A_DAY
+            ? daysAfter(date.group(1)).map(day -> day + "0:" + rest)
+            : Stream.empty());
+  }
+
+  /** By each order in which its parts may be meant. Each has a space after it. */
+  private static Stream<String> daysAfter(@Nullable String day) {
+    if (day == null) {
+      return Stream.of("");
+    }
+    List<String> parts = List.of(day.split(GAP, -1));
+    return parts.size() < 3
+        ? Stream.empty()
+        : Stream.of(List.of(0, 1, 2), List.of(2, 1, 0), List.of(2, 0, 1))
+            .flatMap(at -> days(parts.get(at.get(0)), parts.get(at.get(1)), parts.get(at.get(2))))
+            .map(each -> each.plusDays(1) + " ");
+  }
+
+  private static Stream<LocalDate> days(String year, String month, String day) {
+    if (!year.matches("([0-9]{2}){1,2}") || !day.matches("[0-9]{1,2}")) {
+      return Stream.empty();
+    }
+    return meanings(month).stream()
+        .filter(each -> each >= 1 && each <= 12)
+        .map(each -> YearMonth.of(2000 + number(year), each))
+        .filter(each -> each.isValidDay(number(day)))
+        .map(each -> each.atDay(number(day)));
+  }
+
+  private static Set<Integer> meanings(String part) {
+    return Character.isDigit(part.charAt(0)) ? Set.of(number(part)) : MonthNames.of(part);
   }
 
   /**
@@ -128,9 +163,7 @@ final class DateSpellings {
       action.accept(read.stream().sorted().collect(toList()));
       return;
     }
-    String part = parts.get(read.size());
-    for (int next :
-        Character.isDigit(part.charAt(0)) ? Set.of(number(part)) : MonthNames.of(part)) {
+    for (int next : meanings(parts.get(read.size()))) {
       forEachDay(parts, Stream.concat(read.stream(), Stream.of(next)).collect(toList()), action);
     }
   }

@@ -17,7 +17,10 @@ final class Keys {
   /** How often the file has each key that looks like a number. */
   private final Map<String, Integer> given = new HashMap<>();
 
-  /** The stored keys of which a spreadsheet may have made each of those. */
+  /** The values of those. */
+  private final Set<String> givenValues = new HashSet<>();
+
+  /** The stored keys that have each of those values, or that a spreadsheet rounds to it. */
   private final Map<String, List<String>> stored = new HashMap<>();
 
   /** The keys that look like dates, in the file and in the store, by their readings. */
@@ -33,6 +36,7 @@ final class Keys {
   void addGiven(String key) {
     if (Cells.decimal(key) != null) {
       given.merge(identity(key), 1, Integer::sum);
+      givenValues.add(Respellings.shortest(key));
     } else {
       DateSpellings.origins(key).forEach(reading -> addDate(key, reading, givenDates));
     }
@@ -49,7 +53,7 @@ final class Keys {
         .filter(givenDates::containsKey)
         .forEach(reading -> addDate(key, reading, storedDates));
     for (String spelling : Respellings.of(key)) {
-      if (given.containsKey(spelling)) {
+      if (givenValues.contains(spelling)) {
         stored.computeIfAbsent(spelling, unused -> new ArrayList<>(1)).add(key);
       }
     }
@@ -64,9 +68,9 @@ final class Keys {
     return areNumbers ? Respellings.shortest(key) : key;
   }
 
-  /** The key as it is stored, or will be. Throws if it may be another that has lost digits. */
+  /** The key as it is stored, or will be. Throws if it may be another in a new spelling. */
   String resolve(String key) {
-    List<String> alike = stored.getOrDefault(identity(key), List.of());
+    List<String> alike = stored.getOrDefault(Respellings.shortest(key), List.of());
     List<String> same =
         alike.stream().filter(each -> identity(each).equals(identity(key))).collect(toList());
     check(same.size() < 2, "its key is stored as each of " + same + "; remove all but one");
@@ -92,7 +96,7 @@ final class Keys {
   private static void checkIsNot(String other, boolean isSure) {
     check(
         isSure,
-        ("its key may be what a spreadsheet has made of '" + other + "'")
-            + "; format the column as text, and list both if they are two");
+        ("its key may be another spelling of '" + other + "', as a spreadsheet or a form makes one")
+            + "; format the column as text and write it so, or list both if they are two");
   }
 }

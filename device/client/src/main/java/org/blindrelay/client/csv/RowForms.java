@@ -4,9 +4,11 @@ import static org.blindrelay.format.FormatException.check;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.Form.Kind;
@@ -54,6 +56,40 @@ final class RowForms {
     return new Reading(columnsOf(named), start);
   }
 
+  /**
+   * Throws if the row's report is stored under the name that another form, or none, makes of its
+   * key, as a choice has a value and a label.
+   */
+  void checkIsNew(RowImport.Row row, Function<String, @Nullable JsonObject> stored) {
+    List<String> ids = new ArrayList<>(forms.keySet());
+    ids.add("");
+    for (String id : ids) {
+      String name = nameBy(id, row);
+      JsonObject report = name.equals(row.key()) ? null : stored.apply(name);
+      check(
+          report == null || !Cells.write(report.get(Form.KEY)).equals(id),
+          "its key is stored as '"
+              + name
+              + "'; write it so, or import it with the same form as then");
+    }
+  }
+
+  private String nameBy(String id, RowImport.Row row) {
+    try {
+      String name = readingBy(id).keyOf(file.keyCell(row.cells()));
+      // Keys compares numbers by value, and lets a file list two that are equal.
+      return Cells.decimal(name) != null && Cells.decimal(row.key()) != null ? row.key() : name;
+    } catch (FormatException e) {
+      return row.key(); // No report of that form can have this key.
+    }
+  }
+
+  private Columns readingBy(String id) {
+    Form form = forms.get(id);
+    return columns.computeIfAbsent(
+        id, unused -> file.readBy(form == null ? List.of() : form.fields()));
+  }
+
   private Columns columnsOf(String id) {
     if (id.equals(chosenId)) {
       return file.columns;
@@ -65,7 +101,7 @@ final class RowForms {
               ? mismatch(id, chosen.id())
               : "this device has no form '" + id + "' in that space; publish it, or sync");
     }
-    Columns own = columns.computeIfAbsent(id, unused -> file.readBy(form.fields()));
+    Columns own = readingBy(id);
     if (chosen != null) {
       check(
           form.name().equals(chosen.name()) && own.meanTheSameAs(file.columns),

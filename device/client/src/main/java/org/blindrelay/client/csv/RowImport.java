@@ -1,5 +1,6 @@
 package org.blindrelay.client.csv;
 
+import static java.util.stream.Collectors.joining;
 import static org.blindrelay.format.FormatException.check;
 
 import java.io.InputStream;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.blindrelay.client.Form.Field;
 import org.blindrelay.client.documents.WholeDocument;
 import org.blindrelay.format.FormatException;
@@ -21,10 +23,18 @@ final class RowImport {
   private static final int MAX_TITLE_CHARACTERS = 64 << 10;
   private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?");
 
-  /** {@code mayBeNote} if it has only a key, and is under all the rows that have more. */
-  record Row(String key, List<String> cells, boolean mayBeNote) {
+  /** These may be a row's own key too, unless they are under all the others. */
+  private static final Pattern SUMMARY =
+      Pattern.compile("(?i)(sum|count|average|avg|mean|median|min(imum)?|max(imum)?)[.:]?");
+
+  /** {@code isAtFoot} if it has only a key or a summary's, and is under all the other rows. */
+  record Row(String key, List<String> cells, boolean isAtFoot) {
     void checkMayBeAdded() {
-      check(!mayBeNote, "it has only one cell, so it may be a note; remove it, or fill in another");
+      check(
+          !isAtFoot,
+          SUMMARY.matcher(key).matches()
+              ? "it looks like a summary; remove it, or move it above another row"
+              : "it has only one cell, so it may be a note; remove it, or fill in another");
     }
   }
 
@@ -35,8 +45,14 @@ final class RowImport {
   private final Sheet sheet;
   private final int keyColumn;
 
-  /** The lines of the body that are not inside a quoted cell. */
-  private final BitSet rowStarts = new BitSet();
+  /** The lines of the body that are not inside a quoted cell, and are not plainly rows. */
+  private final BitSet mayBeHeaders = new BitSet();
+
+  /** The columns that have a number with a decimal comma. */
+  private final BitSet decimalCommas = new BitSet();
+
+  /** The {@link #shape} of the row that was read last, if its key is a number. */
+  private String shapeAbove = "";
 
   private long lastFullLine = Long.MAX_VALUE;
 
@@ -46,7 +62,7 @@ final class RowImport {
   /** With no {@code fields} there is no form, and any heading is taken as it is. */
   RowImport(InputStream in, String key, List<Field> fields) {
     this.key = Sheet.tidy(key);
-    Columns sought = new Columns(List.of(), ',', this.key, fields);
+    Columns sought = new Columns(List.of(), ',', this.key, fields, decimalCommas);
     String text = Sheet.decode(in);
     check(text.indexOf('\0') < 0, "the file is not UTF-8 text; save it as \"CSV UTF-8\"");
     sheet =
@@ -62,7 +78,7 @@ final class RowImport {
     String top = sheet.body().substring(0, Math.min(sheet.body().length(), MAX_TITLE_CHARACTERS));
     Sheet.find(
             top,
-            rowStarts::get,
+            mayBeHeaders::get,
             cells -> !cells.equals(sheet.header()) && columns.keyIn(cells) >= 0)
         // Another separator may only have cut a quoted cell apart.
         .filter(
@@ -74,14 +90,23 @@ final class RowImport {
   }
 
   Columns readBy(List<Field> fields) {
-    return new Columns(sheet.header(), sheet.separator(), key, fields);
+    return new Columns(sheet.header(), sheet.separator(), key, fields, decimalCommas);
   }
 
   private void survey(List<String> cells, long line) {
-    rowStarts.set(Math.toIntExact(line - sheet.firstLine()));
     String cell = keyCell(cells);
+    String shape = Cells.decimal(cell) == null ? "" : shape(cells);
+    mayBeHeaders.set(
+        Math.toIntExact(line - sheet.firstLine()), shape.isEmpty() || !shape.equals(shapeAbove));
+    shapeAbove = shape;
+    IntStream.range(0, cells.size())
+        .filter(i -> Cells.hasDecimalComma(cells.get(i)))
+        .forEach(decimalCommas::set);
     keys.addGiven(Cells.withPoint(Cells.unguard(cell), sheet.separator()).replace('−', '-'));
-    if (filled(cells) > 1 && !cell.isEmpty() && !TOTAL.matcher(cell).matches()) {
+    if (filled(cells) > 1
+        && !cell.isEmpty()
+        && !TOTAL.matcher(cell).matches()
+        && !SUMMARY.matcher(cell).matches()) {
       lastFullLine = line;
     }
     if (line < firstWholeLine && filled(cells) >= filled(sheet.header())) {
@@ -104,11 +129,18 @@ final class RowImport {
             + ", so either may be the header; remove the title, or rename the column");
   }
 
+  /** Which cells are empty, numbers or text. */
+  private static String shape(List<String> cells) {
+    return cells.stream()
+        .map(cell -> cell.isEmpty() ? " " : Cells.decimal(cell) == null ? "a" : "1")
+        .collect(joining());
+  }
+
   private static long filled(List<String> cells) {
     return cells.stream().filter(cell -> !cell.isEmpty()).count();
   }
 
-  private String keyCell(List<String> cells) {
+  String keyCell(List<String> cells) {
     return keyColumn < cells.size() ? cells.get(keyColumn) : "";
   }
 

@@ -81,6 +81,8 @@ final class Tally {
   void refuse(long line, @Nullable String message) {
     if (refused++ < ImportResult.MAX_PROBLEMS) {
       problems.add(new ImportResult.Problem(line, String.valueOf(message)));
+    } else {
+      warn("only the first " + ImportResult.MAX_PROBLEMS + " of the refused rows are listed");
     }
   }
 
