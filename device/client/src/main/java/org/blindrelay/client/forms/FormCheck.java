@@ -58,7 +58,8 @@ public final class FormCheck {
       Keywords.checkAll(schema);
       // This refuses a pattern that Java cannot read, which a device on 0.4.0 would skip.
       validators()
-          .withEvaluatorFactory(new FormatEvaluatorFactory())
+          .withEvaluatorFactory(
+              EvaluatorFactory.compose(Sizes.KEYWORDS, new FormatEvaluatorFactory()))
           .createValidator()
           .registerSchema(schema);
     } catch (InvalidSchemaException e) {
@@ -107,7 +108,8 @@ public final class FormCheck {
   private void validate(JsonElement schema, JsonObject filled) {
     Validator.Result result =
         validators()
-            .withEvaluatorFactory(EvaluatorFactory.compose(Required.KEYWORDS, TextRules.KEYWORDS))
+            .withEvaluatorFactory(
+                EvaluatorFactory.compose(Required.KEYWORDS, Sizes.KEYWORDS, TextRules.KEYWORDS))
             .withDisabledSchemaValidation(true)
             .validate(schema, filled);
     List<Error> errors = new ArrayList<>(result.getErrors());

@@ -13,7 +13,7 @@ final class MeteredText implements CharSequence {
   private final String text;
   private long readsLeft;
 
-  private MeteredText(String text) {
+  MeteredText(String text) {
     this.text = text;
     readsLeft = (text.length() + 1L) * READS_PER_CHARACTER;
   }
@@ -50,8 +50,11 @@ final class MeteredText implements CharSequence {
     return text.substring(start, end);
   }
 
+  /** Android's engine asks for this, and would then match its copy with no bound. */
   @Override
   public String toString() {
-    return text;
+    throw new FormatException(
+        "this device cannot bound the time of one of its form's patterns; check it on a computer,"
+            + " or use a newer version of the form");
   }
 }

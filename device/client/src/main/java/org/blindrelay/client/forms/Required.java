@@ -4,7 +4,6 @@ import dev.harrel.jsonschema.Evaluator;
 import dev.harrel.jsonschema.EvaluatorFactory;
 import dev.harrel.jsonschema.JsonNode;
 import dev.harrel.jsonschema.SchemaParsingContext;
-import java.math.BigInteger;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,32 +26,16 @@ final class Required {
                                   rule ->
                                       !isGiven(object.get(rule.getKey()))
                                           || hasAll(object, rule.getValue()))))
-          .withKeyword(
-              "minProperties",
-              (JsonNode least) ->
-                  onObjects(
-                      object -> count(object).compareTo(least.asInteger()) >= 0,
-                      "too few fields are filled in"))
-          .withKeyword(
-              "maxProperties",
-              (JsonNode most) ->
-                  onObjects(
-                      object -> count(object).compareTo(most.asInteger()) <= 0,
-                      "too many fields are filled in"))
           .withKeyword("dependentSchemas", Required::dependentSchemas)
           .build();
 
   private Required() {}
 
   private static Evaluator onObjects(Predicate<Map<String, JsonNode>> fits) {
-    return onObjects(fits, "a required field is missing");
-  }
-
-  private static Evaluator onObjects(Predicate<Map<String, JsonNode>> fits, String problem) {
     return (context, node) ->
         !node.isObject() || fits.test(node.asObject())
             ? Evaluator.Result.success()
-            : Evaluator.Result.failure(problem);
+            : Evaluator.Result.failure("a required field is missing");
   }
 
   private static Evaluator dependentSchemas(SchemaParsingContext schema, JsonNode rules) {
@@ -66,10 +49,6 @@ final class Required {
       }
       return fits ? Evaluator.Result.success() : Evaluator.Result.failure();
     };
-  }
-
-  private static BigInteger count(Map<String, JsonNode> object) {
-    return BigInteger.valueOf(object.values().stream().filter(Required::isGiven).count());
   }
 
   private static boolean hasAll(Map<String, JsonNode> object, JsonNode keys) {

@@ -6,13 +6,15 @@ import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.function.Predicate;
 import org.blindrelay.format.FormatException;
 
 /**
- * Puts a pattern from ECMA-262's dialect, which is JSON Schema's, into that of RE2, which matches
- * in linear time. What the two would read differently is spelled out, or refused.
+ * Reads a pattern in ECMA-262's dialect, which is JSON Schema's, and writes it anew for RE2, which
+ * matches in linear time. RE2 gets only sets of characters, groups, counts and anchors, so none of
+ * the author's spellings can mean something else to it.
  */
 final class TextPattern {
   /** Of a pattern with its counted repeats written out. It bounds memory, stack and time. */
@@ -21,24 +23,16 @@ final class TextPattern {
   private static final int MAX_DEPTH = 32;
   private static final int MAX_PROPERTIES = 100;
 
-  /** RE2 takes quadratic time to sort the ranges of a class. */
-  private static final int MAX_SPELLED_IN_CLASS = 50_000;
-
-  private static final String SPACE =
-      "\\t-\\r \\xa0\\x{1680}\\x{2000}-\\x{200a}\\x{2028}\\x{2029}\\x{202f}\\x{205f}\\x{3000}\\x{feff}-\\x{feff}";
-  private static final String NOT_SPACE =
-      "\\x00-\\x08\\x0e-\\x1f!-\\x9f\\xa1-\\x{167f}\\x{1681}-\\x{1fff}\\x{200b}-\\x{2027}"
-          + "\\x{202a}-\\x{202e}\\x{2030}-\\x{205e}\\x{2060}-\\x{2fff}\\x{3001}-\\x{fefe}\\x{ff00}-\\x{10ffff}";
-
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?s)\\\\(?:[pP]\\{[\\w=]+\\}|u[0-9a-fA-F]{4}|x[0-9a-fA-F]{2}|c[A-Za-z]|.)|\\{\\d{1,9}(?:,\\d{0,9})?\\}|.");
+          "(?s)\\\\(?:[pP]\\{[\\w=]+\\}|u[0-9a-fA-F]{4}|x[0-9a-fA-F]{2}|c[A-Za-z]|0\\d|.)|.");
+  private static final Pattern COUNT = Pattern.compile("(?:[*+?]|\\{(\\d+)(,(\\d*))?\\})\\??");
 
   private final String source;
   private final Deque<Long> sizesAtGroups = new ArrayDeque<>();
-  private boolean isInClass;
+  private int at;
+  private boolean mayRepeat;
   private int properties;
-  private int spelledInClass;
   private long size;
   private long sizeAtAtom;
 
@@ -50,7 +44,7 @@ final class TextPattern {
   static Predicate<String> compile(String source) {
     try {
       Pattern pattern = Pattern.compile(new TextPattern(source).translate());
-      return text -> pattern.matcher(text).find();
+      return text -> pattern.matcher(CharacterSets.withoutFiller(text)).find();
     } catch (PatternSyntaxException | FormatException e) {
       throw new FormatException(
           ("the pattern " + source + " is not JSON Schema that a form can check: " + e.getMessage())
@@ -61,84 +55,125 @@ final class TextPattern {
 
   private String translate() {
     StringBuilder out = new StringBuilder();
-    Matcher tokens = TOKEN.matcher(source);
-    for (int at = 0; tokens.find(at); ) {
-      String token = !isInClass && source.startsWith("(?:", at) ? "(?:" : tokens.group();
-      check(!source.startsWith("[]", at) && !source.startsWith("[^]", at), "a class is empty");
+    while (at < source.length()) {
+      Matcher count = COUNT.matcher(source.substring(at));
+      out.append(count.lookingAt() ? repeat(count) : term(next()));
       check(
-          !isInClass || !(token.equals("[") || source.startsWith("&&", at)),
-          "escape [ and && in a class");
-      check(
-          isInClass || !token.equals("(") || !source.startsWith("(?", at),
-          "a group starts with ( or (?:");
-      out.append(isInClass ? inClass(token) : outsideClass(token));
-      at += token.length();
+          size <= MAX_SIZE && sizesAtGroups.size() <= MAX_DEPTH,
+          "it is too large; limit a length with \"maxLength\"");
     }
+    check(sizesAtGroups.isEmpty(), "a group is not closed");
     return out.toString();
   }
 
-  private String inClass(String token) {
-    isInClass = !token.equals("]");
-    return switch (token) {
-      case "\\s" -> SPACE;
-      case "\\S" -> NOT_SPACE;
-      default -> isProperty(token) ? ranges(token) : plain(token);
-    };
+  private String next() {
+    Matcher token = TOKEN.matcher(source);
+    check(token.find(at), "a class is not closed");
+    at = token.end();
+    return token.group();
   }
 
-  private String outsideClass(String token) {
-    measure(token);
-    spelledInClass = 0;
-    isInClass = token.equals("[");
-    return switch (token) {
-      case "(" -> "(?:";
-      case "." -> "[^\\n\\r\\x{2028}\\x{2029}]";
-      case "\\s" -> "[" + SPACE + "]";
-      case "\\S" -> "[" + NOT_SPACE + "]";
-      default -> isProperty(token) ? "[" + ranges(token) + "]" : plain(token);
-    };
+  private boolean skip(String expected) {
+    boolean isThere = source.startsWith(expected, at);
+    at += isThere ? expected.length() : 0;
+    return isThere;
   }
 
-  private static boolean isProperty(String token) {
-    return token.regionMatches(true, 0, "\\p{", 0, 3);
+  /** Whether it is lazy makes no difference to whether there is a match. */
+  private String repeat(Matcher count) {
+    check(mayRepeat, count.group() + " follows nothing that can be repeated");
+    mayRepeat = false;
+    at += count.end();
+    if (count.group(1) == null) {
+      size++;
+      return count.group().substring(0, 1);
+    }
+    int least = number(count.group(1));
+    boolean isOpen = "".equals(count.group(3));
+    int most = isOpen || count.group(2) == null ? least : number(count.group(3));
+    size = sizeAtAtom + (size - sizeAtAtom + 1) * Math.max(1, most);
+    return "{" + least + "," + (isOpen ? "" : most) + "}";
   }
 
-  private String ranges(String property) {
-    check(++properties <= MAX_PROPERTIES, "it has \\p over " + MAX_PROPERTIES + " times");
-    String ranges = UnicodeProperty.ranges(property);
-    spelledInClass += ranges.length();
-    check(spelledInClass <= MAX_SPELLED_IN_CLASS, "a class has too many \\p");
-    // An empty class comes first, so that a hyphen before it cannot start a range.
-    return "\\P{Any}" + ranges;
+  private static int number(String digits) {
+    check(digits.matches("0*[0-9]{1,4}"), "it counts to " + digits);
+    return Integer.parseInt(digits);
   }
 
-  private void measure(String token) {
-    if (token.startsWith("(")) {
+  private String term(String token) {
+    mayRepeat = false;
+    if (token.equals("(")) {
+      check(skip("?:") || !skip("?"), "a group starts with ( or (?:");
       sizesAtGroups.push(size);
+      return "(?:";
     } else if (token.equals(")")) {
       check(!sizesAtGroups.isEmpty(), "a ) closes no group");
       sizeAtAtom = sizesAtGroups.pop();
-    } else if (token.startsWith("{") && token.length() > 1) {
-      String[] bounds = token.replaceAll("[{,}]", " ").trim().split(" ", -1);
-      size =
-          sizeAtAtom
-              + (size - sizeAtAtom + 1) * Math.max(1, Long.parseLong(bounds[bounds.length - 1]));
-    } else {
-      sizeAtAtom = size++;
-    }
-    check(
-        size <= MAX_SIZE && sizesAtGroups.size() <= MAX_DEPTH,
-        "it is too large; limit a length with \"maxLength\"");
-  }
-
-  private static String plain(String token) {
-    if (!token.matches("\\\\[A-Za-z0-9].*") || token.matches("\\\\([dDwWbBtnvfr0]|x..)")) {
+      mayRepeat = true;
       return token;
     }
-    check(token.length() > 2 && !token.matches("\\\\u[dD][89a-fA-F].."), "it has " + token);
-    return switch (token.charAt(1)) {
-      case 'c' -> "\\x{" + Integer.toHexString(token.charAt(2) % 32) + "}";
-      default -> "\\x{" + token.substring(2) + "}";
-    };
+    sizeAtAtom = size++;
+    if (token.matches("[|^$]|\\\\[bB]")) {
+      return token;
+    }
+    mayRepeat = true;
+    return CharacterSets.inRe2(
+        token.equals("[") ? wholeClass() : token.equals(".") ? CharacterSets.dot() : set(token));
+  }
+
+  private BitSet wholeClass() {
+    boolean isNegated = skip("^");
+    check(!skip("]"), "a class is empty");
+    BitSet members = new BitSet();
+    while (!skip("]")) {
+      String first = nextInClass();
+      members.or(set(first));
+      if (!source.startsWith("-]", at) && skip("-")) {
+        String last = nextInClass();
+        if (CharacterSets.isNamed(first)) { // As in [\w-.], which has no range.
+          members.set('-');
+          members.or(set(last));
+        } else {
+          check(character(first) <= character(last), "a range in a class runs backwards");
+          members.set(character(first), character(last) + 1);
+        }
+      }
+    }
+    return isNegated ? CharacterSets.allBut(members) : members;
+  }
+
+  /** Devices on 0.4.0 would read the two that it refuses as Java does. */
+  private String nextInClass() {
+    check(!skip("[") && !skip("&&"), "escape [ and && in a class");
+    return next();
+  }
+
+  private BitSet set(String token) {
+    if (CharacterSets.isNamed(token)) {
+      properties += token.length() > 2 ? 1 : 0;
+      check(properties <= MAX_PROPERTIES, "it has \\p over " + MAX_PROPERTIES + " times");
+      return CharacterSets.named(token);
+    }
+    BitSet one = new BitSet();
+    one.set(character(token));
+    return one;
+  }
+
+  private static int character(String token) {
+    int character = token.startsWith("\\") ? escaped(token) : token.codePointAt(0);
+    check(Character.getType(character) != Character.SURROGATE, "it has half of a character");
+    return character;
+  }
+
+  private static int escaped(String token) {
+    if (token.matches("\\\\[ux].+")) {
+      return Integer.parseInt(token.substring(2), 16);
+    } else if (token.matches("\\\\c.")) {
+      return token.charAt(2) % 32;
+    } else if (token.matches("\\\\[0tnvfr]")) {
+      return "\0\t\n\013\f\r".charAt("0tnvfr".indexOf(token.charAt(1)));
+    }
+    check(token.matches("\\\\[^A-Za-z0-9]"), "it has " + token + " where it cannot");
+    return token.codePointAt(1);
   }
 }

@@ -7,6 +7,8 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.blindrelay.format.FormatException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,9 +26,17 @@ class UnicodePropertyTest {
         .isEmpty();
   }
 
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aHundredPropertiesAreQuickToCompileAndMoreAreRefused() {
+    assertThat(TextPattern.compile("[" + "\\p{L}".repeat(100) + "]")).accepts("a").rejects("1");
+    assertThatThrownBy(() -> TextPattern.compile("[" + "\\p{L}".repeat(101) + "]"))
+        .isInstanceOf(FormatException.class);
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"\\p{Nothing}", "[ -\\p{L}]", "[\\p{L}\\p{L}\\p{L}\\p{L}\\p{L}\\p{L}]"})
-  void whatHasNoMeaningOrIsSlowToCompileIsRefused(String source) {
+  @ValueSource(strings = {"\\p{Nothing}", "[ -\\p{L}]"})
+  void whatHasNoMeaningIsRefused(String source) {
     assertThatThrownBy(() -> TextPattern.compile(source)).isInstanceOf(FormatException.class);
   }
 }
