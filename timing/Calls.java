@@ -79,7 +79,7 @@ public class Calls {
       export.reset();
       document.exportHistory(export);
     });
-    time("VerifiedHistory.read" + on, i -> VerifiedHistory.read(new ByteArrayInputStream(export.toByteArray())));
+    time("VerifiedHistory.read" + on, i -> VerifiedHistory.read(new ByteArrayInputStream(export.toByteArray()), organization()));
   }
 
   private static void queries(Space space) {

@@ -39,7 +39,7 @@ class Reports extends Timer {
       run("read the signed version", () -> survey.signOffs().read(signed.id()));
       ByteArrayOutputStream file = new ByteArrayOutputStream();
       run("issue", () -> survey.signOffs().issue(signed.id(), file));
-      run("verify", () -> IssuedReport.verify(new ByteArrayInputStream(file.toByteArray())));
+      run("verify", () -> IssuedReport.verify(new ByteArrayInputStream(file.toByteArray()), organization()));
       run("history with values", () -> survey.historyWithValues((revision, values) -> {}));
       run(
           "import documents",

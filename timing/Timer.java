@@ -1,5 +1,8 @@
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -7,6 +10,7 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.blindrelay.access.PublicFile;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.*;
 
@@ -20,6 +24,14 @@ class Timer {
 
   static Device open(String home) {
     return Device.open(Path.of(home), UNLOCK, DeviceOptions.defaults());
+  }
+
+  static PublicFile organization() {
+    try {
+      return PublicFile.fromJson(Files.readString(Path.of("org.json")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A new device that writes to the space "aurora". */

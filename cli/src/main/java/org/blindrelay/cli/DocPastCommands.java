@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.PublicFile;
@@ -17,7 +16,6 @@ import org.blindrelay.client.SnapshotInfo;
 import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
-import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -81,16 +79,13 @@ final class DocPastCommands {
       name = "verify",
       description = "Check an issued report or an exported history. Needs no device.")
   static final class Verify implements Callable<Integer> {
-    private static final String UNCHECKED =
-        "anyone can found an organization of that name; pass --org to check it";
-
     @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
     @Nullable Path file;
 
     @Option(
         names = "--org",
         paramLabel = "FILE",
-        description = "The organization's public file, which it must belong to.")
+        description = "The organization's public file, which it must belong to. Required.")
     @Nullable Path organizationFile;
 
     @Mixin Report report;
@@ -109,21 +104,20 @@ final class DocPastCommands {
 
     @Override
     public Integer call() throws IOException {
+      if (organizationFile == null) {
+        throw new Exit.UsageException(
+            "nothing was checked, since anyone can found an organization of any name. Get the"
+                + " organization's public file from the organization, and give it as --org FILE.");
+      }
+      PublicFile organization = Input.parse(organizationFile, PublicFile::fromJson);
       VerifiedHistory history;
       try (Input input = Input.open(file)) {
         if (input.await() == '<') {
-          return show(IssuedReport.verify(input.stream()));
+          return show(IssuedReport.verify(input.stream(), organization));
         }
-        history =
-            organizationFile == null
-                ? VerifiedHistory.read(input.stream())
-                : VerifiedHistory.read(
-                    input.stream(), Input.parse(organizationFile, PublicFile::fromJson));
+        history = VerifiedHistory.read(input.stream(), organization);
       }
       Organization named = history.organization();
-      if (organizationFile == null) {
-        Output.warn(UNCHECKED);
-      }
       List<String> lines = new ArrayList<>();
       history.revisions().forEach(revision -> lines.add(HistoryText.describe(revision)));
       lines.add(Json.print(history.value()));
@@ -138,7 +132,7 @@ final class DocPastCommands {
       report.print(
           new Outcome(
               named.name(),
-              organizationFile != null,
+              true,
               history.space(),
               history.document(),
               history.exporter().toString(),
@@ -150,20 +144,10 @@ final class DocPastCommands {
       return Exit.OK;
     }
 
-    private int show(IssuedReport issued) throws IOException {
-      List<PublicKey> revoked = issued.disownedBy(checkOrganization(issued.organization()));
-      if (!revoked.isEmpty()) {
-        throw new BlindrelayException(
-            ("the report is unaltered, but the organization has revoked "
-                    + (revoked.contains(issued.device())
-                        ? "the device that signed it"
-                        : "an admin's device on which its signer's right rests"))
-                + ", and its public file does not uphold this report. Ask them for their newest public file, or about the seal "
-                + issued.seal());
-      }
+    private int show(IssuedReport issued) {
       JsonObject outcome = Report.toTree(issued);
       outcome.addProperty("organization", issued.organization().name());
-      outcome.addProperty("organization_checked", organizationFile != null);
+      outcome.addProperty("organization_checked", true);
       String verdict =
           ("Verified " + issued.document() + " of " + issued.organization().name() + ", with ")
               + (Output.count(issued.attachments().size(), "attachment")
@@ -177,20 +161,6 @@ final class DocPastCommands {
               "Seal " + issued.seal(),
               "The file cannot show whether it was amended later, or whether its signer had lost the right."));
       return Exit.OK;
-    }
-
-    /** Returns the organization's file. */
-    private PublicFile checkOrganization(Organization named) throws IOException {
-      if (organizationFile == null) {
-        Output.warn(UNCHECKED);
-        return new PublicFile(named, Set.of(), Set.of());
-      }
-      PublicFile given = Input.parse(organizationFile, PublicFile::fromJson);
-      if (!given.organization().toJson().equals(named.toJson())) {
-        throw new BlindrelayException(
-            "the file belongs to another organization than " + organizationFile + " describes");
-      }
-      return given;
     }
   }
 

@@ -241,10 +241,31 @@ final class SignOffCommands {
         description = "Choose the sign-off and draw tables as 0.4.0 did, to compare with its file.")
     boolean firstLayout;
 
+    @Option(
+        names = "--second-layout",
+        description =
+            "Draw tables as 0.5.0 did, to compare with its file, or for its 'doc verify'.")
+    boolean secondLayout;
+
+    @Option(
+        names = "--with-other-keys",
+        description = "Issue it though it has keys that its form lacks. The customer reads them.")
+    boolean withOtherKeys;
+
     @Override
     public void run() {
-      SignOffs.Layout layout = firstLayout ? SignOffs.Layout.FIRST : SignOffs.Layout.WHOLE;
-      choice.use(parent, target, layout, (all, id) -> all.issue(id, layout, Output.RESULTS));
+      if (firstLayout && secondLayout) {
+        throw new Exit.UsageException("give only one layout.");
+      }
+      SignOffs.Layout layout =
+          firstLayout
+              ? SignOffs.Layout.FIRST
+              : secondLayout ? SignOffs.Layout.SECOND : SignOffs.Layout.WHOLE;
+      choice.use(
+          parent,
+          target,
+          layout,
+          (all, id) -> all.issue(id, layout, withOtherKeys, Output.RESULTS));
     }
   }
 }

@@ -182,7 +182,11 @@ class DocCommandTest {
     assertThat(out).startsWith("{\"v\":1}\n").contains("{\"v\":2}\nVerified 2 changes to past");
     assertThat(shell.ok(HOME + "blindrelay doc history s past --values"))
         .containsPattern("written 20.*Z \\(author's clock\\)\n    /v: 1 -> 2");
-    shell.fails(Exit.FAILED, "head -c -1 past.history | blindrelay doc verify", "does not verify");
+    shell.fails(
+        Exit.FAILED,
+        "head -c -1 past.history | blindrelay doc verify --org org.json",
+        "does not verify");
+    shell.fails(Exit.USAGE, "blindrelay doc verify past.history", "--org");
   }
 
   @Test
@@ -216,7 +220,10 @@ class DocCommandTest {
         HOME + "blindrelay doc sign s hull $(cat version) --reason x",
         "not the present version");
     shell.fails(
-        Exit.FAILED, "sed 's/>11.5</>12.5</' hull.html | blindrelay doc verify", "was changed");
+        Exit.FAILED,
+        "sed 's/>11.5</>12.5</' hull.html | blindrelay doc verify --org org.json",
+        "was changed");
+    shell.fails(Exit.USAGE, "blindrelay doc verify hull.html", "--org");
   }
 
   @Test

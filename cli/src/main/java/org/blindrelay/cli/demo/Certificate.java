@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import org.blindrelay.access.PublicFile;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Difference;
@@ -70,10 +71,8 @@ record Certificate(Narrator narrator, Device office, Device approver, Device col
 
   private boolean verifies(String html) {
     try {
-      return IssuedReport.verify(stream(html))
-          .organization()
-          .toJson()
-          .equals(office.organizationJson());
+      IssuedReport.verify(stream(html), PublicFile.fromJson(office.organizationJson()));
+      return true;
     } catch (BlindrelayException e) {
       return false;
     }

@@ -22,6 +22,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.VerifiedHistory;
+import org.blindrelay.client.documents.history.ExportReader;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -131,7 +132,8 @@ class MergingTest extends WithPort {
     assertThat(Internals.core(crew[2]).documents().changesDecrypted()).isZero();
     ByteArrayOutputStream export = new ByteArrayOutputStream();
     reloaded.exportHistory(export);
-    VerifiedHistory verified = VerifiedHistory.read(new ByteArrayInputStream(export.toByteArray()));
+    VerifiedHistory verified =
+        new ExportReader(new ByteArrayInputStream(export.toByteArray()), null).read();
     assertThat(Json.print(verified.value())).isEqualTo(expected);
   }
 

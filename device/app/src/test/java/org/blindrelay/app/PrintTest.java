@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
+import com.google.gson.JsonObject;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -14,16 +15,21 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
+import org.blindrelay.access.PublicFile;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.Form;
 import org.blindrelay.client.IssuedReport;
+import org.blindrelay.merge.Json;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What reaches the paper. The PDFs are left under target/screenshots, to be looked at. */
 @Tag("slow")
@@ -89,14 +95,7 @@ class PrintTest extends OpenSurvey {
             .collect(joining(",", "{", "}"));
     Document survey = ship.theirs(SURVEY);
     survey.put("{\"readings\": [" + row + "]}");
-    ByteArrayOutputStream issued = new ByteArrayOutputStream();
-    survey.signOffs().issue(survey.signOffs().sign(survey.heads(), "").id(), issued);
-    assertThat(IssuedReport.verify(new ByteArrayInputStream(issued.toByteArray())).value())
-        .isEqualTo(survey.read());
-
-    Path file = Files.write(dir.resolve("issued.html"), issued.toByteArray());
-    browser.driver.get(file.toUri().toString());
-    emulate("print");
+    openIssued(survey);
     assertThat(
             browser.driver.executeScript(
                 """
@@ -105,6 +104,105 @@ class PrintTest extends OpenSurvey {
                 return [...document.querySelectorAll('td:has(bdi)')]
                   .filter((cell) => cell.getBoundingClientRect().right <= edge).length;"""))
         .isEqualTo((long) columns);
+  }
+
+  // page-5
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8, 14})
+  void noFigureIsBrokenOrCutOffOnPaper(int columns) throws IOException {
+    Random random = new Random(columns);
+    JsonObject fields = new JsonObject();
+    JsonObject row = new JsonObject();
+    for (int i = 0; i < columns; i++) {
+      String figure = "%d.25".formatted(random.nextLong(10_000, 10_000_000_000L));
+      String value =
+          i == 1
+              ? "\"Pitted to 11875.5 in places.%s\"".formatted(" Sound elsewhere.".repeat(9))
+              : List.of(figure, "-" + figure, "\"2027-01-05\"").get(random.nextInt(3));
+      String type = value.startsWith("\"") ? "string" : "number";
+      fields.add("column" + i, Json.parse("{\"type\": \"" + type + "\"}"));
+      row.add("column" + i, Json.parse(value));
+    }
+    Form form =
+        Form.parse(
+            """
+            {"$id": "tanks", "properties": {"rows": {"type": "array", "items": {"properties": %s}}}}"""
+                .formatted(fields));
+    ship.shipmate.space(Ship.SPACE).forms().publish(form);
+    Document survey = ship.theirs(SURVEY);
+    survey.put("{\"$form\": \"%s\", \"rows\": [%s]}".formatted(form.id(), row));
+    ship.meet();
+    browser.field("/rows/0/column0");
+    textOnPaper();
+    assertThat(wholeFigures(".printout td")).as("in the app").isEqualTo(columns);
+    print("figures-" + columns);
+
+    openIssued(survey);
+    assertThat(wholeFigures("td")).as("in the issued file").isEqualTo(columns);
+    print("issued-figures-" + columns);
+  }
+
+  @Test
+  void aKeyThatTheFormLacksIsIssuedOnlyOnceItWasNamed() {
+    Form form = Form.parse("{\"$id\": \"f\", \"properties\": {\"title\": {\"type\": \"string\"}}}");
+    ship.shipmate.space(Ship.SPACE).forms().publish(form);
+    Document survey = ship.theirs(SURVEY);
+    survey.put(
+        "{\"$form\": \"%s\", \"title\": \"Hold\", \"review\": \"Internal\"}".formatted(form.id()));
+    survey.signOffs().sign(survey.heads(), "");
+    ship.meet();
+
+    issueAndAnswer(false);
+    browser.driver.navigate().refresh(); // A second press at once would count as a double tap.
+    assertThat(downloads).isEmptyDirectory();
+    issueAndAnswer(true);
+    eventually(() -> assertThat(downloads.resolve("Hold.html")).content().contains("Internal"));
+  }
+
+  private static void issueAndAnswer(boolean yes) {
+    browser.driver.executeScript("confirm = (text) => ((window.asked = text), " + yes + ")");
+    browser.press("Issue");
+    eventually(
+        () ->
+            assertThat(browser.driver.executeScript("return asked"))
+                .asString()
+                .contains("/review"));
+  }
+
+  /** Those in these cells that are on one line, and within the width of A4. */
+  private static long wholeFigures(String cells) {
+    return (Long)
+        browser.driver.executeScript(
+            """
+            document.body.style.width = '178mm';
+            const edge = document.body.getBoundingClientRect().right + 1;
+            let whole = 0;
+            const texts = document.createTreeWalker(document.body, NodeFilter.SHOW_TEXT);
+            for (let text; (text = texts.nextNode()); ) {
+              const figure = /[-0-9.]{7,}/.exec(text.data);
+              if (!figure || !text.parentElement.closest(arguments[0])) continue;
+              const range = new Range();
+              range.setStart(text, figure.index);
+              range.setEnd(text, figure.index + figure[0].length);
+              const lines = range.getClientRects();
+              if (lines.length === 1 && lines[0].right <= edge) whole++;
+            }
+            return whole;""",
+            cells);
+  }
+
+  private void openIssued(Document survey) throws IOException {
+    ByteArrayOutputStream issued = new ByteArrayOutputStream();
+    survey.signOffs().issue(survey.signOffs().sign(survey.heads(), "").id(), issued);
+    PublicFile organization = ship.shipmate.publicFile(gap -> {});
+    assertThat(
+            IssuedReport.verify(new ByteArrayInputStream(issued.toByteArray()), organization)
+                .value())
+        .isEqualTo(survey.read());
+
+    Path file = Files.write(dir.resolve("issued.html"), issued.toByteArray());
+    browser.driver.get(file.toUri().toString());
+    emulate("print");
   }
 
   private void showALongReport() {

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import org.blindrelay.access.Organization;
 import org.blindrelay.access.PublicFile;
 import org.blindrelay.client.issue.IssuedReader;
+import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 
@@ -19,9 +20,9 @@ import org.blindrelay.format.PublicKey;
  * that the organization had made an approver or admin of the space.
  *
  * <p>The signer's name and the time are the signer's word. A file cannot tell whether the report
- * was amended afterwards, or whether its signer had lost the right, so ask {@link #disownedBy} too.
+ * was amended afterwards, or whether its signer had lost the right.
  *
- * @param organization the root of trust that the file names; compare it with your own
+ * @param organization the root of trust that it was checked against
  * @param seal names the sign-off, as the file prints it
  * @param grantors the records on which the signer's right rests, in order from the founding, each
  *     with its author
@@ -41,9 +42,30 @@ public record IssuedReport(
     String reason,
     JsonObject value,
     List<String> attachments) {
-  /** Checks what {@link SignOffs#issue} wrote, and throws if any byte of it was changed. */
-  public static IssuedReport verify(InputStream file) {
-    return new IssuedReader(file).read();
+  /**
+   * Checks what {@link SignOffs#issue} wrote. It throws if any byte of it was changed, if it is of
+   * another organization, or if a revoked device could have made it.
+   *
+   * @param organization as the organization itself gave it out, since anyone can found one of its
+   *     name
+   */
+  public static IssuedReport verify(InputStream file, PublicFile organization) {
+    IssuedReport report = new IssuedReader(file).read();
+    if (!organization.organization().toJson().equals(report.organization.toJson())) {
+      throw new BlindrelayException(
+          "the report belongs to another organization than the public file describes");
+    }
+    List<PublicKey> revoked = report.disownedBy(organization);
+    if (!revoked.isEmpty()) {
+      throw new BlindrelayException(
+          ("the report is unaltered, but the organization has revoked "
+                  + (revoked.contains(report.device)
+                      ? "the device that signed it"
+                      : "an admin's device on which its signer's right rests"))
+              + ", and its public file does not uphold this report. Ask them for their newest public file, or about the seal "
+              + report.seal);
+    }
+    return report;
   }
 
   /**

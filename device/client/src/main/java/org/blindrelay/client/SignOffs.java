@@ -64,22 +64,34 @@ public interface SignOffs {
   /** How the present version differs from the signed one. Its conflicts are not listed here. */
   List<Difference> amendments(Hash signOff);
 
+  /** The keys of the signed version that its form lacks, as JSON Pointers with * for any row. */
+  List<String> otherKeys(Hash signOff);
+
   /**
    * Writes the signed version as one HTML file, with its attachments and its signature, for {@link
    * IssuedReport#verify}. It does not close the stream. Here and above, an {@link
    * IssuedReport#seal} names its sign-off too.
+   *
+   * <p>It is refused if there are {@link #otherKeys}, which the file cannot leave out.
    */
   default void issue(Hash signOff, OutputStream out) {
     issue(signOff, Layout.WHOLE, out);
   }
 
   /** The same in a chosen layout, to compare it with a file that was issued in that one. */
-  void issue(Hash signOff, Layout layout, OutputStream out);
+  default void issue(Hash signOff, Layout layout, OutputStream out) {
+    issue(signOff, layout, false, out);
+  }
 
-  /** How an issued file draws tables. Most reports come out the same in both. */
+  /** The same, for a caller who may want the customer to read the {@link #otherKeys} too. */
+  void issue(Hash signOff, Layout layout, boolean withOtherKeys, OutputStream out);
+
+  /** How an issued file draws tables. */
   enum Layout {
     /** As 0.4.0 did: it hides the rows' own ids, and lets a wide table run off the paper. */
     FIRST,
+    /** As 0.5.0 did: it lets a figure in a table break across lines. */
+    SECOND,
     WHOLE
   }
 }

@@ -17,7 +17,7 @@ import org.blindrelay.format.PublicKey;
  * replicas' times and the devices' names rest on the word of the exporter, a member who signed the
  * file.
  *
- * @param organization the root of trust that the file names; compare it with your own
+ * @param organization the root of trust that it was checked against
  */
 public record VerifiedHistory(
     Organization organization,
@@ -29,14 +29,9 @@ public record VerifiedHistory(
     JsonObject value,
     boolean deleted) {
 
-  /** Checks what {@link Document#exportHistory} wrote, and throws unless all of it is sound. */
-  public static VerifiedHistory read(InputStream export) {
-    return new ExportReader(export, null).read();
-  }
-
   /**
-   * The same, and it throws if the history is of another organization, or a revoked device could
-   * have forged any of it.
+   * Checks what {@link Document#exportHistory} wrote. It throws unless all of it is sound and of
+   * this organization, or if a revoked device could have forged any of it.
    */
   public static VerifiedHistory read(InputStream export, PublicFile organization) {
     return new ExportReader(export, organization).read();

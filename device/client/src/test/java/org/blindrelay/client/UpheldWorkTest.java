@@ -13,6 +13,7 @@ import org.blindrelay.access.PublicFile;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.issue.IssuedReader;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
@@ -384,7 +385,7 @@ class UpheldWorkTest {
     report.put("{}");
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     report.signOffs().issue(report.signOffs().sign(report.heads(), "").id(), out);
-    return IssuedReport.verify(new ByteArrayInputStream(out.toByteArray()));
+    return new IssuedReader(new ByteArrayInputStream(out.toByteArray())).read();
   }
 
   private PublicFile publicFile() {

@@ -22,7 +22,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.ErasurePlan;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.SyncOptions;
-import org.blindrelay.client.VerifiedHistory;
+import org.blindrelay.client.documents.history.ExportReader;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
@@ -193,7 +193,10 @@ class ErasureStoriesTest {
     ByteArrayOutputStream export = new ByteArrayOutputStream();
     document(newcomer, REPORT).exportHistory(export);
     assertThat(
-            VerifiedHistory.read(new ByteArrayInputStream(export.toByteArray())).value().toString())
+            new ExportReader(new ByteArrayInputStream(export.toByteArray()), null)
+                .read()
+                .value()
+                .toString())
         .contains("sound");
   }
 

@@ -55,8 +55,11 @@ final class ReportRoutes {
     routes.add("POST", DOCUMENT + "/sign-offs", this::sign);
     routes.add("GET", SIGN_OFF, call -> signOffs(call).read(id(call)));
     routes.add("GET", SIGN_OFF + "/amendments", this::amendments);
-    routes.addStream(
-        "GET", SIGN_OFF + "/issue", call -> signOffs(call).issue(id(call), call.download()));
+    routes.add(
+        "GET",
+        SIGN_OFF + "/other-keys",
+        call -> Map.of("other_keys", signOffs(call).otherKeys(id(call))));
+    routes.addStream("GET", SIGN_OFF + "/issue", this::issue);
     routes.addStream("GET", SIGN_OFF + "/attachments/{attachment}", this::attachment);
     all.with(Load.FILE).addBare(SIGN_OFF + "/fetch", this::fetch);
     routes.add("POST", SPACE + "/csv", this::importDocuments);
@@ -110,6 +113,12 @@ final class ReportRoutes {
         .fetchSigned(
             call.name("space"), targets.document(call).name(), id(call), SyncOptions.defaults());
     return Map.of();
+  }
+
+  private void issue(Call call) {
+    boolean withOtherKeys =
+        call.parameters("with_other_keys").text("with_other_keys").orElse("").equals("true");
+    signOffs(call).issue(id(call), SignOffs.Layout.WHOLE, withOtherKeys, call.download());
   }
 
   private void attachment(Call call) throws IOException {

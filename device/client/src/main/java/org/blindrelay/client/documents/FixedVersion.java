@@ -17,6 +17,7 @@ import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.issue.Content;
 import org.blindrelay.client.issue.Evidence;
 import org.blindrelay.client.issue.IssuedPage;
+import org.blindrelay.client.issue.OtherKeys;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Json;
@@ -39,6 +40,10 @@ record FixedVersion(
 
   List<Form.Problem> problems() {
     return forms().of(value).map(form -> form.check(value, files.keySet())).orElse(List.of());
+  }
+
+  List<String> otherKeys() {
+    return forms().of(value).map(form -> OtherKeys.in(value, form)).orElse(List.of());
   }
 
   /** Reads every attachment. */

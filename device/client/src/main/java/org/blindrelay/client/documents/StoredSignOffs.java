@@ -334,7 +334,12 @@ final class StoredSignOffs implements SignOffs {
   }
 
   @Override
-  public void issue(Hash signOff, Layout layout, OutputStream out) {
+  public List<String> otherKeys(Hash signOff) {
+    return rebuild(find(signOff).seal()).otherKeys();
+  }
+
+  @Override
+  public void issue(Hash signOff, Layout layout, boolean withOtherKeys, OutputStream out) {
     Seals.Entry entry = find(signOff);
     Seal seal = entry.seal();
     if (entry.standing() == Approvals.Standing.UNKNOWN) {
@@ -346,8 +351,16 @@ final class StoredSignOffs implements SignOffs {
       throw refusal(
           "was signed by " + nameOf(seal.device()) + " under another name; sign it again");
     }
+    FixedVersion signed = rebuild(seal);
+    List<String> others = withOtherKeys ? List.of() : signed.otherKeys();
+    if (!others.isEmpty()) {
+      throw refusal(
+          ("has keys that its form lacks, which the customer would read: "
+                  + String.join(", ", others))
+              + ". Remove them and sign again, or ask for them, as with 'doc issue --with-other-keys'");
+    }
     try {
-      rebuild(seal).issue(entry, layout, out);
+      signed.issue(entry, layout, out);
     } catch (IOException e) {
       throw new BlindrelayException("could not write out the report: " + e, e);
     }

@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Draws an issued file. It shows every value, also one that the form has no place for, but for the
  * ids that the app or an import gave to a form's rows.
  *
- * <p>Version 1 hides all such rows' ids, and lets a wide table run off the paper. It is still
- * written wherever that makes no difference, so that a report is issued again as 0.4.0 issued it.
+ * <p>Version 1 hides all such rows' ids, and lets a wide table run off the paper. Version 2 lets a
+ * table's figures break. Each is still written wherever that makes no difference, so that a report
+ * is issued again as it was, and earlier releases can verify it.
  */
 public final class IssuedPage {
   static final String START =
@@ -75,6 +76,9 @@ public final class IssuedPage {
   private static final String BREAKING_HEADINGS =
       "<style>@media print { th { overflow-wrap: anywhere } }</style>";
 
+  private static final String WHOLE_FIGURES =
+      "<style>td span { white-space: nowrap } td:has(bdi) { min-width: 6ch }</style>";
+
   /** So many of the widest letters fit across A4. A column's padding counts as one. */
   private static final int MAX_LETTERS_ACROSS = 48;
 
@@ -97,6 +101,7 @@ public final class IssuedPage {
   private final int version;
   private boolean showsBlanks;
   private boolean needsVersion2;
+  private boolean needsVersion3;
 
   IssuedPage(OutputStream out, Embedder embedder, int version) {
     this.version = version;
@@ -119,17 +124,24 @@ public final class IssuedPage {
         };
     IssuedPage trial = new IssuedPage(nowhere, file -> {}, 1);
     trial.drawAfterEvidence(seal, evidence.content());
-    IssuedPage page =
-        new IssuedPage(
-            out, embedder, trial.needsVersion2 && layout == SignOffs.Layout.WHOLE ? 2 : 1);
+    int version =
+        switch (layout) {
+          case FIRST -> 1;
+          case SECOND -> 2;
+          case WHOLE -> 3;
+        };
+    while (!trial.needs(version)) {
+      version--;
+    }
+    IssuedPage page = new IssuedPage(out, embedder, version);
     page.put(START + page.version + AFTER_VERSION);
     page.put(Base64.getEncoder().encodeToString(evidence.encode()) + '"');
     page.drawAfterEvidence(seal, evidence.content());
   }
 
-  /** Whether what was drawn has ids or a wide table that only version 2 shows whole. */
-  boolean needsVersion2() {
-    return needsVersion2;
+  /** Whether what was drawn has something that a version is the first to show whole. */
+  boolean needs(int version) {
+    return version == 1 || (version == 2 ? needsVersion2 : needsVersion3);
   }
 
   void drawAfterEvidence(Seal seal, Content content) throws IOException {
@@ -190,7 +202,7 @@ public final class IssuedPage {
         table(field, rows.asList());
       } else if (!field.conditional() || !isBlank(value)) {
         put("<dl><dt>" + text(field.title()) + "</dt><dd>");
-        value(field, value);
+        value(field, value, false);
         boolean hasUnit =
             !field.unit().isEmpty() && value instanceof JsonPrimitive n && n.isNumber();
         put((hasUnit ? " " + text(field.unit()) : "") + "</dd></dl>\n");
@@ -203,23 +215,56 @@ public final class IssuedPage {
     if (!list.fields().isEmpty()) {
       boolean areOwn = areNumberedByHand(rows);
       needsVersion2 |= areOwn;
+      needsVersion3 |= areOwn && longestFigure(plain("id"), rows) > 0;
       columns.removeIf(column -> column.key().equals("id") && (version == 1 || !areOwn));
     }
     boolean isWide = columns.size() > MAX_COLUMNS || lettersAcross(columns) > MAX_LETTERS_ACROSS;
     needsVersion2 |= isWide;
+    int[] figures = columns.stream().mapToInt(column -> longestFigure(column, rows)).toArray();
+    boolean hasFigures = Arrays.stream(figures).anyMatch(length -> length > 0);
+    needsVersion3 |= hasFigures;
     put("<section class=\"rows\"><h2>" + text(list.title()) + "</h2>");
+    int each = columns.size();
     if (isWide && version > 1) {
       put(BREAKING_HEADINGS);
-      int parts = (columns.size() + MAX_COLUMNS - 1) / MAX_COLUMNS;
-      int each = (columns.size() + parts - 1) / parts;
-      for (int from = 0; from < columns.size(); from += each) {
-        put(from == 0 ? "" : "<h2>" + text(list.title()) + ", further columns</h2>");
-        grid(columns.subList(from, Math.min(from + each, columns.size())), rows, parts > 1);
-      }
-    } else {
-      grid(columns, rows, false);
+      each = Figures.evenShare(columns.size(), MAX_COLUMNS);
     }
+    if (hasFigures && version > 2) {
+      int[] widths = Arrays.stream(figures).map(Figures::widthOfColumn).toArray();
+      each = Figures.columnsInEachPart(widths, each);
+      put(WHOLE_FIGURES + (isWide || headingsFit(columns, widths) ? "" : BREAKING_HEADINGS));
+    }
+    int from = 0;
+    do {
+      put(from == 0 ? "" : "<h2>" + text(list.title()) + ", further columns</h2>");
+      grid(
+          columns.subList(from, Math.min(from + each, columns.size())),
+          rows,
+          each < columns.size());
+      from += each;
+    } while (from < columns.size());
     put("</section>\n");
+  }
+
+  /** Whether they fit across with the figures, if they break only at spaces. */
+  private static boolean headingsFit(List<Field> columns, int[] widths) {
+    int total = 0;
+    for (int i = 0; i < widths.length; i++) {
+      total +=
+          Math.max(
+              widths[i] * MAX_LETTERS_ACROSS,
+              lettersAcross(columns.subList(i, i + 1)) * Figures.ACROSS);
+    }
+    return total <= Figures.ACROSS * MAX_LETTERS_ACROSS;
+  }
+
+  private static int longestFigure(Field column, List<JsonElement> rows) {
+    return rows.stream()
+        .map(row -> row.getAsJsonObject().get(column.key()))
+        .filter(value -> !isBlank(value) && !arePhotos(column, value))
+        .mapToInt(value -> Figures.longestIn(words(column, value)))
+        .max()
+        .orElse(0);
   }
 
   private void grid(List<Field> columns, List<JsonElement> rows, boolean isNumbered)
@@ -233,7 +278,7 @@ public final class IssuedPage {
       put("<tr>" + (isNumbered ? "<td style=\"white-space: nowrap\">" + (row + 1) + "</td>" : ""));
       for (Field column : columns) {
         put("<td>");
-        value(column, rows.get(row).getAsJsonObject().get(column.key()));
+        value(column, rows.get(row).getAsJsonObject().get(column.key()), version > 2);
         put("</td>");
       }
       put("</tr>\n");
@@ -295,28 +340,36 @@ public final class IssuedPage {
         || value.equals(new JsonPrimitive(""));
   }
 
-  private void value(Field field, @Nullable JsonElement value) throws IOException {
+  private void value(Field field, @Nullable JsonElement value, boolean keepsFigures)
+      throws IOException {
     if (value == null || isBlank(value)) {
       put(BLANK);
-    } else if (field.kind() == Kind.PHOTOS && value instanceof JsonArray names) {
-      for (JsonElement name : names) {
+    } else if (arePhotos(field, value)) {
+      for (JsonElement name : value.getAsJsonArray()) {
         attachment(
             name.isJsonPrimitive() ? Attachments.listed(name.getAsString()) : Json.print(name));
       }
-    } else if (!(value instanceof JsonPrimitive scalar)) {
-      put(text(Json.print(value)));
-    } else if (scalar.isBoolean()) {
-      put(scalar.getAsBoolean() ? "Yes" : "No");
+    } else if (value instanceof JsonPrimitive tick && tick.isBoolean()) {
+      put(tick.getAsBoolean() ? "Yes" : "No");
     } else {
-      String given = scalar.getAsString();
-      put(
-          text(
-              field.choices().stream()
-                  .filter(choice -> choice.value().equals(given))
-                  .map(Form.Choice::label)
-                  .findFirst()
-                  .orElse(given)));
+      String html = text(words(field, value));
+      put(keepsFigures ? Figures.keptWhole(html) : html);
     }
+  }
+
+  private static boolean arePhotos(Field field, JsonElement value) {
+    return field.kind() == Kind.PHOTOS && value.isJsonArray();
+  }
+
+  private static String words(Field field, JsonElement value) {
+    if (!value.isJsonPrimitive()) {
+      return Json.print(value);
+    }
+    return field.choices().stream()
+        .filter(choice -> choice.value().equals(value.getAsString()))
+        .map(Form.Choice::label)
+        .findFirst()
+        .orElse(value.getAsString());
   }
 
   private void attachment(String name) throws IOException {

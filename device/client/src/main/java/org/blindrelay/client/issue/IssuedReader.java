@@ -50,7 +50,7 @@ public final class IssuedReader {
     ByteArrayOutputStream start = new ByteArrayOutputStream();
     expect(IssuedPage.START);
     int version = in.readUnsignedByte() - '0';
-    check(version == 1 || version == 2, "it was changed, or is of a later release");
+    check(version >= 1 && version <= 3, "it was changed, or is of a later release");
     expect(IssuedPage.AFTER_VERSION);
     for (int next = in.readUnsignedByte(); next != '"'; next = in.readUnsignedByte()) {
       check(start.size() < Footprint.LIMIT, "its value is too large for this heap");
@@ -60,7 +60,7 @@ public final class IssuedReader {
     Seal seal = evidence.verify();
     IssuedPage page = new IssuedPage(new Comparison(), this::checkAttachment, version);
     page.drawAfterEvidence(seal, evidence.content());
-    check(in.read() < 0 && (version == 1 || page.needsVersion2()), ALTERED);
+    check(in.read() < 0 && page.needs(version), ALTERED);
     Content content = evidence.content();
     return new IssuedReport(
         content.organization(),

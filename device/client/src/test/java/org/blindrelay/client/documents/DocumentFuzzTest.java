@@ -10,10 +10,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Blob;
 import org.blindrelay.client.documents.changes.SnapshotHeader;
+import org.blindrelay.client.documents.history.ExportReader;
 import org.blindrelay.client.documents.snapshots.Preview;
 import org.blindrelay.client.documents.snapshots.SnapshotBody;
 import org.blindrelay.format.Hash;
@@ -98,7 +98,9 @@ class DocumentFuzzTest {
     vandal.honest.report().exportHistory(out);
 
     Mutations.fuzz(
-        out.toByteArray(), 300, bytes -> VerifiedHistory.read(new ByteArrayInputStream(bytes)));
+        out.toByteArray(),
+        300,
+        bytes -> new ExportReader(new ByteArrayInputStream(bytes), null).read());
   }
 
   /** A device's other rows are encrypted, so damage to them never reaches a parser. */

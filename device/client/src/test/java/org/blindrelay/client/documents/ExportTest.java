@@ -9,6 +9,7 @@ import java.util.Arrays;
 import org.blindrelay.client.Revision;
 import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.documents.history.ExportReader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Json;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,6 @@ class ExportTest {
   }
 
   private static VerifiedHistory read(byte[] file) {
-    return VerifiedHistory.read(new ByteArrayInputStream(file));
+    return new ExportReader(new ByteArrayInputStream(file), null).read();
   }
 }

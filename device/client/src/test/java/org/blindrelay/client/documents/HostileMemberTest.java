@@ -16,11 +16,11 @@ import java.util.stream.LongStream;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.SnapshotInfo;
-import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.SnapshotHeader;
+import org.blindrelay.client.documents.history.ExportReader;
 import org.blindrelay.client.documents.snapshots.PublishedSnapshots;
 import org.blindrelay.client.documents.snapshots.SnapshotBody;
 import org.blindrelay.client.runtime.Core;
@@ -180,7 +180,7 @@ class HostileMemberTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     report.exportHistory(out);
 
-    assertThat(VerifiedHistory.read(new ByteArrayInputStream(out.toByteArray())).value())
+    assertThat(new ExportReader(new ByteArrayInputStream(out.toByteArray()), null).read().value())
         .isEqualTo(report.read());
   }
 

@@ -22,6 +22,7 @@ import org.blindrelay.client.IssuedReport;
 import org.blindrelay.client.SignOffs;
 import org.blindrelay.client.auth.Approvals;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.issue.IssuedReader;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class IssuedReportTest {
   private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
   private static byte[] file;
+  private static PublicFile organization;
 
   @BeforeAll
   static void issue() throws IOException {
@@ -58,8 +60,9 @@ class IssuedReportTest {
     Hash signOff = report.signOffs().sign(report.heads(), "Seen on board").id();
     report.edit(edit -> edit.set("/vessel", "A later edit"));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    report.signOffs().issue(signOff, out);
+    report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, true, out);
     file = out.toByteArray();
+    organization = publicFile(office);
   }
 
   @Test
@@ -94,8 +97,74 @@ class IssuedReportTest {
   @Test
   void aFileThatWasIssuedByAnEarlierBuildStillVerifies() throws IOException {
     try (InputStream in = getClass().getResourceAsStream("/issued-by-0.4.0.html")) {
-      assertThat(IssuedReport.verify(in).reason()).isEqualTo("Seen on board");
+      assertThat(new IssuedReader(in).read().reason()).isEqualTo("Seen on board");
     }
+    try (InputStream in = getClass().getResourceAsStream("/issued-by-0.5.0.html")) {
+      assertThat(new IssuedReader(in).read().value().toString()).contains("11875.5", "review");
+    }
+  }
+
+  // plumb-3
+  @Test
+  void aStrangersOrganizationOfTheSameNameDoesNotVerify() {
+    assertThat(IssuedReport.verify(new ByteArrayInputStream(file), organization).signer())
+        .isEqualTo("rita");
+    Office stranger = new Office(2);
+    Document forged = stranger.report(stranger.admin);
+    forged.put("{}");
+    InputStream in = new ByteArrayInputStream(signAndIssue(forged));
+    assertThatThrownBy(() -> IssuedReport.verify(in, organization))
+        .hasMessageContaining("another organization");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "'review':'Internal' | /review",
+        "'hull':{'note':'Sound','review':{'by':'Rita'}} | /hull/review",
+        "'rows':[{'id':'a'},{'id':'b','review':1},{'id':'c','review':2}] | /rows/*/review"
+      })
+  void aKeyThatTheFormLacksIsIssuedOnlyOnRequest(String members, String named) {
+    Office office = new Office(1);
+    String fields = "'properties':{'note':{'type':'string'}}";
+    Form form =
+        Form.parse(
+            "{'$id':'f','properties':{'hull':{'type':'object',%1$s},'rows':{'type':'array','items':{%1$s}}}}"
+                .formatted(fields)
+                .replace('\'', '"'));
+    new StoredForms(office.admin.documents(), office.admin, office.space).publish(form);
+    Document report = office.report(office.admin);
+    report.put(("{'$form':'" + form.id() + "'," + members + "}").replace('\'', '"'));
+    Hash signOff = report.signOffs().sign(report.heads(), "").id();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+
+    assertThatThrownBy(() -> report.signOffs().issue(signOff, out)).hasMessageContaining(named);
+    assertThat(out.size()).isZero();
+    assertThat(report.signOffs().otherKeys(signOff)).containsExactly(named);
+    report.signOffs().issue(signOff, SignOffs.Layout.WHOLE, true, out);
+    assertThat(verify(out.toByteArray()).value()).isEqualTo(report.read());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FIRST,1", "SECOND,2", "WHOLE,3"})
+  void aFileVerifiesOnlyInTheLayoutThatItNames(SignOffs.Layout layout, int version) {
+    Office office = new Office(1);
+    Document report = office.report(office.admin);
+    report.put("{\"findings\":[{\"id\":\"A\",\"text\":\"Worn to 11.5 mm\"}]}");
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    report.signOffs().issue(report.signOffs().sign(report.heads(), "").id(), layout, out);
+
+    assertThat(verify(out.toByteArray()).value()).isEqualTo(report.read());
+    for (int other : List.of(version % 3 + 1, (version + 1) % 3 + 1, 4)) {
+      String renamed = out.toString(UTF_8).replace("-report-" + version, "-report-" + other);
+      assertThatThrownBy(() -> verify(renamed.getBytes(UTF_8))).hasMessageContaining("not verify");
+    }
+  }
+
+  private static PublicFile publicFile(Office office) {
+    return new PublicFile(office.admin.with(parts -> parts.organization), Set.of(), Set.of());
   }
 
   @ParameterizedTest
@@ -112,8 +181,8 @@ class IssuedReportTest {
     byte[] issued = signAndIssue(report);
 
     assertThat(verify(issued).value()).isEqualTo(report.read());
-    assertThat(new String(issued, UTF_8).contains(id)).isEqualTo(shows);
-    assertThat(new String(issued, UTF_8)).contains("blindrelay-report-" + (shows ? 2 : 1));
+    assertThat(new String(issued, UTF_8).replaceAll("<[^>]*>", "").contains(id)).isEqualTo(shows);
+    assertThat(new String(issued, UTF_8)).contains("blindrelay-report-" + (shows ? 3 : 1));
 
     ByteArrayOutputStream first = new ByteArrayOutputStream();
     report.signOffs().issue(verify(issued).seal(), SignOffs.Layout.FIRST, first);
@@ -154,6 +223,6 @@ class IssuedReportTest {
   }
 
   private static IssuedReport verify(byte[] bytes) {
-    return IssuedReport.verify(new ByteArrayInputStream(bytes));
+    return new IssuedReader(new ByteArrayInputStream(bytes)).read();
   }
 }

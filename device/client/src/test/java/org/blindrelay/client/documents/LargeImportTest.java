@@ -14,8 +14,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.blindrelay.client.ImportOptions;
 import org.blindrelay.client.ImportResult;
-import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.documents.history.ExportReader;
 import org.blindrelay.client.lines.Importer;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
@@ -241,7 +241,8 @@ class LargeImportTest {
     assertThat(listed()).isEqualTo(Json.print(shown));
     ByteArrayOutputStream history = new ByteArrayOutputStream();
     tablet.report().exportHistory(history);
-    assertThat(VerifiedHistory.read(new ByteArrayInputStream(history.toByteArray())).value())
+    assertThat(
+            new ExportReader(new ByteArrayInputStream(history.toByteArray()), null).read().value())
         .isEqualTo(shown);
     var signOffs = office.report(admin).signOffs();
     assertThat(signOffs.read(signOffs.sign(office.report(admin).heads(), "").id()).value())

@@ -34,6 +34,7 @@ import org.blindrelay.client.auth.keys.Sealed;
 import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.issue.Appointment;
+import org.blindrelay.client.issue.IssuedReader;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.Bundle;
@@ -480,7 +481,7 @@ class SignOffTest {
     if (names.size() == 1) {
       ByteArrayOutputStream file = new ByteArrayOutputStream();
       of(rita).issue(made.id(), file);
-      assertThat(IssuedReport.verify(new ByteArrayInputStream(file.toByteArray())).signer())
+      assertThat(new IssuedReader(new ByteArrayInputStream(file.toByteArray())).read().signer())
           .isEqualTo("ben");
     }
   }
@@ -719,7 +720,7 @@ class SignOffTest {
   private IssuedReport issued(Core device, Hash signOff) {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     of(device).issue(signOff, file);
-    return IssuedReport.verify(new ByteArrayInputStream(file.toByteArray()));
+    return new IssuedReader(new ByteArrayInputStream(file.toByteArray())).read();
   }
 
   private Document other(Core device) {

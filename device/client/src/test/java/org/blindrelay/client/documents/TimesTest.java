@@ -8,9 +8,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.client.Revision;
-import org.blindrelay.client.VerifiedHistory;
 import org.blindrelay.client.WriteIds;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.documents.history.ExportReader;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Test;
@@ -40,7 +40,8 @@ class TimesTest {
     assertThat(ben.report().json()).isEqualTo("{\"n\":5}");
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     ben.report().exportHistory(file);
-    assertThat(VerifiedHistory.read(new ByteArrayInputStream(file.toByteArray())).revisions())
+    assertThat(
+            new ExportReader(new ByteArrayInputStream(file.toByteArray()), null).read().revisions())
         .isEqualTo(ben.report().history());
   }
 

@@ -8,6 +8,7 @@ import { parentOf } from './patch.js';
 import { pictureAt } from './photos.js';
 
 const LISTED = 200;
+const OTHER_KEYS = 'The customer would also read these fields, which are not on the form:';
 const UNREAD_REPORT = 'The report has just changed. Read it as it shows now, and then sign.';
 const UNREAD_FIELD = 'A shipmate changed the field that you were in. Read it as it shows now, and then sign.';
 const BEHIND = 'What shows below may not be what was signed, until you leave the field that you are in.';
@@ -87,12 +88,17 @@ function isOfShown(editor, { id }) {
   return editor.signedAsShown.includes(id) && !editor.isAhead;
 }
 
-function issue(editor, { id, signer }) {
+async function issue(editor, { id, signer }) {
   const whose = editor.signOffs.filter(stands).length > 1 ? `, as signed by ${signer}` : '';
-  download(editor.path('sign-offs', id, 'issue')).then(
-    (bytes) => saveAs(`${titleOf(editor.name, editor.value)}${whose}.html`, bytes),
-    (error) => editor.remark(`Nothing was issued: ${error.message}`),
-  );
+  try {
+    const { other_keys: keys } = await call('GET', editor.path('sign-offs', id, 'other-keys'));
+    const hasOthers = keys.length > 0;
+    if (hasOthers && !confirm(`${OTHER_KEYS} ${keys.join(', ')}. Issue it with them?`)) return;
+    const bytes = await download(`${editor.path('sign-offs', id, 'issue')}?with_other_keys=${hasOthers}`);
+    saveAs(`${titleOf(editor.name, editor.value)}${whose}.html`, bytes);
+  } catch (error) {
+    editor.remark(`Nothing was issued: ${error.message}`);
+  }
 }
 
 function failure(error) {

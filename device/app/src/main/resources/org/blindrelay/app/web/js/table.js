@@ -10,8 +10,10 @@ import { rowViews } from './rows.js';
 const ROW_REMS = 3.125;
 const SPARE_ROWS = 6;
 const LISTED_PROBLEMS = 3;
-/** The width between the margins of an A5 sheet. */
-const PAPER_MM = 116;
+/** So many digits fit between the margins of A4, beside the rows' numbers. */
+const DIGITS_ACROSS = 66;
+const LEAST_DIGITS = 5;
+const FIGURE = /([-−+.]?\d(?:[-+\d.,:/'eE]{0,56}\d)?)/;
 
 export function tableSection(editor, list, pointer) {
   const noun = list.row_title.toLowerCase();
@@ -119,19 +121,43 @@ export function tableSection(editor, list, pointer) {
   return { element, update };
 }
 
+/** No figure breaks across lines, so a table that is too wide for them comes in several parts. */
 function plainTable({ fields }, rows) {
-  const cell = (value, field) => h('td', {}, asText(value) && wordsOf(value, field));
-  const cells = (row) =>
-    isObject(row) ? fields.map((field) => cell(row[field.key], field)) : [cell(row)];
-  const body = h('tbody');
-  rows.forEach((row) => body.append(h('tr', {}, cells(row))));
-  const headings = fields.map((field) => h('th', {}, headingOf(field)));
+  const parts = [[]];
+  for (const column of fields.map((field, i) => plainColumn(field, rows, i === 0))) {
+    if (parts.at(-1).length > 0 && widthOf([...parts.at(-1), column]) > DIGITS_ACROSS) parts.push([]);
+    parts.at(-1).push(column);
+  }
+  return h('div', {}, parts.map((columns) => plainPart(columns, parts.length > 1)));
+}
+
+function plainColumn(field, rows, isFirst) {
+  const values = rows.map((row) => (isObject(row) ? row[field.key] : isFirst ? row : undefined));
+  const texts = values.map((value) => asText(value) && wordsOf(value, field));
+  const longest = (pieces) => pieces.reduce((most, piece) => Math.max(most, piece.length), LEAST_DIGITS);
+  const heading = headingOf(field);
+  const width = longest(texts.flatMap((text) => text.split(FIGURE).filter((_, i) => i % 2))) + 1;
+  return { heading, texts, width, wanted: longest([heading, ...texts].flatMap((text) => text.split(/\s+/))) + 2 };
+}
+
+function widthOf(columns) {
+  return columns.reduce((sum, { width }) => sum + width, 0);
+}
+
+function plainPart(columns, isNumbered) {
   // Words may break anywhere so that nothing is cut off, but a column first gets up to its share.
-  headings.forEach((heading, i) => {
-    const column = [heading, ...[...body.rows].map((row) => row.cells[i])];
-    const words = column.flatMap((each) => each?.textContent.split(/\s+/) ?? []);
-    const longest = words.reduce((most, word) => Math.max(most, word.length), 0);
-    heading.style.minWidth = `min(${longest + 2}ch, ${PAPER_MM / fields.length}mm)`;
+  const spare = (DIGITS_ACROSS - widthOf(columns)) / columns.length;
+  const headings = columns.map(({ heading, width, wanted }) => {
+    const element = h('th', {}, heading);
+    element.style.minWidth = `${Math.min(wanted, width + spare) - 1}ch`;
+    return element;
   });
-  return h('table', {}, h('thead', {}, h('tr', {}, headings)), body);
+  const pieces = (text) => text.split(FIGURE).map((piece, i) => (i % 2 ? h('span.figure', {}, piece) : piece));
+  const cell = (text) =>
+    FIGURE.exec(text)?.[0] === text ? h('td.figure', {}, text) : h('td', {}, pieces(text));
+  const body = h('tbody');
+  columns[0].texts.forEach((_, row) =>
+    body.append(h('tr', {}, isNumbered && cell(`${row + 1}`), columns.map(({ texts }) => cell(texts[row])))),
+  );
+  return h('table', {}, h('thead', {}, h('tr', {}, isNumbered && h('th.figure', {}, 'No.'), headings)), body);
 }
