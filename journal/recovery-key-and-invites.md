@@ -23,6 +23,19 @@ A revoker cannot know whether the founder still had the key. We considered a not
 says "exported", but a thief would publish that very note by exporting. So revoking the founder always
 says what may be left open.
 
+### The passphrase was the wrong lock
+
+A study that the project was given showed the flaw (plumb-4): the file lies beside the folder, and whoever has that machine and its passphrase reads on after the revocation. Our reminders fixed nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Require `--recovery FILE` and a second passphrase | The set-up would not work as typed, and people would use the same words. |
+| **Lock the file with a generated code, shown once** | Chosen. It has the faults of the first row above: it can scroll away, or land in a log. But a log alone opens nothing. |
+| Take the code from the environment when founding | Easy for scripts, but it would then rest on the same machine. |
+| Keep the library's call, and let it hand out the code on request | An old program would still compile, and lose its recovery key in silence. So the call takes the code, and the one with no file is gone. |
+
+The code locks the file as a passphrase would, so 0.5.0 can open it. Older files keep their weak lock, since the key cannot be replaced.
+
 ## Invites
 
 The fingerprint covered only the organization, which a revoked administrator's invite shares with an

@@ -10,4 +10,4 @@
 
 **Cost.** An import cannot round a stored time, or pad a ratio.
 
-**Left.** A time that rounds up to midnight is not recognized. `known-bugs/run porthole-2` shows it.
+**Later.** A time that rounded up to midnight was missed, since its day changes too. A trial patch that we were given knew only days written as `2027-03-31`. The day after is now worked out for each order of the parts, and `aRandomDayDoesNotEndInTheNextOnesMidnight` checks six spellings.
