@@ -1,6 +1,6 @@
 # bowsprit-1 and bowsprit-2: after a restore, another store is read in place of an outsider's
 
-Status: open, and no fix was tried. `known-bugs/run bowsprit-1 bowsprit-2` shows them. 0.4.0 has both.
+Status: fixed, by [giving each store an id](../store-identity.md).
 
 **Found** by the tester of the fix of [recall-1](recall-1-a-recalled-node-starts-without-its-disk.md). In each, a report's three replicas give it up after the backups. All nodes are restored and confirmed, and those three start before their disks are mounted.
 A tablet is then "up to date" without the report, which the backups still hold.

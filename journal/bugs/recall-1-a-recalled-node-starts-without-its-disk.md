@@ -22,3 +22,5 @@ The replicas wait as for any silent node, until its disk is back or it is declar
 
 **Not covered, by reading.** A node that is not leaving may lose its disk after a confirmation, and still says that it has nothing of other nodes' partitions. It stays in the cluster, and offers its copies once the disk is back.
 A crash between the making of a store and its mark leaves a stand-in unmarked.
+
+A tester later showed the crash on real nodes. [Giving each store an id](../store-identity.md) ended both cases, and replaced this fix.

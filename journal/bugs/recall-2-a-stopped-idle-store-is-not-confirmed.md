@@ -1,6 +1,6 @@
 # recall-2: a confirmation does not cover a stopped store that has no mark
 
-Status: open. `known-bugs/run recall-2` shows it. No fix was built.
+Status: fixed, by [giving each store an id](../store-identity.md).
 
 **Found** as a lead by a reader of `FsyncNote`. Three nodes were off for two days, and `backup confirm` was run in their folder before they started. It said that the stores in reach may vote, but every partition waited.
 Nothing is lost. The status names the remedy, which is to run the command while they run.

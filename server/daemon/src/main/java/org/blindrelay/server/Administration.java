@@ -256,9 +256,7 @@ public final class Administration {
         status -> {
           long waited = System.nanoTime() - start;
           boolean late =
-              waited
-                  > (vouched.size() < 2 ? VOTERS_RETURN_WITHIN : RestoreState.VOUCH_LASTS)
-                      .toNanos();
+              waited > (vouched.size() < 2 ? VOTERS_RETURN_WITHIN : DiskAge.VOUCH_LASTS).toNanos();
           for (Trouble trouble : status.troubles()) {
             if (late && trouble.waiting() && !trouble.passesByItself()) {
               throw new BlindrelayException(

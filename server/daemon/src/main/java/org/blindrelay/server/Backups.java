@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,10 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.host.Maps;
 import org.blindrelay.host.NodeConfig;
+import org.blindrelay.membership.trust.OwnStore;
+import org.blindrelay.membership.trust.StoreTrust;
+import org.blindrelay.server.store.StoreFiles;
+import org.blindrelay.server.store.StoreFolder;
 import org.blindrelay.store.rocksdb.RocksBackups;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A restored store is an old disk, which every start of a node allows for. So the nodes of a
  * cluster need not be backed up at the same moment. But several of them could agree on an old map,
- * so each gets a {@link RestoreMark}.
+ * so each is marked as restored.
  */
 public final class Backups {
   /** One backup. Its size counts the files that it shares with others. */
@@ -60,9 +65,11 @@ public final class Backups {
     if (!node.store().exists()) {
       throw new BlindrelayException(node.data() + " holds no store; start the node first");
     }
-    RestoreMark mark = new RestoreMark(node);
-    if (mark.isDue() || mark.isUnproven() || Files.exists(node.lostRows())) {
-      throw wouldDisplace(node);
+    if (!node.storeFiles().holdsOwn(OwnStore.State.WHOLE)) {
+      throw new BlindrelayException(
+          node.data()
+              + " is new, or was lost, restored or damaged, and its backup would displace better ones;"
+              + " let the node catch up first, or restore it");
     }
     if (dir.toAbsolutePath().normalize().startsWith(node.path().toAbsolutePath().normalize())) {
       throw new BlindrelayException(dir + " is inside the node's directory; choose another disk");
@@ -73,7 +80,7 @@ public final class Backups {
     Supplier<Backup> copy =
         () -> {
           stores.list().forEach(earlier -> requireSame(earlier.label(), name));
-          guardEarlierStores(node);
+
           CheckpointRequest request = new CheckpointRequest(node);
           try {
             Path checkpoint = request.make();
@@ -86,26 +93,6 @@ public final class Backups {
           }
         };
     return exclusively(() -> Disk.locked(new CheckpointRequest(node).lock(), "a backup", copy));
-  }
-
-  /** A store that began empty may be an added node's first, or have taken a lost one's place. */
-  private void guardEarlierStores(NodeDirectory node) {
-    String store = new Founding(node).unexplainedAs();
-    Path onlyStore = dir.resolve("only-store");
-    if (store.isEmpty()) {
-      Disk.delete(onlyStore);
-    } else if (stores.list().isEmpty() && !files.exist()) {
-      Disk.write(onlyStore, store);
-    } else if (!Disk.readIfThere(onlyStore).equals(store)) {
-      throw wouldDisplace(node);
-    }
-  }
-
-  private static BlindrelayException wouldDisplace(NodeDirectory node) {
-    return new BlindrelayException(
-        node.data()
-            + " was lost, restored or damaged, and its backup would displace better ones;"
-            + " let the node catch up first, or restore it");
   }
 
   /** Those that lack only what was damaged on the node. They are restored only by their ids. */
@@ -198,13 +185,15 @@ public final class Backups {
       Disk.createFolder(partial);
       stores.restore(backup.id, partial);
       List<Integer> gone = goneIn(partial);
-      Disk.sync(partial);
-      new RestoreMark(node).setFor(partial, gone);
+      long id = StoreTrust.newId(new SecureRandom());
+      StoreFiles.label(partial, id);
       // The keys go last: with them, the folder is taken for a node's.
       saved.keySet().stream()
           .sorted(Comparator.comparing(NodeDirectory.IDENTITY_FILE::equals))
           .filter(name -> !Files.exists(node.path().resolve(name)))
           .forEach(name -> Disk.write(node.path().resolve(name), requireNonNull(saved.get(name))));
+      int number = (heir ? node : savedNode()).number();
+      node.storeFiles().keep(new OwnStore(number, id, OwnStore.State.RESTORED, 0, gone));
       store.moveIn();
     } finally {
       store.clearPartial();
@@ -228,11 +217,15 @@ public final class Backups {
    */
   private boolean mayInherit(NodeDirectory node) {
     ClusterMap map = CharterFile.read(node.path()).map();
-    NodeDirectory forgotten = new NodeDirectory(dir.resolve("node"));
+    NodeDirectory forgotten = savedNode();
     return map.generation() > 0
-        && !Files.exists(node.started())
+        && !node.storeFiles().hasHadStore()
         && CharterFile.read(forgotten.path()).map().cluster().equals(map.cluster())
         && (forgotten.numberIn(map) < 0 || map.isGone(forgotten.numberIn(map)));
+  }
+
+  private NodeDirectory savedNode() {
+    return new NodeDirectory(dir.resolve("node"));
   }
 
   /** Old backups are cleared away by the names of their folders, so those must be its own. */

@@ -133,6 +133,8 @@ public record ClusterStatus(
             voting[node] == held[node] && failureDetector.isReady(node)
                 ? State.SERVING
                 : State.CATCHING_UP;
+      } else if (failureDetector.lacksStore(node)) {
+        state = State.CATCHING_UP;
       } else if (failureDetector.isIncompatible(node)) {
         state = State.INCOMPATIBLE;
       } else if (failureDetector.hasOtherKeys(node) && !map.isGone(node)) {
@@ -170,7 +172,7 @@ public record ClusterStatus(
       troubles = List.of(Trouble.awaitingAdministrator(map));
     }
     if (map.generation() == 0
-        && failureDetector.hasUnconfirmed()
+        && failureDetector.hasUnconfirmed(map)
         && !Founding.pending(dir, held.length).isEmpty()) {
       troubles = List.of(Trouble.notBegun(map));
     }

@@ -1,5 +1,7 @@
 package org.blindrelay.server;
 
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import org.blindrelay.membership.Vouchers;
 import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.membership.steward.Watch;
+import org.blindrelay.membership.trust.OwnStore;
 import org.blindrelay.wire.control.Note;
 import org.blindrelay.wire.control.Origin;
 import org.jspecify.annotations.Nullable;
@@ -78,11 +81,11 @@ public final class Confirmation {
     if (number >= 0) {
       return number;
     }
-    String noted = Files.exists(node.started()) ? Disk.read(node.started()).strip() : "";
-    if (!noted.matches("\\d{1,5}") || Integer.parseInt(noted) >= map.nodes().size()) {
+    OwnStore store = node.storeFiles().ownStore();
+    if (store == null || store.node() < 0 || store.node() >= map.nodes().size()) {
       throw ServerMain.notInMap(node);
     }
-    return Integer.parseInt(noted);
+    return store.node();
   }
 
   /** Names the one device that may open a cluster which has lost its revocations. */
@@ -106,7 +109,6 @@ public final class Confirmation {
 
   /** A key or an administrator that is given is used even if no replica waits. */
   public Outcome give(@Nullable Path keyFile) {
-    RestoreMark mark = new RestoreMark(node);
     Path key = keyFile == null ? keyBeside() : keyFile;
     Watch watch = survey(self, node.signer());
     if (node.takeUpNextIdentity(configStore.clusterConfig().map())) {
@@ -128,7 +130,7 @@ public final class Confirmation {
           "the cluster lives on, and has rotated this node's keys since its backup. The other"
               + (" replicas hold its data; run 'cluster replace --node " + self + "' instead"));
     }
-    if (keyFile == null && administrator == null && !outdated && !isAwaited(mark, watch)) {
+    if (keyFile == null && administrator == null && !outdated && !isAwaited(watch)) {
       return Outcome.NEEDLESS;
     }
     if (key == null && outdated) {
@@ -140,16 +142,20 @@ public final class Confirmation {
     return key == null ? Outcome.UNSIGNED : Outcome.SIGNED;
   }
 
-  private boolean isAwaited(RestoreMark mark, Watch watch) {
+  private boolean isAwaited(Watch watch) {
     Map<Integer, Note> vouchers = new TreeMap<>(watch.replies());
     vouchers.values().removeIf(reply -> !vouches(reply));
-    return (mark.isDue() && !Vouchers.suffice(configStore.clusterConfig(), vouchers.keySet()))
-        || watch.failureDetector().hasUnconfirmed()
+    return (node.storeFiles().isLostOrReplaced()
+            && !Vouchers.suffice(configStore.clusterConfig(), vouchers.keySet()))
+        || watch.failureDetector().hasUnconfirmed(configStore.clusterConfig().map())
         || (watch.failureDetector().answers(self)
             && !watch.failureDetector().isReady(self)
             && Polling.until(
                 PEERS_MEET_WITHIN,
-                () -> survey(self, node.signer()).failureDetector().hasUnconfirmed()));
+                () ->
+                    survey(self, node.signer())
+                        .failureDetector()
+                        .hasUnconfirmed(configStore.clusterConfig().map())));
   }
 
   /**
@@ -227,11 +233,9 @@ public final class Confirmation {
     folders(map)
         .forEach(
             (number, folder) -> {
-              RestoreMark mark = new RestoreMark(folder);
-              if (!watch.failureDetector().answers(number)
-                  && (mark.isDue() || !folder.store().isEmpty())) {
-                mark.setIfDue();
-                stores.put(number, mark.origin());
+              if (!watch.failureDetector().runs(number)
+                  && (Files.exists(folder.lock()) || folder.store().exists())) {
+                stores.put(number, originOfStopped(number, folder));
               }
             });
     watch
@@ -245,11 +249,22 @@ public final class Confirmation {
     return stores;
   }
 
+  /** A node that is silent and yet runs keeps its files to itself. */
+  private Origin originOfStopped(int number, NodeDirectory folder) {
+    try (FileChannel lock = folder.tryLock().orElse(null)) {
+      if (lock != null) {
+        folder.storeFiles().upgrade(number);
+        folder.trust(number, configStore.clusterConfig()).takeUpForConfirmation();
+      }
+      return folder.trust(number, configStore.clusterConfig()).origin();
+    } catch (IOException e) {
+      throw new BlindrelayException("cannot unlock " + folder.path() + " (" + e + ")", e);
+    }
+  }
+
   /** The word for these stores. The earlier one stands for the nodes that are out of reach. */
   private Confirmed word(Confirmed earlier, Map<Integer, Origin> stores, Instant now) {
-    if (administrator == null
-        && earlier.covers(stores.getOrDefault(self, Origin.getDefaultInstance()))
-        && new RestoreMark(node).isUnproven()) {
+    if (administrator == null && node.trust(self, configStore.clusterConfig()).isConfirmed()) {
       administrator = earlier.administrator();
     }
     Map<Integer, Long> names = new TreeMap<>(earlier.stores());
@@ -264,7 +279,7 @@ public final class Confirmation {
         .forEach(
             (number, other) -> {
               if (key != null
-                  && new RestoreMark(other).isDue()
+                  && other.storeFiles().holdsOwn(OwnStore.State.RESTORED)
                   && !watch.failureDetector().answers(number)
                   && other.numberIn(newest.map()) < 0) {
                 restored.put(number, other);

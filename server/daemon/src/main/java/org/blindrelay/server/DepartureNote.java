@@ -3,8 +3,8 @@ package org.blindrelay.server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.membership.trust.StoreTrust;
 
 /**
  * The machine's memory that a node has left its cluster, and with which version of the map. It lies
@@ -24,12 +24,11 @@ record DepartureNote(NodeDirectory node, ClusterMap map, int self) {
   }
 
   /** A folder from before the node left is a backup, however it was made, and waits like one. */
-  void markIfFolderIsOlder() {
-    RestoreMark mark = new RestoreMark(node);
-    if (map.version() < leftAt() && !mark.isDue() && !mark.isUnproven()) {
+  void markIfFolderIsOlder(StoreTrust trust) {
+    if (map.version() < leftAt()) {
       Log.warn(
           "node " + self + " has left the cluster, and this folder is a copy from before that");
-      mark.set(List.of());
+      trust.folderIsOld();
     }
   }
 

@@ -79,7 +79,7 @@ public final class Disk {
   }
 
   /** Makes a folder and any that are missing above it, each durably. */
-  static void createFolder(Path folder) {
+  public static void createFolder(Path folder) {
     Path parent = folder.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(folder)) {
       createFolder(parent);
@@ -191,14 +191,14 @@ public final class Disk {
   }
 
   /** Deletes a file durably, if it is there. */
-  static void delete(Path file) {
+  public static void delete(Path file) {
     if (attempt("delete", file, () -> Files.deleteIfExists(file))) {
       sync(requireNonNull(file.toAbsolutePath().getParent()));
     }
   }
 
   /** Empty if there is no such file. Another process may delete it at any moment. */
-  static String readIfThere(Path file) {
+  public static String readIfThere(Path file) {
     try {
       return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
     } catch (NoSuchFileException absent) {

@@ -15,7 +15,7 @@ record DiskFaults(NodeDirectory node) {
   /** Also deletes the sign that it ever had a store. */
   void wipe() {
     loseStore();
-    Disk.deleteTree(node.started());
+    node.storeFiles().forget();
   }
 
   void backUp() {
@@ -39,7 +39,11 @@ record DiskFaults(NodeDirectory node) {
 
   /** All that a running node writes and relies on. */
   private List<Path> state() {
-    return List.of(node.data(), node.consensus(), node.path().resolve(CharterFile.NAME));
+    return List.of(
+        node.data(),
+        node.storeFiles().file(),
+        node.consensus(),
+        node.path().resolve(CharterFile.NAME));
   }
 
   private Path backup() {

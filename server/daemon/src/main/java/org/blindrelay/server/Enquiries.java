@@ -20,7 +20,7 @@ import org.blindrelay.transport.TlsDialer;
 import org.blindrelay.wire.control.Note;
 
 /** A command's calls to the nodes, as the operator or as a node. For one thread; they block. */
-final class Enquiries implements AutoCloseable {
+public final class Enquiries implements AutoCloseable {
   private static final long CALL_MILLIS = 3000;
   private static final int SCOUT_EVERY_MILLIS = 10;
 
@@ -32,7 +32,7 @@ final class Enquiries implements AutoCloseable {
   private final TlsDialer dialer = new TlsDialer(null);
   private final Caller calls;
 
-  Enquiries(int self, Signer signer, ConfigStore configStore) {
+  public Enquiries(int self, Signer signer, ConfigStore configStore) {
     this.self = self;
     this.configStore = configStore;
     this.calls = new Caller(loop, dialer, self, signer, configStore);
@@ -42,7 +42,7 @@ final class Enquiries implements AutoCloseable {
    * Asks every node, again if that brings other nodes or keys to light. If none answers, it looks
    * for the cluster as a device does.
    */
-  Watch survey() {
+  public Watch survey() {
     while (true) {
       ClusterMap asked = configStore.clusterConfig().map();
       Watch watch = surveyOnce();
@@ -125,7 +125,7 @@ final class Enquiries implements AutoCloseable {
     ask(List.of(node), Note.newBuilder().setSurvey(true));
   }
 
-  Map<Integer, Note> ask(List<Integer> nodes, Note.Builder request) {
+  public Map<Integer, Note> ask(List<Integer> nodes, Note.Builder request) {
     Map<Integer, Note> replies = new TreeMap<>();
     CompletableFuture<Map<Integer, Note>> answered = new CompletableFuture<>();
     for (int node : nodes) {

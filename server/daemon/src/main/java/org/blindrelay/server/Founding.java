@@ -3,11 +3,11 @@ package org.blindrelay.server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
+import org.blindrelay.membership.trust.StoreTrust;
 
 /**
- * Whether a node's empty store is that of a new cluster. Its folder cannot say, since a copy of
+ * Whether a node that has no store is one of a new cluster. Its folder cannot say, since a copy of
  * that may start at any later time. So the cluster's folder holds one permit for each founder,
  * which is used up when the node starts beside it, or by {@code cluster begin}.
  */
@@ -48,69 +48,24 @@ public record Founding(NodeDirectory node) {
     return node.path().resolve("permit");
   }
 
-  private Path mark() {
-    return node.path().resolve("unexplained");
-  }
-
-  /** The same mark inside the store, since another store may be mounted over this one. */
-  private Path markInStore() {
-    return node.data().resolve("unexplained");
-  }
-
-  /** Whether this store never caught up, and the node has run on another since. */
-  boolean isStandIn() {
-    return Files.exists(markInStore()) && !isUnexplained();
-  }
-
-  /** Call it before an empty store is made. */
-  void beginsEmpty() {
-    Disk.write(
-        mark(),
-        "Store "
-            + UUID.randomUUID()
-            + " began empty, and nobody has said that its cluster is new.\n");
-  }
-
-  /** Call it once it is made. A store that is merely mounted meanwhile gets a mark with no text. */
-  void storeMade() {
-    if (isUnexplained()) {
-      Disk.write(markInStore(), "This store began empty.\n");
-    }
-  }
-
-  /** Whether there is no store, or this very one began empty and has yet to catch up. */
-  boolean lacksStore() {
-    return !node.store().exists() || !Disk.readIfThere(markInStore()).isEmpty();
-  }
-
-  /** A text that no other store has, or an empty one once it is explained. */
-  String unexplainedAs() {
-    return Disk.readIfThere(mark());
-  }
-
-  /** Takes the node's permit, if that is in reach. */
-  void storeOpened(int number) {
+  /** The node's permit, where it would be if it were in reach. */
+  private Path permitOf(int number) {
     Path folder = node.path().toAbsolutePath().normalize();
     Path cluster = folder.resolve("..").normalize();
-    Path permit =
-        ClusterLayout.node(cluster, number).path().equals(folder) && !Files.exists(packedPermit())
-            ? permit(cluster, number)
-            : packedPermit();
-    if (Files.exists(permit)) {
-      explained();
-      Disk.delete(permit);
-    } else if (isUnexplained() && !Files.exists(markInStore())) {
-      Disk.write(markInStore(), "");
+    return ClusterLayout.node(cluster, number).path().equals(folder)
+            && !Files.exists(packedPermit())
+        ? permit(cluster, number)
+        : packedPermit();
+  }
+
+  boolean hasPermit(int number) {
+    return Files.exists(permitOf(number));
+  }
+
+  /** Lets the node begin, if its permit is in reach. */
+  void usePermit(int number, StoreTrust trust) {
+    if (hasPermit(number) && trust.begin()) {
+      Disk.delete(permitOf(number));
     }
-  }
-
-  boolean isUnexplained() {
-    return Files.exists(mark());
-  }
-
-  /** The cluster is new, or the node has caught up. */
-  void explained() {
-    Disk.delete(markInStore());
-    Disk.delete(mark());
   }
 }

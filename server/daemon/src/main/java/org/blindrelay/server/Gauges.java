@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.format.Build;
 import org.blindrelay.replica.Health;
+import org.blindrelay.server.store.StoreFolder;
 
 /** The metrics that are read when they are asked for, and so cost nothing in between. */
 final class Gauges {

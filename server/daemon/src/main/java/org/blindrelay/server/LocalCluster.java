@@ -19,8 +19,9 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Hash;
 import org.blindrelay.membership.ClusterConfig;
-import org.blindrelay.membership.Confirmed;
 import org.blindrelay.membership.Vouchers;
+import org.blindrelay.membership.trust.OwnStore;
+import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.NodeStatus;
@@ -212,7 +213,7 @@ public final class LocalCluster {
     List<Integer> nodes = present();
     nodes.forEach(this::requireNoTwin);
     boolean lacked = unvouched(nodes).isPresent();
-    if (lacked && nodes.stream().allMatch(node -> new RestoreMark(directory(node)).isDue())) {
+    if (lacked && nodes.stream().allMatch(this::isLostOrReplaced)) {
       throw new BlindrelayException(
           "every node came from a backup or lost its store, so none can vouch for the others. If the whole cluster"
               + (" was lost, run 'blindrelay backup confirm --dir "
@@ -227,6 +228,10 @@ public final class LocalCluster {
     if (waiting.isPresent()) {
       throw unconfirmed(
           waiting.get(), "too few voters have kept their stores to vouch for the others");
+    }
+    waiting = nodes.stream().anyMatch(this::isLostOrReplaced) ? storeless(nodes) : Optional.empty();
+    if (waiting.isPresent()) {
+      throw unconfirmed(waiting.get(), "two replicas are without their stores; mount those first");
     }
     for (int node : nodes) {
       await(
@@ -256,20 +261,48 @@ public final class LocalCluster {
         .orElseThrow();
   }
 
+  private boolean isLostOrReplaced(int node) {
+    return directory(node).storeFiles().isLostOrReplaced()
+        && !new Founding(directory(node)).hasPermit(node);
+  }
+
   /** Whether a charter confirms the node's store, though the node may have yet to hear of it. */
   private boolean isConfirmed(int node, ClusterConfig clusterConfig) {
-    RestoreMark mark = new RestoreMark(directory(node));
+    StoreTrust trust = directory(node).trust(node, clusterConfig);
     Instant started = Instant.ofEpochMilli(directory(node).pid().toFile().lastModified());
-    Confirmed word = clusterConfig.confirmed();
-    // Only its process knows the name of a store with no mark. This merely chooses to wait for it.
-    return (mark.isSet() || isRunning(node))
-        && (mark.isUnproven() ? word.covers(mark.origin()) : word.at().isAfter(started));
+    // Only its process knows the id that it has offered. This merely chooses to wait for it.
+    return trust.isConfirmed()
+        || (trust.lacksStore()
+            && isRunning(node)
+            && clusterConfig.confirmed().at().isAfter(started));
+  }
+
+  /** A node that will make no store, since a fellow replica has none either or was restored. */
+  private Optional<NodeDirectory> storeless(List<Integer> nodes) {
+    ClusterConfig newest = newest(nodes);
+    List<Integer> lacking = new ArrayList<>();
+    List<Integer> blank = new ArrayList<>();
+    for (int node : nodes) {
+      StoreTrust trust = directory(node).trust(node, newest);
+      if (trust.lacksStore() && !isConfirmed(node, newest)) {
+        lacking.add(node);
+        blank.add(node);
+      } else if (trust.is(OwnStore.State.RESTORED)) {
+        blank.add(node);
+      }
+    }
+    return newest.map().partitions().stream()
+        .map(ClusterMap.Partition::replicas)
+        .filter(replicas -> replicas.stream().filter(blank::contains).count() > 1)
+        .flatMap(List::stream)
+        .filter(lacking::contains)
+        .findFirst()
+        .map(this::directory);
   }
 
   /** A restored node, if all such would wait for the operator though every node ran. */
   private Optional<NodeDirectory> unvouched(List<Integer> nodes) {
-    List<Integer> sound =
-        nodes.stream().filter(node -> !new RestoreMark(directory(node)).isDue()).toList();
+    List<Integer> sound = nodes.stream().filter(node -> !isLostOrReplaced(node)).toList();
     if (sound.equals(nodes)) {
       return Optional.empty();
     }
@@ -364,7 +397,7 @@ public final class LocalCluster {
     new DiskFaults(directory(node)).wipe();
   }
 
-  /** The same, but it knows that it had a store, and so waits for another to vouch for its map. */
+  /** The same, but its folder still names the store that it had. */
   public void loseStore(int node) {
     kill(node);
     new DiskFaults(directory(node)).loseStore();

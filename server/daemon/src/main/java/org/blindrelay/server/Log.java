@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * can neither forge a line nor flood the disk. Each level has its own allowance, so that chatter
  * never crowds out an error, and its next line says how many were dropped.
  */
-final class Log {
+public final class Log {
   static final int BURST_LINES = 500;
   static final int MAX_MESSAGE_CHARS = 2000;
   private static final int MAX_STACK_CHARS = 8000;
@@ -46,11 +46,11 @@ final class Log {
     this.paidUntil = nanos.getAsLong();
   }
 
-  static void line(String message) {
+  public static void line(String message) {
     INFO.write(message, null);
   }
 
-  static void warn(String message) {
+  public static void warn(String message) {
     WARNING.write(message, null);
   }
 

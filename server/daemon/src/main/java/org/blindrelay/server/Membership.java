@@ -19,6 +19,8 @@ import org.blindrelay.membership.ratis.ChamberMark;
 import org.blindrelay.membership.ratis.DiskChamber;
 import org.blindrelay.membership.steward.MembershipAgent;
 import org.blindrelay.membership.steward.Watch;
+import org.blindrelay.membership.trust.OwnStore;
+import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
@@ -42,8 +44,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   private final Dialer dialer;
   private final Supervisor supervisor;
   private final ConfigStore configStore;
-  private final RestoreMark mark;
-  private final RestoreState restore;
+  private final StoreTrust trust;
   private final ChamberMark chamberMark;
   private final Hindrances hindrances = new Hindrances();
   private volatile boolean outdated;
@@ -57,19 +58,18 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
       NodeConfig config,
       Dialer dialer,
       Supervisor supervisor,
-      RestoreState restore,
+      StoreTrust trust,
       ChamberMark chamberMark) {
     this.chamberMark = chamberMark;
-    this.restore = restore;
+    this.trust = trust;
     this.directory = directory;
     this.config = config;
     this.dialer = dialer;
     this.supervisor = supervisor;
     this.configStore = new ConfigStore(clusterConfig, this::keep, this::meet);
-    this.mark = new RestoreMark(directory);
-    if (mark.isSet()) {
+    if (trust.is(OwnStore.State.RESTORED)) {
       Log.warn(
-          "this node came from a backup or lost its store, and votes only once others vouch for"
+          "this node came from a backup, and votes only once others vouch for"
               + " its map. 'cluster status' says whether it needs 'blindrelay backup confirm'");
     }
   }
@@ -80,10 +80,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     }
   }
 
-  /**
-   * Whether it has stopped the node, because it has left, has other keys or lacks a store to hand
-   * over.
-   */
+  /** Whether it has stopped the node, because it has left or has other keys. */
   boolean isOutdated() {
     return outdated;
   }
@@ -118,23 +115,35 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   }
 
   private void keep(ClusterConfig clusterConfig) {
-    mark.noteIfStranded(configStore.clusterConfig(), clusterConfig, config.self());
+    noteIfStranded(configStore.clusterConfig(), clusterConfig);
     CharterFile.write(directory.path(), clusterConfig);
     Log.line("learnt version " + clusterConfig.version() + " of the map");
-    restore.learn(clusterConfig);
+    trust.learn(clusterConfig);
     supervisor.adopt(clusterConfig.map());
     ClusterMap.Node before = config.map().nodes().get(config.self());
     ClusterMap.Node after = clusterConfig.map().nodes().get(config.self());
-    if (!outdated
-        && (after.state().isGone()
-            || !after.isSameHostAs(before)
-            || supervisor.mayStandInFor(clusterConfig.map().generation()))) {
+    if (!outdated && (after.state().isGone() || !after.isSameHostAs(before))) {
       outdated = true;
       new Thread(supervisor::stopGracefully, "stop").start();
     }
     Run now = run;
     if (now != null) {
       now.loop.execute(now.steward::charterChanged);
+    }
+  }
+
+  /**
+   * If the later charter has the node as gone, and knows nothing of its confirmation, there were
+   * two clusters, and nobody has read what this one acked.
+   */
+  private void noteIfStranded(ClusterConfig own, ClusterConfig later) {
+    Long name = own.confirmed().stores().get(config.self());
+    if (name != null
+        && later.map().isGone(config.self())
+        && later.map().generation() > own.map().generation()
+        && !later.confirmed().names(name)) {
+      Disk.write(
+          directory.stranded(), "This store may have acked changes that the cluster lacks.\n");
     }
   }
 
@@ -151,10 +160,13 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         .setBucketsFailing(supervisor.node().map(Node::areBucketsFailing).orElse(false))
         .setAwaitsAdministrator(awaitsAdministrator())
         .setUnready(!supervisor.isServing())
+        .setLacksStore(trust.lacksStore())
         .setOrigin(
-            restore.origin(
-                reports().stream()
-                    .anyMatch(one -> one.phase() == PartitionReport.Phase.UNCONFIRMED)))
+            supervisor
+                .age()
+                .origin(
+                    reports().stream()
+                        .anyMatch(one -> one.phase() == PartitionReport.Phase.UNCONFIRMED)))
         .setRelease(Build.VERSION)
         .setUsage(supervisor.usage())
         .setDiskFreeBytes(disk.getUsableSpace())
@@ -180,14 +192,16 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   @Override
   public boolean isServing() {
     takeConfirmed();
-    supervisor.node().map(Node::map).ifPresent(configStore::learn);
+    configStore.learn(supervisor.newestSeen());
     supervisor.node().map(Node::scouted).ifPresent(configStore::sight);
     List<PartitionReport> reports = reports();
     boolean serving =
         !reports.isEmpty()
             && reports.stream().allMatch(report -> report.phase() == PartitionReport.Phase.VOTING);
     supervisor.noteIfRecovered();
-    restore.noteRun();
+    if (supervisor.node().isPresent()) {
+      supervisor.age().noteRun();
+    }
     return serving;
   }
 
@@ -198,39 +212,29 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
 
   @Override
   public boolean isRestored() {
-    return mark.isSet();
+    return trust.needsVouchers();
   }
 
   @Override
   public boolean isConfirmed() {
     takeConfirmed();
-    return restore.isConfirmed();
-  }
-
-  @Override
-  public boolean isNovice() {
-    return mark.isNovice();
-  }
-
-  @Override
-  public void settledIn() {
-    mark.settledIn();
+    return trust.isConfirmed();
   }
 
   @Override
   public void vouchedFor(long version) {
-    restore.vouchedFor(version);
+    trust.vouchedFor(version);
   }
 
   @Override
-  public void begin() {
-    restore.explainEmptiness();
+  public boolean begin() {
+    return trust.begin();
   }
 
   @Override
   public boolean trustDisk() {
     supervisor.noteIfRecovered();
-    return restore.trustDisk();
+    return supervisor.age().trustDisk();
   }
 
   @Override

@@ -16,7 +16,11 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
+import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.server.store.StoreFiles;
+import org.blindrelay.server.store.StoreFolder;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.JsonFiles;
 import org.blindrelay.transport.TlsIdentity;
@@ -50,9 +54,9 @@ public record NodeDirectory(Path path) {
     return path.resolve("lock");
   }
 
-  /** Holds the node's number, from when it first had a store. */
-  Path started() {
-    return path.resolve("started");
+  /** Says that the node has left, and may hold acked changes that its cluster lacks. */
+  Path stranded() {
+    return path.resolve("stranded");
   }
 
   /** Holds the time at which a node last ran from this folder, to within minutes. */
@@ -64,9 +68,23 @@ public record NodeDirectory(Path path) {
     return new StoreFolder(data());
   }
 
+  StoreFiles storeFiles() {
+    return new StoreFiles(path, store());
+  }
+
+  /** Looks at the store, and writes nothing. */
+  StoreTrust trust(int self, ClusterConfig charter) {
+    return new StoreTrust(self, charter, storeFiles(), new SecureRandom());
+  }
+
   /** The number of the entry that has this node's key, or -1. */
   int numberIn(ClusterMap map) {
     return map.nodes().stream().map(ClusterMap.Node::key).toList().indexOf(signer().publicKey());
+  }
+
+  /** The same, by the folder's own map. */
+  int number() {
+    return numberIn(CharterFile.read(path).map());
   }
 
   /** The node's entry for a map in which it has this one, but for its keys. */
@@ -200,10 +218,5 @@ public record NodeDirectory(Path path) {
       throw new BlindrelayException("the files in " + path + " have no " + name + "; restore them");
     }
     return value;
-  }
-
-  /** Exists from when the store finds fsynced rows gone until the node has caught up. */
-  Path lostRows() {
-    return path.resolve("lost-rows");
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 import org.blindrelay.format.BlindrelayException;
 
 /** Waits for things that give no signal, such as another program's process. */
-final class Polling {
+public final class Polling {
   private static final Duration INTERVAL = Duration.ofMillis(15);
 
   private Polling() {}
@@ -24,7 +24,7 @@ final class Polling {
     return true;
   }
 
-  static void pause(Duration time) {
+  public static void pause(Duration time) {
     try {
       Thread.sleep(time.toMillis());
     } catch (InterruptedException e) {

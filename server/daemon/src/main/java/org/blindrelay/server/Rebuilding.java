@@ -10,6 +10,7 @@ import org.blindrelay.membership.Endangered;
 import org.blindrelay.membership.FailureDetector;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.membership.link.ConfigStore;
+import org.blindrelay.server.store.StoreFolder;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ final class Rebuilding {
         return false;
       }
       requirePeers(); // Reading the index may have taken long.
-      new RestoreMark(directory).storeOpened(config.self());
+
       store.moveOut();
     } catch (BlindrelayException e) {
       Log.error("the damaged store is not rebuilt yet: " + e.getMessage());

@@ -17,11 +17,14 @@ import org.blindrelay.host.Popularity;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.membership.ratis.ChamberMark;
+import org.blindrelay.membership.trust.OwnStore;
+import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.Daemons;
 import org.blindrelay.transport.TlsIdentity;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one node from its directory, until the process is told to end. */
 public final class ServerMain {
@@ -68,13 +71,11 @@ public final class ServerMain {
       ClusterConfig clusterConfig = CharterFile.read(path);
       directory.takeUpNextIdentity(clusterConfig.map());
       NodeConfig config = config(directory, clusterConfig.map());
-      if (clusterConfig.recalls(config.self()) && new Founding(directory).lacksStore()) {
-        requireRelease(directory, clusterConfig, config);
-      } else if (!clusterConfig.map().isGone(config.self())) {
+      if (!clusterConfig.map().isGone(config.self())) {
         again = run(directory, clusterConfig, config);
-      } else if (new RestoreMark(directory).isSet()) {
+      } else if (isRestoredUnread(directory.storeFiles().ownStore(), clusterConfig)) {
         requireRecall(directory, clusterConfig, config);
-      } else if (new RestoreMark(directory).isStranded()) {
+      } else if (Files.exists(directory.stranded())) {
         throw new BlindrelayException(
             ("node " + config.self() + " has left the cluster, but was confirmed apart from it,")
                 + " and may have acked changes that no other node has. Keep this folder: run 'backup"
@@ -99,18 +100,10 @@ public final class ServerMain {
     }
   }
 
-  /**
-   * The replicas wait for a silent node. They would take an empty one's word that it has nothing.
-   */
-  private static void requireRelease(
-      NodeDirectory directory, ClusterConfig known, NodeConfig config) {
-    if (newest(directory, known, config).recalls(config.self())) {
-      throw new BlindrelayException(
-          ("node " + config.self() + " is to hand its store over to the restored cluster, but ")
-              + (directory.data()
-                  + " has none, or one that began empty. Mount its disk, or restore")
-              + " its backup there. If it has neither, and 'cluster status' waits for it, declare it lost");
-    }
+  private static boolean isRestoredUnread(@Nullable OwnStore store, ClusterConfig known) {
+    return store != null
+        && store.state() == OwnStore.State.RESTORED
+        && !known.confirmed().names(store.id());
   }
 
   private static ClusterConfig newest(
@@ -131,18 +124,11 @@ public final class ServerMain {
     try (FileChannel unusedLock = directory.tryLock().orElseThrow(() -> inUse(path));
         MarkFile mark = MarkFile.open(directory, config.signer().publicKey());
         Network network = new Network()) {
-      new DepartureNote(directory, config.map(), config.self()).markIfFolderIsOlder();
-      new RestoreMark(directory).beforeStart(mark == null ? null : mark.get());
-      RestoreState restore = new RestoreState(directory, clusterConfig);
+      StoreTrust trust = directory.trust(config.self(), clusterConfig);
       Dialer dialer = dialer(network);
       Supervisor supervisor =
           new Supervisor(
-              config,
-              directory,
-              mark == null ? FsyncWatermark.NONE : mark,
-              restore,
-              dialer,
-              network);
+              config, directory, mark == null ? FsyncWatermark.NONE : mark, trust, dialer, network);
       stopWithThisProcess(supervisor, stopped);
       try (Membership membership =
           new Membership(
@@ -151,7 +137,7 @@ public final class ServerMain {
               config,
               dialer,
               supervisor,
-              restore,
+              trust,
               mark == null ? new ChamberMark() : mark.chamber())) {
         serve(directory, config, supervisor, membership, network);
         Log.line("stopped");

@@ -18,11 +18,15 @@ import org.blindrelay.host.Measure;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.host.RevocationCopy;
+import org.blindrelay.membership.trust.OwnStore.State;
+import org.blindrelay.membership.trust.StoreTrust;
+import org.blindrelay.membership.trust.StoreTrust.Holding;
 import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.replica.PartitionReport;
+import org.blindrelay.server.store.StoreWait;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.blindrelay.store.s3.S3Bucket;
@@ -46,7 +50,9 @@ final class Supervisor implements Runnable, NodeEvents {
   private final NodeConfig config;
   private final NodeDirectory directory;
   private final FsyncWatermark fsyncWatermark;
-  private final RestoreState restore;
+  private final StoreTrust trust;
+  private final DiskAge age;
+  private final StoreWait storeWait;
   private final long leftAt;
   private final ErasureFiles erasures;
   private final NodeSettings settings;
@@ -66,12 +72,13 @@ final class Supervisor implements Runnable, NodeEvents {
   private volatile boolean storeLost;
   private boolean hadStore;
   private boolean storeReplaced;
+  private boolean lossUnnoted;
 
   Supervisor(
       NodeConfig config,
       NodeDirectory directory,
       FsyncWatermark fsyncWatermark,
-      RestoreState restore,
+      StoreTrust trust,
       Dialer dialer,
       Network network) {
     this.config = config;
@@ -82,7 +89,9 @@ final class Supervisor implements Runnable, NodeEvents {
     this.dialer = dialer;
     this.reactor = network.reactor();
     this.links = network.budget();
-    this.restore = restore;
+    this.trust = trust;
+    this.age = new DiskAge(directory, trust);
+    this.storeWait = new StoreWait(directory.storeFiles(), trust, config);
     this.leftAt = new DepartureNote(directory, config.map(), config.self()).leftAt();
     this.erasures = new ErasureFiles(directory);
   }
@@ -95,6 +104,15 @@ final class Supervisor implements Runnable, NodeEvents {
     return meters;
   }
 
+  DiskAge age() {
+    return age;
+  }
+
+  /** The newest map that the node, or its wait for a store, has come across. */
+  ClusterMap newestSeen() {
+    return node().map(Node::map).orElseGet(storeWait::newestSeen);
+  }
+
   /** Whether the node votes in all its partitions, has caught up, and is not stopping. */
   boolean isServing() {
     boolean caughtUp = node().filter(Node::isCaughtUp).isPresent();
@@ -105,25 +123,24 @@ final class Supervisor implements Runnable, NodeEvents {
   /** Call it before anybody is told that the node has caught up: a backup may follow at once. */
   void noteIfRecovered() {
     try {
-      if (node().filter(this::votesAsEveryReplica).filter(Node::knowsRevocations).isPresent()) {
-        restore.recovered();
-      }
+      node()
+          .filter(Node::knowsRevocations)
+          .flatMap(node -> Optional.of(node.map()).filter(map -> votesAsEveryReplica(node, map)))
+          .ifPresent(age::caughtUp);
     } catch (BlindrelayException e) {
       Log.warn("cannot note that the node has caught up: " + e.getMessage());
     }
   }
 
   /** Copies that are arriving or leaving do not count: no ack rests on them. */
-  private boolean votesAsEveryReplica(Node node) {
-    ClusterMap map = node.map();
+  private boolean votesAsEveryReplica(Node node, ClusterMap map) {
     Set<Integer> voting =
         node.report().stream()
             .filter(report -> report.phase() == PartitionReport.Phase.VOTING)
+            .filter(report -> report.epoch() >= map.generation())
             .map(PartitionReport::partition)
             .collect(Collectors.toSet());
-    return map.version() >= restore.votesFromVersion()
-        && !mayStandInFor(map.generation())
-        && node.isCaughtUp()
+    return node.isCaughtUp()
         && IntStream.range(0, map.partitions().size())
             .filter(number -> map.partitions().get(number).replicas().contains(config.self()))
             .allMatch(voting::contains);
@@ -132,7 +149,7 @@ final class Supervisor implements Runnable, NodeEvents {
   @Override
   public boolean isRecovering() {
     noteIfRecovered();
-    return (restore.isUnproven() || restore.hasGoneBack())
+    return (!trust.is(State.WHOLE) || age.hasGoneBack())
         && node().filter(Node::awaitsAdministrator).isEmpty();
   }
 
@@ -161,10 +178,7 @@ final class Supervisor implements Runnable, NodeEvents {
       pause = System.nanoTime() - start > HEALTHY_NANOS ? FIRST_PAUSE_MILLIS : pause;
       Polling.until(Duration.ofMillis(pause), () -> stopping);
       pause = Math.min(MAX_PAUSE_MILLIS, 2 * pause);
-      if (!stopping
-          && (storeReplaced
-              || rebuilding.after(failure)
-              || (hadStore && directory.store().isEmpty()))) {
+      if (!stopping && (storeReplaced || rebuilding.after(failure))) {
         storeLost = true;
         stop();
       }
@@ -216,27 +230,27 @@ final class Supervisor implements Runnable, NodeEvents {
 
   @Override
   public long votesFromVersion() {
-    return restore.votesFromVersion();
+    return trust.votesFromVersion();
   }
 
   @Override
   public boolean cameFromBackup() {
-    return restore.isUnproven();
+    return trust.is(State.RESTORED);
   }
 
   @Override
   public boolean hasGoneBack() {
-    return restore.hasGoneBack();
+    return age.hasGoneBack();
   }
 
   @Override
   public boolean takesVouch() {
-    return restore.takesVouch();
+    return age.takesVouch();
   }
 
   @Override
   public boolean wasLostSafely(int number) {
-    return restore.wasLostSafely(number);
+    return trust.charter().lostSafely().contains(number);
   }
 
   @Override
@@ -246,32 +260,27 @@ final class Supervisor implements Runnable, NodeEvents {
 
   @Override
   public long confirmedGeneration() {
-    return restore.confirmedGeneration();
+    return trust.confirmedGeneration();
   }
 
   @Override
   public boolean isDiskVouchedFor() {
-    return restore.isDiskVouchedFor();
+    return age.isDiskVouchedFor();
   }
 
   @Override
   public boolean isEmptinessUnexplained() {
-    return restore.isEmptinessUnexplained();
-  }
-
-  @Override
-  public boolean mayStandInFor(long generation) {
-    return restore.mayStandInFor(generation, config.self());
+    return trust.is(State.EMPTY);
   }
 
   @Override
   public boolean wasIdle() {
-    return restore.wasIdle();
+    return age.wasIdle();
   }
 
   @Override
   public boolean isNamedAdministrator(PublicKey device) {
-    return restore.isNamedAdministrator(device);
+    return trust.isNamedAdministrator(device);
   }
 
   @Override
@@ -306,22 +315,25 @@ final class Supervisor implements Runnable, NodeEvents {
     CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
     interruption = ended;
     ColdSettings cold = settings.cold();
-    boolean isNew = !directory.store().exists();
+    try {
+      if (!awaitStore()) {
+        return null;
+      }
+    } catch (BlindrelayException e) {
+      return new StoreException(String.valueOf(e.getMessage()), e);
+    } catch (RuntimeException e) {
+      return e;
+    }
     try (S3Bucket first = cold == null ? null : new S3Bucket(cold.first());
         S3Bucket second = cold == null ? null : new S3Bucket(cold.second());
-        RocksEngine engine = openStore();
+        RocksEngine engine = RocksEngine.open(directory.data());
         Chores chores = new Chores(engine, directory, settings)) {
       usageMeter = chores.usage;
-      hadStore = true;
-      if (isNew) {
-        new Founding(directory).storeMade();
-      }
-      restore.storeOpened(config.self());
-      reportLoss(engine.lostRows());
-      if (restore.isOfAnotherStore() || restore.fsyncNote.hasShownMoreThan(engine)) {
+      if (trust.look() != Holding.OWN || age.fsyncNote.hasShownMoreThan(engine)) {
         throw replaced();
       }
-      FsyncWatermark noting = restore.fsyncNote.runBegins(engine, fsyncWatermark);
+      reportLoss(engine.lostRows());
+      FsyncWatermark noting = age.fsyncNote.runBegins(engine, fsyncWatermark);
       NodeRun run =
           new NodeRun(
               config,
@@ -357,19 +369,22 @@ final class Supervisor implements Runnable, NodeEvents {
     }
   }
 
-  /** A start names the store. It would be in vain while that cannot be written. */
-  private RocksEngine openStore() {
-    try {
-      if (restore.isOfAnotherStore()) {
-        if (directory.store().exists()) {
-          directory.store().requireWritable();
-        }
+  /** Returns false if the node was told to stop first. */
+  private boolean awaitStore() {
+    directory.storeFiles().upgrade(config.self());
+    new Founding(directory).usePermit(config.self(), trust);
+    if (!storeWait.isOver()) {
+      if (hadStore) {
         throw replaced();
       }
-    } catch (BlindrelayException e) {
-      throw new StoreException(String.valueOf(e.getMessage()), e);
+      firstAttempt.complete(null);
+      storeWait.await(() -> stopping);
     }
-    return RocksEngine.open(directory.data());
+    if (!hadStore && !stopping) {
+      new DepartureNote(directory, config.map(), config.self()).markIfFolderIsOlder(trust);
+      hadStore = true;
+    }
+    return !stopping;
   }
 
   /** A confirmation or vouch is for one store, so any other is judged as at a start. */
@@ -382,10 +397,14 @@ final class Supervisor implements Runnable, NodeEvents {
     if (rows > 0) {
       fsyncWatermark.set(FsyncWatermark.Fsync.NONE); // Whatever the store says of itself.
       meters.add(Measure.ROWS_LOST, rows);
-      restore.lostRows();
+      lossUnnoted = true;
       Log.error(
           ("the disk went back: the store's log is damaged, and at least " + rows + " fsynced rows")
               + " are gone. The node catches up from its peers before it votes; check the disk");
+    }
+    if (lossUnnoted) {
+      trust.lostRows();
+      lossUnnoted = false;
     }
   }
 

@@ -3,6 +3,7 @@ package org.blindrelay.server;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.blindrelay.server.store.StoreFolder;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.rocksdb.RocksEngine;
 import org.blindrelay.wire.control.Usage;

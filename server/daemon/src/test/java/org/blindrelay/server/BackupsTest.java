@@ -19,6 +19,7 @@ import org.blindrelay.membership.AdminCommands;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.FailureDetector;
 import org.blindrelay.membership.Generation;
+import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine.Table;
@@ -56,71 +57,54 @@ class BackupsTest {
   @Test
   void aLostStoreIsNotBackedUpUntilItHasCaughtUp() {
     backUp(1);
+    node.storeFiles().upgrade(0);
     node.store().moveOut();
-    RestoreMark mark = new RestoreMark(node);
-    mark.set(List.of());
-
+    StoreTrust trust = trust();
+    trust.takeUpForConfirmation();
     assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
-    mark.clear();
+    trust.vouchedFor(1);
     assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
     assertThat(backups.list()).map(Backups.Backup::id).containsExactly(1);
 
-    mark.proven();
+    trust.caughtUp(trust.charter().map());
     backUp(1);
+
     assertThat(backups.list()).map(Backups.Backup::id).containsExactly(2);
-  }
-
-  @Test
-  void aStoreThatBeganEmptyForNoKnownReasonDisplacesOnlyItsOwnBackups() {
-    Founding founding = new Founding(node);
-    founding.beginsEmpty();
-    backUp(1);
-    backUp(1);
-
-    founding.beginsEmpty();
-    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
-    founding.explained();
-    backUp(1);
-    founding.beginsEmpty();
-    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
-
-    assertThat(backups.list()).map(Backups.Backup::id).containsExactly(3);
   }
 
   @Test
   void aStoreThatOnceStoodInForTheRealOneCountsAsLostWhenItShowsAgain() throws IOException {
     Path disk = dir.resolve("disk");
     Path bare = dir.resolve("bare");
-    start();
+    trust().begin();
     Files.move(node.data(), disk);
-    start();
+    takeUpAndCatchUp();
     Files.move(node.data(), bare);
     Files.move(disk, node.data());
-    RestoreState real = start();
-    real.vouchedFor(1);
-    real.recovered();
+    takeUpAndCatchUp();
     backUp(1);
-
     Files.move(node.data(), disk);
     Files.move(bare, node.data());
 
     assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
-    RestoreState standIn = start();
-    assertThat(standIn.trustDisk()).isFalse();
-    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
+    assertThat(new DiskAge(node, trust()).trustDisk()).isFalse();
 
-    standIn.vouchedFor(1);
-    standIn.recovered();
-    assertThat(start().trustDisk()).isTrue();
+    takeUpAndCatchUp();
+    assertThat(new DiskAge(node, trust()).trustDisk()).isTrue();
     backUp(1);
   }
 
-  private RestoreState start() {
-    new RestoreMark(node).beforeStart(null);
-    RestoreState state = new RestoreState(node, CharterFile.read(node.path()));
-    RocksEngine.open(node.data()).close();
-    state.storeOpened(0);
-    return state;
+  private void takeUpAndCatchUp() {
+    StoreTrust trust = trust();
+    trust.takeUpForConfirmation();
+    assertThat(new DiskAge(node, trust).trustDisk()).isFalse();
+    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
+    trust.vouchedFor(1);
+    trust.caughtUp(trust.charter().map());
+  }
+
+  private StoreTrust trust() {
+    return node.trust(0, CharterFile.read(node.path()));
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.MapEdit;
 import org.blindrelay.format.Signer;
@@ -32,12 +31,11 @@ class ConfirmationTest extends WithRestorableCluster {
     ClusterConfig byAFastClock =
         ClusterConfig.of(
             CharterFile.read(node(0).path()).whole().toBuilder().setConfirmedAt(ahead).build());
-    assertThat(new RestoreState(node(0), byAFastClock).isConfirmed()).isTrue();
+    assertThat(node(0).trust(0, byAFastClock).isConfirmed()).isTrue();
 
     restore(0);
-    new RestoreMark(node(0)).beforeStart(null);
 
-    assertThat(new RestoreState(node(0), byAFastClock).isConfirmed()).isFalse();
+    assertThat(node(0).trust(0, byAFastClock).isConfirmed()).isFalse();
   }
 
   @Test
@@ -59,20 +57,16 @@ class ConfirmationTest extends WithRestorableCluster {
     await(dir, now -> now.serving() == 0 && hasTrouble(now, "start node 3, from its backup"));
     Files.move(node(3).data(), elsewhere.resolve("disk"));
 
-    // The first start makes a store before it hears of the recall. The second finds that store.
+    // The first start has yet to hear of the recall. The second knows of it.
     for (int start = 0; start < 2; start++) {
-      Disk.delete(node(3).log());
-      try {
-        cluster.start(3);
-      } catch (BlindrelayException exitedAtOnce) {
-        assertThat(exitedAtOnce).hasMessageContaining("is not running");
-      }
-      assertThat(Polling.until(PATIENCE, () -> !cluster.isRunning(3))).isTrue();
-      assertThat(Disk.read(node(3).log())).contains("Mount its disk");
-      await(dir, now -> now.serving() == 0 && hasTrouble(now, "start node 3, from its backup"));
+      cluster.start(3);
+      await(dir, now -> now.node(3).answers());
+      Polling.pause(TIME_TO_VOTE);
+      await(dir, now -> now.serving() == 0 && hasTrouble(now, "with its disk mounted"));
+      assertThat(node(3).data()).doesNotExist();
+      cluster.stop(3);
     }
 
-    Disk.deleteTree(node(3).data());
     Files.move(elsewhere.resolve("disk"), node(3).data());
     cluster.start(3);
     await(dir, now -> now.serving() == 3 && now.node(3).standing() == ClusterMap.State.RETIRED);
@@ -86,6 +80,7 @@ class ConfirmationTest extends WithRestorableCluster {
       admin.retire(List.of(4));
       cluster.refresh();
       cluster.start(3);
+      awaitWhole(3);
       List.of(3, 0, 1, 2).forEach(node -> backups(node).create(node(node), 1, 0));
       admin.retire(List.of(3));
     }

@@ -10,11 +10,9 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Random;
-import java.util.Set;
 import java.util.stream.Stream;
+import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.replica.FsyncWatermark;
 import org.blindrelay.replica.FsyncWatermark.Fsync;
 import org.blindrelay.replica.MarkedEngine;
@@ -56,32 +54,30 @@ class FsyncNoteTest {
   void anOlderStoreThatHasCaughtUpIsItsOwn() throws IOException {
     run();
     mount("old", "own");
-    run().recovered();
+    catchUp();
 
     assertThat(run().trustDisk()).isTrue();
   }
 
   @Test
-  void aMissingStoreIsKnownAgainOnlyByItsVeryLastFsync() throws IOException {
+  void anOlderCopyDoesNotPassForAStoreThatWasMissing() throws IOException {
     run();
     Files.move(node.data(), dir.resolve("own"));
-    run();
-
-    mount("old", "bare");
-    assertThat(run().isUnproven()).isTrue();
-
+    assertThat(node.trust(0, CharterFile.read(node.path())).lacksStore()).isTrue();
+    Files.move(dir.resolve("old"), node.data());
+    assertThat(run().hasGoneBack()).isTrue();
     mount("own", "old");
-    assertThat(run().isUnproven()).isFalse();
+    assertThat(run().trustDisk()).isTrue();
   }
 
   @Test
   void anOlderStoreDisplacesNoBackupUntilItHasCaughtUp() throws IOException {
     Backups backups = new Backups(dir.resolve("backups"));
-    run().recovered();
+    catchUp();
     mount("old", "own");
-    run().recovered();
+    catchUp();
     mount("own", "old");
-    run().recovered();
+    catchUp();
     run();
     Backups.Backup good = backups.create(node, 1, 0);
 
@@ -91,7 +87,7 @@ class FsyncNoteTest {
     assertThatThrownBy(() -> backups.create(node, 1, 0)).hasMessageContaining("is older than");
     assertThat(backups.list()).containsExactly(good);
 
-    run().recovered();
+    catchUp();
     assertThat(backups.create(node, 1, 0).id()).isGreaterThan(good.id());
   }
 
@@ -104,7 +100,7 @@ class FsyncNoteTest {
     assertThat(run().trustDisk()).isFalse();
     assertThat(run().hasGoneBack()).as("it may only have been moved").isFalse();
     assertThat(run().trustDisk()).isFalse();
-    run().recovered();
+    catchUp();
     assertThat(run().trustDisk()).isTrue();
   }
 
@@ -133,21 +129,8 @@ class FsyncNoteTest {
 
     assertThat(run().trustDisk()).isFalse();
     assertThat(run().trustDisk()).isFalse();
-    run().recovered();
+    catchUp();
     assertThat(run().trustDisk()).isTrue();
-  }
-
-  // bowsprit-3
-  @Test
-  void anEmptyDiskThatIsMountedAfterAFirstStartIsJudgedBeforeItIsOpened() throws IOException {
-    NodeDirectory fresh = ClusterLayout.node(dir.resolve("c"), 1);
-    Files.createSymbolicLink(fresh.data(), dir.resolve("disk"));
-    new RestoreMark(fresh).beforeStart(Fsync.NONE);
-    RestoreState state = new RestoreState(fresh, CharterFile.read(fresh.path()));
-
-    Files.createDirectory(dir.resolve("disk"));
-
-    assertThat(state.isOfAnotherStore()).isTrue();
   }
 
   @Test
@@ -157,6 +140,7 @@ class FsyncNoteTest {
           new MarkedEngine(engine, new FsyncNote(node).runBegins(engine, new Memory()), ++runs);
       marked.sync();
       engine.checkpoint(dir.resolve("snapshot"));
+      Files.copy(node.data().resolve("label"), dir.resolve("snapshot/label"));
       marked.sync();
     }
 
@@ -182,14 +166,14 @@ class FsyncNoteTest {
   @Test
   void aStartOfAnEarlierReleaseThatRefusesTheStoreHidesNeitherItsAgeNorItsIdleness()
       throws IOException {
-    run().noteRun(Instant.EPOCH.plus(RestoreState.IDLE_AFTER));
+    run().noteRun(Instant.EPOCH.plus(DiskAge.IDLE_AFTER));
     mount("old", "own");
     Path ofEarlierRelease = node.path().resolve("last-run");
     if (!Files.exists(ofEarlierRelease)) { // Or it finds itself idle, and writes nothing.
       Disk.write(ofEarlierRelease, Instant.now() + "\n");
     }
 
-    RestoreState state = run();
+    DiskAge state = run();
     assertThat(state.hasGoneBack()).isTrue();
     assertThat(state.wasIdle()).isTrue();
   }
@@ -226,95 +210,23 @@ class FsyncNoteTest {
     assertThat(run().hasGoneBack()).isTrue();
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "backup,false,false", "backup,true,false", "backup,true,true",
-    "copy,false,false", "copy,true,false", "copy,true,true"
-  })
-  void aStoresNamePassesToNoOther(String source, boolean ranBare, boolean vouched)
-      throws IOException {
-    Backups backups = new Backups(dir.resolve("backups"));
-    backups.create(node, 1, 0);
-    Disk.deleteTree(node.data());
-    Files.createDirectory(node.data());
-    new RestoreMark(node).setIfDue();
-    if (ranBare) {
-      run();
-    }
-    Files.move(node.data(), dir.resolve("bare"));
-    if (source.equals("backup")) {
-      backups.restore(node, null);
-    } else {
-      Files.move(dir.resolve("old"), node.data());
-    }
-
-    Set<Long> names = new HashSet<>();
-    for (int failedMounts = 0; failedMounts < 2; failedMounts++) {
-      long name = run().origin(false).getName();
-      assertThat(names.add(name)).isTrue();
-      if (vouched) {
-        run().vouchedFor(1);
-      }
-      assertThat(run().origin(false).getName()).isEqualTo(name);
-      mount("bare", "own");
-      assertThat(names.add(run().origin(false).getName())).isTrue();
-      assertThat(new RestoreMark(node).isSet()).isTrue();
-      mount("own", "bare");
-    }
-  }
-
-  @Test
-  void aMissingStoreKeepsItsNameWhenItIsMadeAnew() {
-    Disk.deleteTree(node.data());
-    new RestoreMark(node).setIfDue();
-    long name = new RestoreMark(node).origin().getName();
-
-    assertThat(run().origin(false).getName()).isEqualTo(name);
-    assertThat(run().origin(false).getName()).isEqualTo(name);
-  }
-
-  @Test
-  void noTwoStoresShareANameHoweverTheyAreSwapped() throws IOException {
-    Random random = new Random(1);
-    Map<Long, Integer> storesByName = new HashMap<>();
-    int mounted = 0;
-    for (int step = 0; step < 24; step++) {
-      int next = random.nextInt(8);
-      if (next != mounted) {
-        Files.createDirectories(dir.resolve("disk-" + next));
-        mount("disk-" + next, "disk-" + mounted);
-        mounted = next;
-      }
-
-      RestoreState state = run();
-      assertThat(storesByName.merge(state.origin(false).getName(), next, (first, now) -> first))
-          .as("step " + step)
-          .isEqualTo(next);
-      assertThat(state.mayStandInFor(1, 0)).as("only disk 0 had a store").isEqualTo(next != 0);
-      if (random.nextInt(4) == 0) {
-        state.vouchedFor(1);
-      }
-    }
-  }
-
   private void mount(String store, String putAwayAs) throws IOException {
     Files.move(node.data(), dir.resolve(putAwayAs));
     Files.move(dir.resolve(store), node.data());
   }
 
-  private RestoreState run() {
-    Memory memory = new Memory();
-    new RestoreMark(node).beforeStart(memory.get());
-    RestoreState state = new RestoreState(node, CharterFile.read(node.path()));
-    boolean isNew = !node.store().exists();
+  private void catchUp() {
+    run().caughtUp(CharterFile.read(node.path()).map());
+  }
+
+  private DiskAge run() {
+    StoreTrust trust = node.trust(0, CharterFile.read(node.path()));
+    new Founding(node).usePermit(0, trust);
+    DiskAge age = new DiskAge(node, trust);
     try (RocksEngine engine = RocksEngine.open(node.data())) {
-      if (isNew) {
-        new Founding(node).storeMade();
-      }
-      state.storeOpened(0);
-      new MarkedEngine(engine, state.fsyncNote.runBegins(engine, memory), ++runs).sync();
+      new MarkedEngine(engine, age.fsyncNote.runBegins(engine, new Memory()), ++runs).sync();
     }
-    return state;
+    return age;
   }
 
   private static final class Memory implements FsyncWatermark {

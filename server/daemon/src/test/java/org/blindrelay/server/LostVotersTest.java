@@ -58,7 +58,7 @@ class LostVotersTest extends WithRestorableCluster {
 
   @Test
   void anEmptiedVoterReturnsByAVouchThoughTheOtherRestartedMeanwhile() {
-    await(dir, now -> !new RestoreMark(node(1)).isNovice());
+
     stopAndFenceTheThird();
     cluster.start(0);
     cluster.start(1);
@@ -98,6 +98,10 @@ class LostVotersTest extends WithRestorableCluster {
       Administration admin = new Administration(operator, line -> {}, PATIENCE);
       admin.add(cluster.spareHosts(1), List.of());
       cluster.refresh();
+      admin.drain(List.of(3));
+      cluster.start(3);
+      awaitWhole(3);
+      cluster.stop(3);
       FOUNDERS.forEach(cluster::kill);
       assertThatThrownBy(() -> admin.lose(FOUNDERS, true)).hasMessageContaining("must run");
       cluster.start(3);

@@ -1,5 +1,6 @@
 package org.blindrelay.server;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +31,7 @@ class RestoredClusterTest extends WithRestorableCluster {
       cluster.refresh();
       cluster.start(3);
     }
+    awaitWhole(3);
     backups(3).create(node(3), 1, 0);
     cluster.down();
     List.of(0, 1, 2, 3).forEach(this::restore);
@@ -58,7 +60,7 @@ class RestoredClusterTest extends WithRestorableCluster {
       cluster.refresh();
       cluster.start(3);
     }
-    assertThat(Polling.until(PATIENCE, () -> !new RestoreMark(node(3)).isNovice())).isTrue();
+    awaitWhole(3);
     FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
     FOUNDERS.forEach(cluster::stop);
     FOUNDERS.forEach(this::restore);
@@ -73,7 +75,7 @@ class RestoredClusterTest extends WithRestorableCluster {
 
   @Test
   void twoRestoredNodesOfThreeWaitForTheOperatorEachTime() throws IOException {
-    assertThat(Polling.until(PATIENCE, () -> !new RestoreMark(node(2)).isNovice())).isTrue();
+
     List.of(0, 1).forEach(node -> backups(node).create(node(node), 1, 0));
     for (int time = 0; time < 2; time++) {
       cluster.down();
@@ -218,7 +220,7 @@ class RestoredClusterTest extends WithRestorableCluster {
       restartOn(number, elsewhere.resolve("old-" + number).resolve("data"));
     }
     await(dir, now -> two.stream().allMatch(number -> now.node(number).answers()));
-    assertThat(two).allMatch(number -> new RestoreMark(node(number)).isSet());
+    assertThat(two).allMatch(number -> !node(number).storeFiles().holdsOwn());
 
     cluster.down();
     for (int number : two) {
@@ -226,6 +228,30 @@ class RestoredClusterTest extends WithRestorableCluster {
     }
     cluster.start(2);
     await(dir, now -> now.serving() == 3);
+  }
+
+  @Test
+  void disksThatAreMountedLateCostNothing() throws IOException {
+    cluster.down();
+    for (int number : FOUNDERS) {
+      loseMark(number);
+      Files.move(node(number).data(), elsewhere.resolve("disk-" + number));
+      Files.createDirectory(node(number).data());
+      cluster.start(number);
+    }
+    Files.move(elsewhere.resolve("disk-0"), node(0).data(), ATOMIC_MOVE);
+    await(dir, now -> now.node(0).copies() > 0 && hasTrouble(now, "with its disk mounted"));
+    Polling.pause(TIME_TO_VOTE);
+    assertThat(List.of(1, 2)).allSatisfy(late -> assertThat(node(late).data()).isEmptyDirectory());
+
+    cluster.pause(0); // Or the last node might rebuild before its disk is there.
+    for (int number : List.of(1, 2)) {
+      Files.move(elsewhere.resolve("disk-" + number), node(number).data(), ATOMIC_MOVE);
+    }
+    cluster.resume(0);
+
+    await(dir, now -> now.serving() == 3);
+    assertThat(CharterFile.read(dir).map().generation()).isZero();
   }
 
   @Test

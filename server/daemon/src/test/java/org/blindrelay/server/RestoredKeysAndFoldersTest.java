@@ -83,7 +83,6 @@ class RestoredKeysAndFoldersTest extends WithRestorableCluster {
     cluster.stop(0);
     restore(0);
     CharterFile.write(node(0).path(), CharterFile.read(dir));
-    Disk.write(node(0).started(), "0");
 
     assertThatThrownBy(() -> new Confirmation(node(0)).give(dir.resolve("operator.key")))
         .hasMessageContainingAll("lives on", "cluster replace");
@@ -99,11 +98,9 @@ class RestoredKeysAndFoldersTest extends WithRestorableCluster {
     cluster.stop(0);
     cluster.wipe(1);
     cluster.start(1);
-    await(dir, status -> status.node(1).answers() && !hasTrouble(status, "backup confirm"));
+    await(dir, status -> status.node(1).answers());
     restore(0);
     CharterFile.write(node(0).path(), CharterFile.read(dir));
-    Disk.write(node(0).started(), "0");
-    new RestoreMark(node(1)).settledIn();
 
     new Confirmation(node(0)).give(dir.resolve("operator.key"));
 

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.blindrelay.membership.trust.OwnStore;
+import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.replica.FsyncWatermark;
-import org.blindrelay.replica.MarkedEngine;
-import org.blindrelay.store.rocksdb.RocksEngine;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,17 +24,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SupervisorTest {
   @TempDir Path dir;
   private NodeDirectory node;
-  private long runs;
 
   @BeforeEach
   void runOnAMountPointAndThenRestore() throws IOException {
     ClusterLayout.create(dir.resolve("c"), BackupsTest.HOSTS, LocalClusterTest.ORGANIZATION);
     node = ClusterLayout.node(dir.resolve("c"), 0);
-    fsync(start());
+    assertThat(runs(trust())).isTrue();
     Backups backups = new Backups(dir.resolve("backups"));
     backups.create(node, 1, 0);
     Files.move(node.data(), dir.resolve("earlier"));
-    fsync(start());
+    trust().takeUpForConfirmation();
     Files.move(node.data(), dir.resolve("stand-in"));
     backups.restore(node, null);
     Files.createDirectory(dir.resolve("empty"));
@@ -39,92 +41,106 @@ class SupervisorTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"stand-in", "earlier", "empty"})
-  void aRestoredStoresNameOpensNoOther(String other) throws IOException {
-    RestoreState state = start();
+  void noOtherStoreIsOpenedAndNothingIsWrittenInItsPlace(String other) {
+    StoreTrust trust = trust();
     mount(other);
+    List<Path> before = Disk.tree(node.data());
+    OwnStore own = node.storeFiles().ownStore();
 
-    assertThat(startsAllOver(state)).isTrue();
+    assertThat(runs(trust)).isFalse();
+
+    assertThat(Disk.tree(node.data())).isEqualTo(before);
+    assertThat(node.storeFiles().ownStore()).isEqualTo(own);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"stand-in", "earlier", "empty"})
-  void norDoesItOnceTheStoreHasCaughtUp(String other) throws IOException {
-    RestoreState state = caughtUp();
-    mount(other);
+  void norIsOneThatANodeFindsWhenItTriesItsStoreAgain(String other) {
+    Disk.write(node.data().resolve("CURRENT"), "MANIFEST-999999\n");
 
-    assertThat(startsAllOver(state)).isTrue();
-  }
-
-  @Test
-  void itsOwnStoreIsReopened() {
-    assertThat(startsAllOver(caughtUp())).isFalse();
+    supervise(
+        trust(),
+        (supervisor, running) -> {
+          mount(other);
+          running.join();
+          assertThat(supervisor.hasLostStore()).isTrue();
+        });
   }
 
   @Test
   void aLinkedDiskThatIsMountedLateKeepsItsName() throws IOException {
-    long name = start().origin(false).getName();
+    long name = trust().origin().getName();
     Files.move(node.data(), dir.resolve("unmounted"));
     Files.createSymbolicLink(node.data(), dir.resolve("disk"));
-    RestoreState state = start();
+    StoreTrust trust = trust();
+    assertThat(runs(trust)).isFalse();
+    assertThat(trust.origin().getName()).isEqualTo(name);
+
     Files.move(dir.resolve("unmounted"), dir.resolve("disk"));
 
-    assertThat(state.origin(false).getName()).isEqualTo(name);
-    assertThat(startsAllOver(state)).isFalse();
+    assertThat(runs(trust)).isTrue();
+  }
+
+  // bowsprit-3
+  @Test
+  void aLinkedDiskThatIsMountedLateAndEmptyBeginsNoCluster() throws IOException {
+    Disk.deleteTree(node.data());
+    node.storeFiles().forget();
+    Files.createSymbolicLink(node.data(), dir.resolve("disk"));
+    StoreTrust trust = trust();
+    assertThat(runs(trust)).isFalse();
+
+    Files.createDirectory(dir.resolve("disk"));
+
+    assertThat(runs(trust)).isFalse();
+    assertThat(dir.resolve("disk")).isEmptyDirectory();
   }
 
   @Test
   void aMountPointWithAStrayFileGetsAStore() throws IOException {
     Files.createFile(dir.resolve("empty/not-mounted"));
     mount("empty");
+    node.storeFiles().forget();
+    trust().takeUpForConfirmation();
 
-    assertThat(startsAllOver(start())).isFalse();
+    assertThat(runs(trust())).isTrue();
   }
 
-  private void mount(String store) throws IOException {
-    Files.move(node.data(), dir.resolve("own"));
-    Files.move(dir.resolve(store), node.data());
+  private void mount(String store) {
+    Disk.attempt("move", dir, () -> Files.move(node.data(), dir.resolve("own")));
+    Disk.attempt("move", dir, () -> Files.move(dir.resolve(store), node.data()));
   }
 
-  private RestoreState start() {
-    new RestoreMark(node).beforeStart(null);
-    return new RestoreState(node, CharterFile.read(node.path()));
+  private StoreTrust trust() {
+    return node.trust(0, CharterFile.read(node.path()));
   }
 
-  private RestoreState caughtUp() {
-    RestoreState state = start();
-    fsync(state);
-    state.vouchedFor(1);
-    state.recovered();
-    return state;
+  private boolean runs(StoreTrust trust) {
+    AtomicBoolean runs = new AtomicBoolean();
+    supervise(trust, (supervisor, running) -> runs.set(supervisor.node().isPresent()));
+    return runs.get();
   }
 
-  private void fsync(RestoreState state) {
-    try (RocksEngine engine = RocksEngine.open(node.data())) {
-      state.storeOpened(0);
-      new MarkedEngine(engine, state.fsyncNote.runBegins(engine, FsyncWatermark.NONE), ++runs)
-          .sync();
-    }
-  }
-
-  /** Otherwise a node runs on the store. */
-  private boolean startsAllOver(RestoreState state) {
+  /** Acts after the node's first attempt to start. */
+  private void supervise(StoreTrust trust, BiConsumer<Supervisor, CompletableFuture<Void>> act) {
     try (Network network = new Network()) {
       Supervisor supervisor =
           new Supervisor(
               ServerMain.config(node),
               node,
               FsyncWatermark.NONE,
-              state,
+              trust,
               (address, pin, listener) -> new Silent(),
               network);
       CompletableFuture<Void> running =
           CompletableFuture.runAsync(supervisor, task -> new Thread(task).start());
-      CompletableFuture.anyOf(supervisor.firstAttempt(), running).join();
-      if (supervisor.node().isPresent()) {
+      try {
+        supervisor.firstAttempt().join();
+        act.accept(supervisor, running);
+      } finally {
         supervisor.stop();
+        running.join();
       }
-      running.join();
-      return supervisor.hasLostStore();
     }
   }
 

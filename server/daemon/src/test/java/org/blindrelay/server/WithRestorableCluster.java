@@ -1,5 +1,7 @@
 package org.blindrelay.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
+import org.blindrelay.membership.trust.OwnStore;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,6 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class WithRestorableCluster {
   static final Duration PATIENCE = Duration.ofSeconds(2 * Heard.PATIENCE_SECONDS);
   static final List<Integer> FOUNDERS = List.of(0, 1, 2);
+
+  /** Twice the lease cap, after which a node that did not wait would vote. */
+  static final Duration TIME_TO_VOTE = Duration.ofSeconds(8);
 
   @TempDir Path dir;
   @TempDir Path elsewhere;
@@ -40,6 +46,13 @@ abstract class WithRestorableCluster {
 
   Backups backups(int node) {
     return new Backups(elsewhere.resolve("backups-" + node));
+  }
+
+  /** Until an added node has caught up, so that it can be backed up and vouches for others. */
+  void awaitWhole(int number) {
+    assertThat(
+            Polling.until(PATIENCE, () -> node(number).storeFiles().holdsOwn(OwnStore.State.WHOLE)))
+        .isTrue();
   }
 
   void restore(int node) {
@@ -86,7 +99,7 @@ abstract class WithRestorableCluster {
   void switchOffForADay(List<Integer> nodes) throws IOException {
     cluster.down();
     for (int number : nodes) {
-      Disk.write(node(number).lastRun(), Instant.now().minus(RestoreState.IDLE_AFTER).toString());
+      Disk.write(node(number).lastRun(), Instant.now().minus(DiskAge.IDLE_AFTER).toString());
       loseMark(number);
     }
   }

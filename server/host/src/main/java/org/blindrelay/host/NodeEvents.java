@@ -62,11 +62,6 @@ public interface NodeEvents {
     return false;
   }
 
-  /** Whether the store may be an empty stand-in for one that this generation wants to read. */
-  default boolean mayStandInFor(long generation) {
-    return false;
-  }
-
   /** Whether the store may have lost acked items, and this generation does not show that yet. */
   default boolean isRestoringIn(long generation) {
     return (cameFromBackup() || hasGoneBack() || isEmptinessUnexplained() || wasIdle())

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.wire.control.Origin;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param at orders two words, and never decides what either covers
  * @param administrator the one device whose revocation list may stand in for the nodes' lost ones
- * @param stores their names, by node
+ * @param stores their ids, by node
  */
 public record Confirmed(Instant at, @Nullable PublicKey administrator, Map<Integer, Long> stores) {
   public static final Confirmed NEVER = new Confirmed(Instant.EPOCH, null, Map.of());
@@ -22,7 +21,7 @@ public record Confirmed(Instant at, @Nullable PublicKey administrator, Map<Integ
     stores = Collections.unmodifiableMap(new TreeMap<>(stores));
   }
 
-  public boolean covers(Origin store) {
-    return stores.containsValue(store.getName());
+  public boolean names(long store) {
+    return stores.containsValue(store);
   }
 }

@@ -24,7 +24,9 @@ public record Departed(List<Integer> retired, List<Integer> lost) {
     List<Integer> blank =
         IntStream.range(0, map.nodes().size())
             .filter(node -> !map.isGone(node) && stores.getOrDefault(node, UNKNOWN).getBlank())
-            .filter(node -> !clusterConfig.confirmed().covers(stores.getOrDefault(node, UNKNOWN)))
+            .filter(
+                node ->
+                    !clusterConfig.confirmed().names(stores.getOrDefault(node, UNKNOWN).getName()))
             .boxed()
             .toList();
     if (map.partitions().stream()

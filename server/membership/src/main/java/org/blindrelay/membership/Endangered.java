@@ -50,7 +50,7 @@ public final class Endangered {
         losingTwo++;
       } else if (!doubtful.isEmpty()) {
         leftInDoubt++;
-        doubtful.forEach(node -> (failureDetector.answers(node) ? behind : silent).add(node));
+        doubtful.forEach(node -> (failureDetector.runs(node) ? behind : silent).add(node));
       }
     }
   }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Fences;
 import org.blindrelay.replica.PartitionReport;
@@ -23,6 +24,8 @@ public final class FailureDetector {
   private final Map<Integer, List<Integer>> unreachable = new HashMap<>();
   private final Map<Integer, Usage> usages = new HashMap<>();
   private final Set<Integer> restored = new HashSet<>();
+  private final Set<Integer> storeless = new HashSet<>();
+  private final Set<Integer> blank = new HashSet<>();
   private final Set<Integer> unready = new HashSet<>();
   private final Set<Integer> seatsAwaitingVouch = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
@@ -58,9 +61,43 @@ public final class FailureDetector {
     return otherKeys.contains(node);
   }
 
-  /** Whether the node answers that it came from a backup, and nobody has vouched for it yet. */
+  /**
+   * Whether the node says that it lacks its store or came from a backup, and is not vouched for.
+   */
   public boolean isRestored(int node) {
-    return answers(node) && restored.contains(node);
+    return runs(node) && restored.contains(node);
+  }
+
+  public void setLacksStore(int node, boolean lacks) {
+    set(storeless, node, lacks);
+  }
+
+  /** Whether it says that its own store is not in place. It does not count as answering. */
+  public boolean lacksStore(int node) {
+    return storeless.contains(node);
+  }
+
+  /** Whether it answers, with a store or without. */
+  public boolean runs(int node) {
+    return answers(node) || lacksStore(node);
+  }
+
+  public void setBlank(int node, boolean mayLackSomething) {
+    set(blank, node, mayLackSomething);
+  }
+
+  /** Whether it has caught up there, or knows of nothing that its store lacks. */
+  public boolean isCurrent(int node, int partition, ClusterMap map) {
+    return isCaughtUp(node, partition, map) || (answers(node) && !blank.contains(node));
+  }
+
+  /** The replicas that run and are not current, if there are two and one lacks its store. */
+  List<Integer> waitingForEachOther(int partition, ClusterMap map) {
+    List<Integer> nodes =
+        map.partitions().get(partition).replicas().stream()
+            .filter(node -> !map.isGone(node) && runs(node) && !isCurrent(node, partition, map))
+            .toList();
+    return nodes.size() > 1 && nodes.stream().anyMatch(this::lacksStore) ? nodes : List.of();
   }
 
   public void setCurrentFormat(int node, boolean knows) {
@@ -193,11 +230,13 @@ public final class FailureDetector {
             .allMatch(report -> report != null && report.inSync());
   }
 
-  /** Whether any node awaits that confirmation in any partition. */
-  public boolean hasUnconfirmed() {
+  /** Whether any partition awaits that confirmation. */
+  public boolean hasUnconfirmed(ClusterMap map) {
     return reports.values().stream()
-        .flatMap(each -> each.values().stream())
-        .anyMatch(report -> report.phase() == PartitionReport.Phase.UNCONFIRMED);
+            .flatMap(each -> each.values().stream())
+            .anyMatch(report -> report.phase() == PartitionReport.Phase.UNCONFIRMED)
+        || IntStream.range(0, map.partitions().size())
+            .anyMatch(partition -> !waitingForEachOther(partition, map).isEmpty());
   }
 
   /** How many partitions the node says that it has a copy of. */

@@ -57,7 +57,7 @@ public record Trouble(
     return new Trouble(
         true,
         IntStream.range(0, map.partitions().size()).boxed().toList(),
-        "the nodes are empty, and cannot tell a new cluster from one that has lost its data",
+        "the nodes have no stores, and cannot tell a new cluster from one that has lost its data",
         "if this cluster has never served, let it begin. If it has, restore its backups instead",
         "begin");
   }
@@ -112,6 +112,7 @@ public record Trouble(
     private final List<Integer> silent = new ArrayList<>();
     private final List<Integer> behind = new ArrayList<>();
     private final List<Integer> restored = new ArrayList<>();
+    private final List<Integer> storeless = new ArrayList<>();
     private final List<Integer> unconfirmed = new ArrayList<>();
     private final List<Integer> incompatible = new ArrayList<>();
     private final List<Integer> otherKeys = new ArrayList<>();
@@ -128,6 +129,7 @@ public record Trouble(
       ClusterMap map = clusterConfig.map();
       List<Integer> replicas = map.partitions().get(partition).replicas();
       List<Integer> able = failureDetector.acking(replicas, partition, map);
+      List<Integer> awaitOperator = failureDetector.waitingForEachOther(partition, map);
       for (int node : replicas) {
         if (able.contains(node)) {
           voting++;
@@ -136,10 +138,13 @@ public record Trouble(
           (failureDetector.hindrance(node) == Hindrance.DISK_FULL ? full : stuck).add(node);
         } else if (failureDetector.votes(node, partition, map)) {
           cutOff.add(node);
-        } else if (!map.isGone(node) && failureDetector.isUnconfirmed(node, partition)) {
+        } else if (awaitOperator.contains(node)
+            || (!map.isGone(node) && failureDetector.isUnconfirmed(node, partition))) {
           unconfirmed.add(node);
         } else if (!map.isGone(node) && failureDetector.isRestored(node)) {
           restored.add(node);
+        } else if (!map.isGone(node) && failureDetector.lacksStore(node)) {
+          storeless.add(node);
         } else if (!map.isGone(node) && failureDetector.isIncompatible(node)) {
           incompatible.add(node);
         } else if (!map.isGone(node) && failureDetector.hasOtherKeys(node)) {
@@ -183,7 +188,7 @@ public record Trouble(
         return of(
             name(unconfirmed)
                 + " may lack acked changes, since two replicas came from backups, went back or lost their stores, all three were off for a day by their clocks, or one had left the cluster",
-            "start every node. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back a newer disk wherever there is one, and if they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D' on the host of node "
+            "start every node, with its disk mounted. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back a newer disk wherever there is one, and if they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D' on the host of node "
                 + Collections.min(unconfirmed)
                 + ". Never do so if the cluster lives on elsewhere",
             "");
@@ -195,6 +200,13 @@ public record Trouble(
             Vouchers.remedy(clusterConfig, failureDetector),
             "");
       }
+      if (!storeless.isEmpty() && silent.isEmpty()) {
+        return of(
+            name(storeless) + " has no store, or not its own",
+            "mount its disk. If that is lost, the node rebuilds once the other replicas of all its partitions are current",
+            "");
+      }
+      behind.addAll(storeless);
       if (!full.isEmpty()) {
         return of(
             "the disk is nearly full at " + name(full) + ", so nothing is acked there",
@@ -222,7 +234,7 @@ public record Trouble(
                 + name(behind),
             "start "
                 + name(nodes)
-                + ", from its backup if it has one. A node that is gone for good must be declared lost, which takes --accept-data-loss",
+                + ", from its backup if it has one, and with its disk mounted. A node that is gone for good must be declared lost, which takes --accept-data-loss",
             lose(silentOutsiders));
       }
       if (!silent.isEmpty()) {
@@ -232,9 +244,9 @@ public record Trouble(
           NavigableSet<Integer> dead = new TreeSet<>(silent);
           List<Integer> voters =
               clusterConfig.voters().stream().filter(n -> !clusterConfig.map().isGone(n)).toList();
-          if (2 * voters.stream().filter(failureDetector::answers).count() <= voters.size()) {
+          if (2 * voters.stream().filter(failureDetector::runs).count() <= voters.size()) {
             // The order can be decided only if it also names the voters that are missing.
-            voters.stream().filter(n -> !failureDetector.answers(n)).forEach(dead::add);
+            voters.stream().filter(n -> !failureDetector.runs(n)).forEach(dead::add);
           }
           if (!behind.isEmpty()
               && AdminCommands.standIn(node, clusterConfig, failureDetector).isPresent()

@@ -157,9 +157,7 @@ final class ReplicaManager {
     if (header.getOutsider() != self || partition < 0 || partition >= map.partitions().size()) {
       return;
     }
-    if (shard.host.events().mayStandInFor(map.generation())) {
-      return; // Any answer would count as all that this node has.
-    }
+
     ClusterMap.Partition placement = map.partitions().get(partition);
     Leftover left = leftovers.get(partition);
     if (header.getEpoch() != placement.epoch() || placement.members().contains(self)) {

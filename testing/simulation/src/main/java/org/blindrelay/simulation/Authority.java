@@ -51,6 +51,10 @@ final class Authority {
     tick();
   }
 
+  ClusterConfig charter() {
+    return clusterConfig;
+  }
+
   void downUntil(long time) {
     downUntil = time;
   }

@@ -17,6 +17,9 @@ import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.NodeEnvironment;
 import org.blindrelay.host.NodeEvents;
 import org.blindrelay.host.QuotaPolicy;
+import org.blindrelay.host.RevocationCopy;
+import org.blindrelay.membership.trust.OwnStore;
+import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.Loop;
@@ -46,6 +49,11 @@ final class Server implements Durability.Replica {
 
   /** Whether its next process has the world's buckets in its settings. */
   boolean usesBuckets;
+
+  /** If set, its next process goes by these rules, and not by what this class knows of its disk. */
+  @Nullable StoreTrust trust;
+
+  RevocationCopy revocationCopy = RevocationCopy.NONE;
 
   private NodeConfig config;
   private Run current;
@@ -134,6 +142,10 @@ final class Server implements Durability.Replica {
 
   boolean isCaughtUp() {
     return current.program.isAlive() && current.node.isCaughtUp();
+  }
+
+  boolean knowsRevocations() {
+    return current.program.isAlive() && current.node.knowsRevocations();
   }
 
   boolean awaitsAdministrator() {
@@ -415,6 +427,7 @@ final class Server implements Durability.Replica {
   private final class Run implements NodeEvents {
     final Program program = new Program(world.scheduler, host(node()), memory.clockRate);
     final Disk disk = disk();
+    final @Nullable StoreTrust rules = trust;
     final List<Run> contenders = ghosts.stream().filter(ghost -> !ghost.voted).toList();
     final Node node;
     boolean voted;
@@ -553,6 +566,9 @@ final class Server implements Durability.Replica {
 
     @Override
     public boolean isEmptinessUnexplained() {
+      if (rules != null) {
+        return rules.is(OwnStore.State.EMPTY);
+      }
       world.hadTwoEmptyStores |=
           isUnexplained()
               && world.servers.stream()
@@ -567,6 +583,11 @@ final class Server implements Durability.Replica {
     }
 
     @Override
+    public RevocationCopy revocationCopy() {
+      return revocationCopy;
+    }
+
+    @Override
     public ErasureCopies erasureCopies() {
       return erasures;
     }
@@ -578,7 +599,12 @@ final class Server implements Durability.Replica {
 
     @Override
     public boolean cameFromBackup() {
-      return restored;
+      return rules == null ? restored : rules.is(OwnStore.State.RESTORED);
+    }
+
+    @Override
+    public long votesFromVersion() {
+      return rules == null ? 0 : rules.votesFromVersion();
     }
 
     @Override
@@ -588,6 +614,9 @@ final class Server implements Durability.Replica {
 
     @Override
     public long confirmedGeneration() {
+      if (rules != null) {
+        return rules.confirmedGeneration();
+      }
       return disk.equals(confirmed) ? 0 : Long.MAX_VALUE;
     }
 

@@ -50,6 +50,11 @@ class DeterminismTest {
   }
 
   @Test
+  void norHaveTheRulesForTrustingAStore() throws IOException {
+    assertThat(usesOfTheWorld("server/membership", "membership/trust")).isEmpty();
+  }
+
+  @Test
   void theSearchFindsThemInWhatRunsTheSyncOnARealDevice() throws IOException {
     assertThat(usesOfTheWorld("device/client", "client/sync"))
         .contains("java/lang/Thread", "System.nanoTime", "java/time/Instant.now");

@@ -36,17 +36,11 @@ public final class MembershipAgent implements Callee.Service {
     /** Makes the keys that the node will take up once the map names them. */
     Keys makeKeys();
 
-    /** Whether the node came from a backup or lost its store, and nobody has vouched for it. */
+    /** Whether the node lacks its store, or has one that has yet to catch up after such a loss. */
     boolean isRestored();
 
     /** Whether the operator has confirmed a restore since this node got its store. */
     boolean isConfirmed();
-
-    /** Whether the node has never had a store before, and so may be an old one's bare keys. */
-    boolean isNovice();
-
-    /** It has met the cluster, and may vouch for others. */
-    void settledIn();
 
     /** A restored node may vote from now on, under this version of the map or a later one. */
     void vouchedFor(long version);
@@ -57,8 +51,8 @@ public final class MembershipAgent implements Callee.Service {
      */
     boolean trustDisk();
 
-    /** The operator says that the cluster is new. */
-    void begin();
+    /** The operator says that the cluster is new. Returns false if the node cannot begin yet. */
+    boolean begin();
   }
 
   private final int self;
@@ -139,8 +133,7 @@ public final class MembershipAgent implements Callee.Service {
       Condition.Builder condition = host.condition(operator).setRestored(!probation.isOver());
       condition.setProcess(world.process());
       condition.setSeatAwaitsVouch(controllerLoop != null && controllerLoop.voter().awaitsVouch());
-      reply.accept(
-          Note.newBuilder().setCondition(condition.setSeat(seat).setNovice(host.isNovice())));
+      reply.accept(Note.newBuilder().setCondition(condition.setSeat(seat)));
     } else if (!operator
         && (request.hasOrder()
             || request.hasMakeKeys()
@@ -150,8 +143,8 @@ public final class MembershipAgent implements Callee.Service {
     } else if (request.hasVouch()) {
       reply.accept(trustDisk());
     } else if (request.hasBegin()) {
-      host.begin();
-      reply.accept(Calls.done());
+      reply.accept(
+          host.begin() ? Calls.done() : Calls.failure("node " + self + " cannot make a store"));
     } else if (request.hasMakeKeys()) {
       reply.accept(Note.newBuilder().setKeys(host.makeKeys()));
     } else if (controllerLoop != null && request.hasOrder()) {

@@ -120,10 +120,12 @@ public final class Watch {
     replies.put(node, reply);
     failureDetector.setIncompatible(node, reply.getFailure().contains(Link.OTHER_PROTOCOL));
     failureDetector.setOtherKeys(node, reply.getFailure().contains(Link.OTHER_CERTIFICATE));
+    failureDetector.setLacksStore(node, reply.getCondition().getLacksStore());
+    failureDetector.setRestored(node, reply.getCondition().getRestored());
     if (reply.getCondition().getStoreOpen()) {
       failureDetector.heard(
           node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
-      failureDetector.setRestored(node, reply.getCondition().getRestored());
+      failureDetector.setBlank(node, reply.getCondition().getOrigin().getBlank());
       failureDetector.setCurrentFormat(node, reply.getCondition().getCurrentFormat());
       failureDetector.setOutdated(node, !reply.getCondition().hasProcess());
       failureDetector.setUnready(node, reply.getCondition().getUnready());

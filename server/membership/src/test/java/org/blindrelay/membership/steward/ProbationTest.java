@@ -20,7 +20,7 @@ import org.blindrelay.wire.control.Keys;
 import org.blindrelay.wire.control.Note;
 import org.junit.jupiter.api.Test;
 
-/** A node that was restored or never had a store, among others that answer as they are told to. */
+/** A node that was restored or lacks its store, among others that answer as they are told to. */
 class ProbationTest implements MembershipAgent.Host {
   private static final Condition NOVICE = Condition.newBuilder().setNovice(true).build();
   private static final Condition RESTORED = Condition.newBuilder().setRestored(true).build();
@@ -29,50 +29,9 @@ class ProbationTest implements MembershipAgent.Host {
   private final TestLoop loop = new TestLoop();
   private final Map<Integer, Condition> running = new HashMap<>();
   private final List<Integer> asked = new ArrayList<>();
-  private boolean novice = true;
+
   private boolean restored;
   private boolean confirmed;
-
-  @Test
-  void anotherNoviceDoesNotMakeItFitToVouchForABackup() {
-    running.put(2, NOVICE);
-    start(Maps.ring(3, 4), 1);
-    loop.run(10_000);
-    running.put(0, RESTORED);
-    loop.run(10_000);
-    assertThat(novice).isTrue();
-
-    running.put(0, SETTLED);
-    loop.run(1000);
-    assertThat(novice).isFalse();
-  }
-
-  @Test
-  void aVoterKnowsANewClusterOnceEveryNodeHasAnsweredAsANovice() {
-    for (int node = 1; node < 199; node++) {
-      running.put(node, NOVICE);
-    }
-    start(Maps.ring(200, 200), 0);
-    loop.run(10_000);
-    assertThat(novice).isTrue();
-
-    running.put(199, NOVICE);
-    loop.run(1000);
-    assertThat(novice).isFalse();
-  }
-
-  @Test
-  void anyOtherNoviceAsksOnlyTheVoters() {
-    ClusterConfig clusterConfig = Maps.ring(200, 200);
-    clusterConfig.voters().forEach(voter -> running.put(voter, NOVICE));
-    start(clusterConfig, 100);
-    loop.run(10_000);
-    assertThat(asked).isSubsetOf(clusterConfig.voters());
-
-    clusterConfig.voters().forEach(voter -> running.put(voter, SETTLED));
-    loop.run(3000);
-    assertThat(novice).isFalse();
-  }
 
   @Test
   void aRestoredNodeWaitsForAMajorityOfFiveVoters() {
@@ -87,6 +46,20 @@ class ProbationTest implements MembershipAgent.Host {
     running.put(2, SETTLED);
     loop.run(1000);
     assertThat(restored).isFalse();
+  }
+
+  @Test
+  void aNodeThatWaitsAsksAFewOthersAndTheVotersAndOneThatFindsItsStoreAsksNoMore() {
+    restored = true;
+    ClusterConfig clusterConfig = Maps.ring(200, 200);
+    start(clusterConfig, 100);
+    assertThat(asked)
+        .containsAll(clusterConfig.voters())
+        .hasSize(clusterConfig.voters().size() + 3);
+    restored = false;
+    asked.clear();
+    loop.run(10_000);
+    assertThat(asked).isEmpty();
   }
 
   @Test
@@ -135,16 +108,6 @@ class ProbationTest implements MembershipAgent.Host {
   }
 
   @Override
-  public boolean isNovice() {
-    return novice;
-  }
-
-  @Override
-  public void settledIn() {
-    novice = false;
-  }
-
-  @Override
   public boolean isRestored() {
     return restored;
   }
@@ -180,5 +143,7 @@ class ProbationTest implements MembershipAgent.Host {
   }
 
   @Override
-  public void begin() {}
+  public boolean begin() {
+    return false;
+  }
 }

@@ -1,4 +1,4 @@
-package org.blindrelay.server;
+package org.blindrelay.server.store;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
@@ -16,13 +16,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.blindrelay.server.Disk;
 
 /**
  * A node's {@code data/}, and the other stores that come from it or take its place. They need its
  * file system, for hard links and renaming. So they lie beside it, or inside if it is a link or a
  * mount.
  */
-record StoreFolder(Path path) {
+public record StoreFolder(Path path) {
   private static final String INSIDE = "aside";
   private static final Set<String> NOT_THE_STORES = Set.of(INSIDE, "lost+found");
 
@@ -30,21 +31,21 @@ record StoreFolder(Path path) {
   private static final String KEYSTONE = "CURRENT";
 
   /** Not the folder that version 0.1 used, which would back it up without its segments. */
-  Path checkpoint() {
+  public Path checkpoint() {
     return aside("checkpoint");
   }
 
   /** Where a node may have put its checkpoint. One of version 0.2 always puts it beside. */
-  List<Path> checkpoints() {
+  public List<Path> checkpoints() {
     return List.of(checkpoint(), path.resolveSibling("data.checkpoint"));
   }
 
   /** Where a restore makes its store. */
-  Path partial() {
+  public Path partial() {
     return aside("partial");
   }
 
-  Path damaged() {
+  public Path damaged() {
     return aside("damaged");
   }
 
@@ -74,7 +75,7 @@ record StoreFolder(Path path) {
   }
 
   /** Not if it cannot be read, or is a link to a disk that is absent. */
-  boolean isEmpty() {
+  public boolean isEmpty() {
     String[] names = path.toFile().list();
     return names == null
         ? Files.notExists(path, NOFOLLOW_LINKS)
@@ -82,18 +83,12 @@ record StoreFolder(Path path) {
   }
 
   /** Whether it cannot be read, or is a link to a disk that is absent. */
-  boolean isOutOfReach() {
+  public boolean isOutOfReach() {
     return path.toFile().list() == null && !Files.notExists(path, NOFOLLOW_LINKS);
   }
 
-  void requireWritable() {
-    Path probe = path.resolve("probe");
-    Disk.attempt("write", probe, () -> Files.writeString(probe, "?"));
-    Disk.delete(probe);
-  }
-
   /** The size of the store's files. One that has just been deleted counts as empty. */
-  long bytes() {
+  public long bytes() {
     return entries(path).map(Path::toFile).mapToLong(StoreFolder::bytesOf).sum();
   }
 
@@ -105,19 +100,19 @@ record StoreFolder(Path path) {
   }
 
   /** Deletes what an interrupted restore has left, even if it had begun to move in. */
-  void clearPartial() {
+  public void clearPartial() {
     if (isApart() && Files.exists(partial().resolve("moving")) && !exists()) {
       entries(path).forEach(Disk::deleteTree);
     }
     Disk.deleteTree(partial());
   }
 
-  boolean exists() {
+  public boolean exists() {
     return Files.exists(path.resolve(KEYSTONE));
   }
 
   /** Makes {@link #partial} the store, which must be empty. */
-  void moveIn() {
+  public void moveIn() {
     if (isApart()) {
       List<Path> entries = entries(partial()).toList();
       Disk.write(partial().resolve("moving"), "");
@@ -128,7 +123,7 @@ record StoreFolder(Path path) {
   }
 
   /** Makes the store {@link #damaged}, and leaves none. */
-  void moveOut() {
+  public void moveOut() {
     Path target = damaged();
     if (isApart()) {
       Disk.createFolder(target);

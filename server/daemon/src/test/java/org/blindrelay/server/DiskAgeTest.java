@@ -9,7 +9,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class RestoreStateTest {
+class DiskAgeTest {
   @TempDir Path dir;
 
   @ParameterizedTest
@@ -19,7 +19,7 @@ class RestoreStateTest {
     NodeDirectory node = ClusterLayout.node(dir.resolve("c"), 0);
     Instant lastRun = Instant.now().minus(Duration.ofDays(2));
     Disk.write(node.lastRun(), lastRun.toString());
-    RestoreState state = new RestoreState(node, CharterFile.read(node.path()));
+    DiskAge state = new DiskAge(node, node.trust(0, CharterFile.read(node.path())));
     assertThat(state.wasIdle()).isTrue();
 
     state.noteRun(lastRun.plus(Duration.ofHours(hoursOff)));
