@@ -150,7 +150,7 @@ class DiallingTest {
   // field-6
   @Test
   void aLoginPageInPlainHttpIsNamed() throws Exception {
-    ServerSocket page = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+    ServerSocket page = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     resources.add(page);
     End end = new End();
     dial(end, page.getLocalPort(), Hash.ZERO, "127.0.0.1");
