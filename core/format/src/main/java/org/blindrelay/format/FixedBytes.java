@@ -21,6 +21,18 @@ public abstract class FixedBytes<T extends FixedBytes<T>> implements Comparable<
     this.hashCode = bytes[4] << 24 | byteAt(5) << 16 | byteAt(6) << 8 | byteAt(7);
   }
 
+  /**
+   * By hand, since Java 17's optimizing compiler can read a library's copy of a copied range from
+   * the wrong offset. See journal/bugs/a-copy-of-a-copy-was-miscompiled.md.
+   */
+  static byte[] copy(byte[] bytes) {
+    byte[] copy = new byte[bytes.length];
+    for (int i = 0; i < copy.length; i++) {
+      copy[i] = bytes[i];
+    }
+    return copy;
+  }
+
   public static String hex(byte[] bytes) {
     return Hex.toHexString(bytes);
   }

@@ -17,7 +17,7 @@ public final class Hash extends FixedBytes<Hash> {
 
   /** Wraps a copy of 32 bytes that already are a hash. */
   public static Hash fromBytes(byte[] bytes) {
-    return new Hash(Arrays.copyOf(bytes, bytes.length));
+    return new Hash(copy(bytes));
   }
 
   public static Hash fromHex(String hex) {

@@ -1,6 +1,5 @@
 package org.blindrelay.format;
 
-import java.util.Arrays;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,7 @@ public final class PublicKey extends FixedBytes<PublicKey> {
   }
 
   public static PublicKey fromBytes(byte[] bytes) {
-    return new PublicKey(Arrays.copyOf(bytes, bytes.length));
+    return new PublicKey(copy(bytes));
   }
 
   public static PublicKey fromHex(String hex) {

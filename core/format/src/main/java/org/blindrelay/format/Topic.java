@@ -14,6 +14,6 @@ public final class Topic extends FixedBytes<Topic> implements Comparable<Topic> 
   }
 
   public static Topic fromBytes(byte[] bytes) {
-    return new Topic(bytes.clone());
+    return new Topic(copy(bytes));
   }
 }
