@@ -17,6 +17,9 @@ Both now need the public file. We weighed saying "unaltered" without it, but a f
 | Keep only number fields whole | It misses dates, and figures in remarks. |
 | **Keep each run of digits whole, and cut the table into parts that fit** | Chosen, for the issued file and the app's Print. A run of over 60 characters may still break. |
 
+Our first try wrapped every figure in an element. An old script then failed to find "Rust at frame 62" in the file, as a customer's search would have.
+A plain number now only widens its column, which is enough, and other figures are wrapped with the letters that cling to them.
+
 Verifying compares every byte, so this is a third layout. It is written only where a table has a figure. 0.5.0 cannot verify it, and `--second-layout` serves a customer who has no newer release.
 It is not tied to the organization's format level, which says nothing of customers. `PrintTest.noFigureIsBrokenOrCutOffOnPaper` found one figure whole in each of three tables before the fix.
 

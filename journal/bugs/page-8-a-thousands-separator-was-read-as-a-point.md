@@ -24,6 +24,7 @@ Evidence is safe in this direction, since it only refuses: a column with a decim
 **Cost.** Clause `4.10` cannot be added beside `4.1` by a file that lacks `4.1`.
 
 **Tests.** `MisreadSheetsTest.aNumberInAnyLocaleIsReadAsItWasMeantOrRefused` and `aRandomKeyNamesOneReportWithAndWithoutItsForm` are seeded, and failed without the fixes.
+A sample with a form was then saved again in 67 ways. None was misread, and each refusal named its cause.
 
 ## Smaller faults, fixed with these
 

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What reaches the paper. The PDFs are left under target/screenshots, to be looked at. */
 @Tag("slow")
@@ -108,8 +107,8 @@ class PrintTest extends OpenSurvey {
 
   // page-5
   @ParameterizedTest
-  @ValueSource(ints = {5, 8, 14})
-  void noFigureIsBrokenOrCutOffOnPaper(int columns) throws IOException {
+  @CsvSource({"5,11875.5", "6,2027-01-05", "7,(11875.5mm)", "8,123456789012.25", "14,-11875.5"})
+  void noFigureIsBrokenOrCutOffOnPaper(int columns, String inRemark) throws IOException {
     Random random = new Random(columns);
     JsonObject fields = new JsonObject();
     JsonObject row = new JsonObject();
@@ -117,7 +116,7 @@ class PrintTest extends OpenSurvey {
       String figure = "%d.25".formatted(random.nextLong(10_000, 10_000_000_000L));
       String value =
           i == 1
-              ? "\"Pitted to 11875.5 in places.%s\"".formatted(" Sound elsewhere.".repeat(9))
+              ? "\"Pitted to %s in places.%s\"".formatted(inRemark, " Sound elsewhere.".repeat(9))
               : List.of(figure, "-" + figure, "\"2027-01-05\"").get(random.nextInt(3));
       String type = value.startsWith("\"") ? "string" : "number";
       fields.add("column" + i, Json.parse("{\"type\": \"" + type + "\"}"));

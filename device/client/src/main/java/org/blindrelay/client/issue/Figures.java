@@ -1,6 +1,7 @@
 package org.blindrelay.client.issue;
 
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -11,31 +12,34 @@ import java.util.stream.IntStream;
  */
 final class Figures {
   /** So many digits fit across A4. */
-  static final int ACROSS = 76;
+  static final int ACROSS = 75;
 
   /** In digits, as are a column's padding and the room that it gets for words. */
   private static final int LONGEST = 60;
 
-  private static final int PADDING = 2;
+  private static final int PADDING = 1;
   private static final int LEAST = 6;
 
-  /** Nothing in it needs escaping. */
-  private static final Pattern FIGURE = Pattern.compile("[-−+.]?[0-9](?:[-+0-9.,:/'eE]*[0-9])?");
+  /** With the letters that cling to it, so that a search of the file finds NC-2027-015. */
+  private static final Pattern WORD = Pattern.compile("[-−+.,:/'0-9A-Za-z]+");
+
+  /** A browser breaks this only if its column is narrower. */
+  private static final Pattern PLAIN = Pattern.compile("(?<![^ \n])[0-9][0-9.,:]*(?![^ \n])");
 
   private Figures() {}
 
-  /** The length of the longest one that can be kept on a line, or 0. */
+  /** The width in digits of the widest one that can be kept on a line, or 0. */
   static int longestIn(String text) {
     int longest = 0;
-    for (Matcher found = FIGURE.matcher(text); found.find(); ) {
-      longest = isKept(found.group()) ? Math.max(longest, found.group().length()) : longest;
+    for (Matcher found = WORD.matcher(text); found.find(); ) {
+      longest = Math.max(longest, width(found.group()));
     }
     return longest;
   }
 
   /** In digits, of a column whose longest figure has that many. */
   static int widthOfColumn(int longest) {
-    return Math.max(longest, LEAST) + PADDING;
+    return Math.max(longest + 1, LEAST) + PADDING;
   }
 
   /** The most, up to a limit, with which no part of a table is wider than the paper. */
@@ -62,18 +66,30 @@ final class Figures {
         .allMatch(width -> numbers + width <= ACROSS);
   }
 
-  static String keptWhole(String html) {
-    StringBuilder out = new StringBuilder();
-    int end = 0;
-    for (Matcher found = FIGURE.matcher(html); found.find(); end = found.end()) {
-      String figure = found.group();
-      out.append(html, end, found.start());
-      out.append(isKept(figure) ? "<span>" + figure + "</span>" : figure);
-    }
-    return out.append(html, end, html.length()).toString();
+  /** The start tag of a cell with this text, which gives its plain numbers room. */
+  static String cellOf(String text) {
+    int width = longestIn(text);
+    return width >= LEAST ? "<td style=\"min-width: " + (width + 1) + "ch\">" : "<td>";
   }
 
-  private static boolean isKept(String figure) {
-    return figure.length() > 1 && figure.length() <= LONGEST;
+  /** The text as HTML, with each figure that is no plain number in a span. */
+  static String keptWhole(String text, UnaryOperator<String> escape) {
+    StringBuilder out = new StringBuilder();
+    Matcher plain = PLAIN.matcher(text).useTransparentBounds(true);
+    int end = 0;
+    for (Matcher found = WORD.matcher(text); found.find(); ) {
+      if (width(found.group()) > 0 && !plain.region(found.start(), found.end()).matches()) {
+        out.append(escape.apply(text.substring(end, found.start())));
+        out.append("<span>").append(found.group()).append("</span>");
+        end = found.end();
+      }
+    }
+    return out.append(escape.apply(text.substring(end))).toString();
+  }
+
+  /** In digits, of which a letter may take two. It is 0 unless the word is a figure. */
+  private static int width(String word) {
+    int width = word.length() + (int) word.chars().filter(Character::isLetter).count();
+    return width > 1 && width <= LONGEST && word.chars().anyMatch(Character::isDigit) ? width : 0;
   }
 }

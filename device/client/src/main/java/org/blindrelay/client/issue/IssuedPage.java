@@ -202,7 +202,7 @@ public final class IssuedPage {
         table(field, rows.asList());
       } else if (!field.conditional() || !isBlank(value)) {
         put("<dl><dt>" + text(field.title()) + "</dt><dd>");
-        value(field, value, false);
+        value(field, value);
         boolean hasUnit =
             !field.unit().isEmpty() && value instanceof JsonPrimitive n && n.isNumber();
         put((hasUnit ? " " + text(field.unit()) : "") + "</dd></dl>\n");
@@ -261,7 +261,6 @@ public final class IssuedPage {
   private static int longestFigure(Field column, List<JsonElement> rows) {
     return rows.stream()
         .map(row -> row.getAsJsonObject().get(column.key()))
-        .filter(value -> !isBlank(value) && !arePhotos(column, value))
         .mapToInt(value -> Figures.longestIn(words(column, value)))
         .max()
         .orElse(0);
@@ -277,8 +276,18 @@ public final class IssuedPage {
     for (int row = 0; row < rows.size(); row++) {
       put("<tr>" + (isNumbered ? "<td style=\"white-space: nowrap\">" + (row + 1) + "</td>" : ""));
       for (Field column : columns) {
-        put("<td>");
-        value(column, rows.get(row).getAsJsonObject().get(column.key()), version > 2);
+        JsonElement value = rows.get(row).getAsJsonObject().get(column.key());
+        String words = version > 2 ? words(column, value) : "";
+        if (words.isEmpty()) {
+          put("<td>");
+          value(column, value);
+        } else {
+          put(
+              Figures.cellOf(words)
+                  + "<bdi>"
+                  + Figures.keptWhole(words, IssuedPage::escape)
+                  + "</bdi>");
+        }
         put("</td>");
       }
       put("</tr>\n");
@@ -340,29 +349,29 @@ public final class IssuedPage {
         || value.equals(new JsonPrimitive(""));
   }
 
-  private void value(Field field, @Nullable JsonElement value, boolean keepsFigures)
-      throws IOException {
+  private void value(Field field, @Nullable JsonElement value) throws IOException {
     if (value == null || isBlank(value)) {
       put(BLANK);
-    } else if (arePhotos(field, value)) {
-      for (JsonElement name : value.getAsJsonArray()) {
+    } else if (field.kind() == Kind.PHOTOS && value instanceof JsonArray names) {
+      for (JsonElement name : names) {
         attachment(
             name.isJsonPrimitive() ? Attachments.listed(name.getAsString()) : Json.print(name));
       }
     } else if (value instanceof JsonPrimitive tick && tick.isBoolean()) {
       put(tick.getAsBoolean() ? "Yes" : "No");
     } else {
-      String html = text(words(field, value));
-      put(keepsFigures ? Figures.keptWhole(html) : html);
+      put(text(words(field, value)));
     }
   }
 
-  private static boolean arePhotos(Field field, JsonElement value) {
-    return field.kind() == Kind.PHOTOS && value.isJsonArray();
-  }
-
-  private static String words(Field field, JsonElement value) {
-    if (!value.isJsonPrimitive()) {
+  /** What shows of a value. It is empty for a blank, photos and a tick. */
+  private static String words(Field field, @Nullable JsonElement value) {
+    if (value == null
+        || isBlank(value)
+        || (field.kind() == Kind.PHOTOS && value.isJsonArray())
+        || (value instanceof JsonPrimitive tick && tick.isBoolean())) {
+      return "";
+    } else if (!value.isJsonPrimitive()) {
       return Json.print(value);
     }
     return field.choices().stream()

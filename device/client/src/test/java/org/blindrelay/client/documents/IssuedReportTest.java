@@ -157,6 +157,7 @@ class IssuedReportTest {
     report.signOffs().issue(report.signOffs().sign(report.heads(), "").id(), layout, out);
 
     assertThat(verify(out.toByteArray()).value()).isEqualTo(report.read());
+    assertThat(out.toString(UTF_8)).as("what a search finds").contains("Worn to 11.5 mm");
     for (int other : List.of(version % 3 + 1, (version + 1) % 3 + 1, 4)) {
       String renamed = out.toString(UTF_8).replace("-report-" + version, "-report-" + other);
       assertThatThrownBy(() -> verify(renamed.getBytes(UTF_8))).hasMessageContaining("not verify");
@@ -181,7 +182,7 @@ class IssuedReportTest {
     byte[] issued = signAndIssue(report);
 
     assertThat(verify(issued).value()).isEqualTo(report.read());
-    assertThat(new String(issued, UTF_8).replaceAll("<[^>]*>", "").contains(id)).isEqualTo(shows);
+    assertThat(new String(issued, UTF_8).contains(id)).isEqualTo(shows);
     assertThat(new String(issued, UTF_8)).contains("blindrelay-report-" + (shows ? 3 : 1));
 
     ByteArrayOutputStream first = new ByteArrayOutputStream();
