@@ -10,9 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
@@ -34,11 +31,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What each release wrote must open whole. The archives come from resources/stored/make. */
+/** Each release's devices and nodes must open whole. {@link StoredFilesTest} has the rest. */
 @Tag("slow")
 class StoredFormatsTest {
-  private static final Pattern STORED_PORT = Pattern.compile("(?<=127\\.0\\.0\\.1):\\d+(\\d)\"");
-
   @TempDir Path dir;
 
   @ParameterizedTest
@@ -48,7 +43,7 @@ class StoredFormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.4.0", "0.5.0-early", "0.5.0"})
   void soDoItsFormsSignOffsPeopleAndErasures(String release) throws IOException {
     assertStillWorks(
         release,
@@ -59,7 +54,7 @@ class StoredFormatsTest {
   }
 
   private void assertStillWorks(String release, Consumer<Device> assertWhole) throws IOException {
-    unpack(release, LocalCluster.freeBasePort());
+    StoredArchive.unpack(release, dir, LocalCluster.freeBasePort());
     keepEmptyRevocationLists();
     LocalCluster cluster =
         LocalCluster.open(dir.resolve("c"), LocalCluster.Options.defaults().withOwned(true));
@@ -89,7 +84,7 @@ class StoredFormatsTest {
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   void aReleasesUndosAreCarriedOnExactlyOrRefused(String release) throws IOException {
-    unpack("undos-" + release, 0);
+    StoredArchive.unpack("undos-" + release, dir, 0);
     try (Device ada = open("ada")) {
       Document survey = ada.space("aurora").document("survey");
       JsonObject expected = survey.read();
@@ -176,28 +171,7 @@ class StoredFormatsTest {
   }
 
   private Device open(String name) {
-    Unlock unlock = Unlock.passphrase("stored formats".toCharArray());
+    Unlock unlock = Unlock.passphrase(StoredArchive.PASSPHRASE.toCharArray());
     return Device.open(dir.resolve(name), unlock, DeviceOptions.defaults());
-  }
-
-  /** Changes nothing but the servers' ports. */
-  private void unpack(String release, int basePort) throws IOException {
-    try (ZipInputStream zip =
-        new ZipInputStream(getClass().getResourceAsStream("/stored/" + release + ".zip"))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        Path file = dir.resolve(entry.getName());
-        if (entry.isDirectory()) {
-          Files.createDirectories(file);
-        } else if (entry.getName().endsWith(".json")) {
-          Files.writeString(
-              file,
-              STORED_PORT
-                  .matcher(new String(zip.readAllBytes(), StandardCharsets.UTF_8))
-                  .replaceAll(port -> ":" + (basePort + Integer.parseInt(port.group(1))) + "\""));
-        } else {
-          Files.copy(zip, file);
-        }
-      }
-    }
   }
 }

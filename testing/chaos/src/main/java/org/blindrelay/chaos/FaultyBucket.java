@@ -19,7 +19,7 @@ import org.blindrelay.chaos.load.Waiting;
 import org.jspecify.annotations.Nullable;
 
 /** As much of S3 as a node uses, in memory and on loopback, with the faults of a bad store. */
-final class FaultyBucket implements AutoCloseable {
+public final class FaultyBucket implements AutoCloseable {
   enum Fault {
     DOWN,
     HANGS,
@@ -29,6 +29,7 @@ final class FaultyBucket implements AutoCloseable {
     LOSES_ALL
   }
 
+  private static final String NAME = "chaos";
   private static final Pattern PREFIX = Pattern.compile("prefix=([^&]*)");
 
   /** By path. */
@@ -39,19 +40,23 @@ final class FaultyBucket implements AutoCloseable {
   private final HttpServer server;
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
-  FaultyBucket() throws IOException {
+  public FaultyBucket() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::serve);
     server.setExecutor(threads);
     server.start();
   }
 
+  public void put(String key, byte[] bytes) {
+    objects.put("/" + NAME + "/" + key, bytes);
+  }
+
   /** Its entry in a node's settings. */
-  JsonObject settings() {
+  public JsonObject settings() {
     JsonObject json = new JsonObject();
     json.addProperty("endpoint", "http://127.0.0.1:" + server.getAddress().getPort());
     for (String key : new String[] {"region", "bucket", "access_key", "secret_key"}) {
-      json.addProperty(key, "chaos");
+      json.addProperty(key, NAME);
     }
     return json;
   }
