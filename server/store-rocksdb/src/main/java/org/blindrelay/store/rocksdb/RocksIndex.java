@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.NativeLibraries;
+import org.blindrelay.store.rocksdb.legacy.BlobSweep;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.Checkpoint;

@@ -1,4 +1,4 @@
-package org.blindrelay.store.rocksdb;
+package org.blindrelay.store.rocksdb.legacy;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +25,7 @@ import org.rocksdb.WriteBatch;
  * file. A power cut leaves both. Rows are numbered without a break, so each batch must begin where
  * the one before it ended.
  */
-final class GapFilter extends AbstractWalFilter {
+public final class GapFilter extends AbstractWalFilter {
   private static final LogRecordFoundResult GAP =
       new LogRecordFoundResult(WalProcessingOption.CORRUPTED_RECORD, false);
   private static final Pattern LOG_NAME = Pattern.compile("([0-9]{1,18})\\.log");
@@ -37,7 +37,7 @@ final class GapFilter extends AbstractWalFilter {
   private long oldestLog;
   private long nextRow = -1;
 
-  GapFilter(NavigableSet<Long> blankLogs) {
+  public GapFilter(NavigableSet<Long> blankLogs) {
     this.blankLogs = blankLogs;
   }
 
@@ -69,7 +69,7 @@ final class GapFilter extends AbstractWalFilter {
   }
 
   /** The numbers of the log files that are empty, or begin with zeros. */
-  static NavigableSet<Long> blankLogs(Path dir) throws IOException {
+  public static NavigableSet<Long> blankLogs(Path dir) throws IOException {
     NavigableSet<Long> blank = new TreeSet<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(dir)) {
       for (Path file : files) {

@@ -1,4 +1,4 @@
-package org.blindrelay.store.rocksdb;
+package org.blindrelay.store.rocksdb.legacy;
 
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -16,7 +16,7 @@ import org.rocksdb.RocksDBException;
  * every such file holds some history, so none ever empties by itself. They are rewritten here
  * alone, and only once a tenth is dead, or after an erasure.
  */
-final class BlobSweep implements AutoCloseable {
+public final class BlobSweep implements AutoCloseable {
   private static final double WORTHWHILE_SHARE = 0.1;
 
   private final Path dir;
@@ -27,7 +27,7 @@ final class BlobSweep implements AutoCloseable {
           .setExclusiveManualCompaction(false)
           .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
 
-  BlobSweep(Path dir, RocksDB db, ColumnFamilyHandle bodies) {
+  public BlobSweep(Path dir, RocksDB db, ColumnFamilyHandle bodies) {
     this.dir = dir;
     this.db = db;
     this.bodies = bodies;
@@ -38,7 +38,7 @@ final class BlobSweep implements AutoCloseable {
    * Each round rewrites the oldest files, as many as fit in half of the free room. Returns false if
    * it had to stop short.
    */
-  boolean run(LongSupplier freeBytes, boolean thorough) throws RocksDBException {
+  public boolean run(LongSupplier freeBytes, boolean thorough) throws RocksDBException {
     double deadShare = thorough ? 0 : WORTHWHILE_SHARE;
     try {
       // This copies only keys. A blob counts as dead once its key has met its deletion.
@@ -102,7 +102,7 @@ final class BlobSweep implements AutoCloseable {
   }
 
   /** Ends this run and any later one. May be called from any thread. */
-  void cancel() {
+  public void cancel() {
     options.setCanceled(true);
   }
 
