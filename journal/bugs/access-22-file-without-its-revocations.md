@@ -1,6 +1,6 @@
 # A sync file with its revocations cut out was accepted
 
-Status: fixed, but for files that 0.2.0 wrote, which have no fix.
+Status: fixed, but for files that 0.2.0 wrote. Those are still read, though it no longer [runs beside this one](../one-earlier-release.md).
 
 The tester of access copied a file without its revocations, and gave it a new checksum. A shipmate took the work, and had not heard.
 

@@ -1,6 +1,6 @@
 # K12: two releases show different values for the same changes
 
-Status: partly fixed.
+Status: partly fixed, and closed: no release with other rules [runs beside this one](../one-earlier-release.md).
 
 **Found by** a reader of the project's own record, whose script showed `bdeep ` on 0.1.0 and `bdeep dent` on 0.2.0, both up to date.
 

@@ -1,6 +1,6 @@
 # A tablet of 0.1.0 is told to "sync again later"
 
-Status: no fix. The words are that release's own.
+Status: closed. That release no longer [runs beside this one](../one-earlier-release.md).
 
 This is in the project's own record, and a script shows it. A 0.1.0 tablet meets a record that it cannot store. It asks "is this build old?", is rightly not up to date, and then adds the line that it prints after every unfinished sync.
 

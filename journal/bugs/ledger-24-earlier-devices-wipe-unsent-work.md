@@ -1,6 +1,6 @@
 # ledger-24: earlier devices wipe unsent work, and keep each other out
 
-Status: open. No fix was tried.
+Status: closed. That release no longer [runs beside this one](../one-earlier-release.md).
 
 **Found** by the tester of the known issues, from reading. It has two parts, and both end once the devices are upgraded.
 

@@ -1,6 +1,6 @@
 # refusal-2: one refused space holds up a background sync in all the others
 
-Status: open. Two fixes failed. It came with the fix of [refusal-1](refusal-1-a-refused-new-space-keeps-a-sync-waiting.md), which stays, since it names the reason where there was none.
+Status: closed for nodes of 0.4.0, which no longer [run beside this one](../one-earlier-release.md). Any other refused upload still does the same. Two fixes failed. It came with the fix of [refusal-1](refusal-1-a-refused-new-space-keeps-a-sync-waiting.md), which stays, since it names the reason where there was none.
 
 **Found by** a tester who read that fix. It was shown in the simulation, not on real processes.
 

@@ -1,6 +1,6 @@
 # stanchion-1: a second upgrade takes sound stores for old ones
 
-Status: open. `known-bugs/run stanchion-1` shows it. Whoever goes back to an earlier release deletes each `last-fsync`.
+Status: closed. A cluster does not go back to 0.4.0, which no longer [runs beside this one](../one-earlier-release.md).
 
 **Found** by the tester of the servers' fixes.
 

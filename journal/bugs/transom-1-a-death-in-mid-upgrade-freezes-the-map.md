@@ -1,6 +1,6 @@
 # transom-1: a death in mid-upgrade freezes the map
 
-Status: open, and no fix was tried. `known-bugs/run transom-1` shows it. `cluster vouch` ends it.
+Status: closed. That release no longer [runs beside this one](../one-earlier-release.md).
 
 **Found** by the tester of the upgrade's fixes, in 5 of 11 deaths. Of three nodes on 0.4.0, one is upgraded, and another dies. The status stays at "Voters ready: 0 of 2". If the upgraded node then reboots, every sync fails. Nothing is lost.
 
