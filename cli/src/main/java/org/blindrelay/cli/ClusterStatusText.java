@@ -90,13 +90,6 @@ final class ClusterStatusText {
           ("If that lasts, the voters have restarted, and wait for " + Trouble.name(silent))
               + ". Before any other change, start what is down, or see 'cluster vouch'.");
     }
-    List<Integer> outdated =
-        status.nodes().stream().filter(Member::outdated).map(Member::node).toList();
-    if (!outdated.isEmpty()) {
-      lines.add(
-          ("Upgrade " + Trouble.name(outdated) + ". A release before 0.5.0 does not count")
-              + " as a replica of spaces that an upgraded device has written to.");
-    }
     List<Integer> cutOff =
         status.nodes().stream().filter(Member::bucketsFailing).map(Member::node).toList();
     for (Member node : status.nodes()) {

@@ -153,7 +153,7 @@ final class MembershipCommands {
                 ? nodes
                     + " cannot all be spared: some partition would be left without a quorum that can ack. Ask about fewer, and see 'cluster status'."
                 : (nodes
-                        + " is needed for a quorum, since another is not ready, not upgraded or cannot ack. Syncs")
+                        + " is needed for a quorum, since another is not ready or cannot ack. Syncs")
                     + " would wait until it is back, and after a reboot perhaps until the other is too."
                     + " See 'cluster status'.");
       }

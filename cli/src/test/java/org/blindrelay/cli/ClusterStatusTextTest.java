@@ -29,36 +29,26 @@ class ClusterStatusTextTest {
 
   @Test
   void twoVotersThatWaitForADeadNodeAreToldOfTheVouch() {
-    assertThat(ofThree(0, State.DOWN, false)).contains("wait for node 2", "'cluster vouch'");
-    assertThat(ofThree(2, State.DOWN, false)).doesNotContain("vouch");
+    assertThat(ofThree(0, State.DOWN)).contains("wait for node 2", "'cluster vouch'");
+    assertThat(ofThree(2, State.DOWN)).doesNotContain("vouch");
   }
 
-  @Test
-  void aNodeOfAnEarlierReleaseIsNamed() {
-    assertThat(ofThree(2, State.SERVING, true)).contains("Upgrade node 2.");
-    assertThat(ofThree(2, State.SERVING, false)).doesNotContain("Upgrade");
-  }
-
-  private static String ofThree(int votersReady, State third, boolean outdated) {
+  private static String ofThree(int votersReady, State third) {
     List<Member> nodes =
-        List.of(
-            member(0, State.SERVING, false),
-            member(1, State.SERVING, false),
-            member(2, third, outdated));
+        List.of(member(0, State.SERVING), member(1, State.SERVING), member(2, third));
     ClusterStatus status =
         new ClusterStatus(
             2, nodes, 1, List.of(0, 1), votersReady, 0, List.of(), 0, 0, 0, 0, List.of());
     return String.join("\n", ClusterStatusText.lines(status, Path.of("c")));
   }
 
-  private static Member member(int node, State state, boolean outdated) {
+  private static Member member(int node, State state) {
     return new Member(
         node,
         "127.0.0.1:1",
         "",
         state,
         "",
-        outdated,
         ClusterMap.State.ACTIVE,
         false,
         false,
@@ -82,7 +72,6 @@ class ClusterStatusTextTest {
             "",
             State.SERVING,
             "",
-            false,
             ClusterMap.State.DRAINING,
             false,
             false,

@@ -25,11 +25,6 @@ public final class Build {
             + ", and keep its folder: nothing in it is lost");
   }
 
-  /** Whether another side says that it is 0.1.0 or 0.2.0. */
-  public static boolean isBeforeThird(String version) {
-    return claimed(version).matches("0\\.[12]\\..*");
-  }
-
   /** The version that another side says it has, fit to be shown. */
   public static String claimed(String version) {
     if (version.isEmpty()) {

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
@@ -47,7 +46,6 @@ public record ClusterStatus(
    * One node.
    *
    * @param version of blindrelay, or empty if it has not said
-   * @param outdated whether that is before 0.5.0, so that it acks no work of upgraded devices
    * @param standing what the map expects of it
    * @param absent whether it is draining because it stayed silent
    * @param fenced whether the other replicas of all its partitions can reboot without it
@@ -67,7 +65,6 @@ public record ClusterStatus(
       String zone,
       State state,
       String version,
-      boolean outdated,
       ClusterMap.State standing,
       boolean absent,
       boolean fenced,
@@ -149,7 +146,6 @@ public record ClusterStatus(
               entry.zone(),
               state,
               reply.hasCondition() ? Build.claimed(condition.getRelease()) : "",
-              failureDetector.isOutdated(node),
               entry.state(),
               clusterConfig.absent().contains(node),
               held[node] > 0 && fenced[node] == held[node],
@@ -204,31 +200,19 @@ public record ClusterStatus(
             .allMatch(version -> version < asked || version > clusterConfig.version());
   }
 
-  /**
-   * Whether every partition that any of them is in has a quorum of ready others that can ack, and
-   * keeps any quorum that it has for upgraded devices.
-   */
+  /** Whether every partition that any of them is in has a quorum of ready others that can ack. */
   static boolean mayStop(List<Integer> nodes, ClusterMap map, FailureDetector failureDetector) {
     return IntStream.range(0, map.partitions().size())
         .allMatch(
             partition -> {
               Quorums quorums = new Quorums(map, partition);
               List<Integer> members = quorums.members();
-              Predicate<List<Integer>> canAck =
-                  some -> {
-                    List<Integer> ready = some.stream().filter(failureDetector::isReady).toList();
-                    List<Integer> able = failureDetector.acking(ready, partition, map);
-                    return quorums.canForm(slot -> able.contains(members.get(slot)));
-                  };
-              Predicate<List<Integer>> canAckUpgraded =
-                  some ->
-                      canAck.test(
-                          some.stream().filter(n -> !failureDetector.isOutdated(n)).toList());
               List<Integer> others =
                   members.stream().filter(other -> !nodes.contains(other)).toList();
+              List<Integer> ready = others.stream().filter(failureDetector::isReady).toList();
+              List<Integer> able = failureDetector.acking(ready, partition, map);
               return others.size() == members.size()
-                  || canAckUpgraded.test(others)
-                  || (canAck.test(others) && !canAckUpgraded.test(members));
+                  || quorums.canForm(slot -> able.contains(members.get(slot)));
             });
   }
 

@@ -1,14 +1,16 @@
 package org.blindrelay.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.blindrelay.format.Build;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.Trouble;
 import org.blindrelay.membership.link.Calls;
 import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.membership.steward.Watch;
@@ -19,11 +21,12 @@ import org.blindrelay.wire.control.Condition;
 import org.blindrelay.wire.control.Note;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes that vote everywhere, of which node 2 has just been restarted. */
 class ClusterStatusTest {
   @TempDir Path dir;
-  private final List<Integer> outdated = new ArrayList<>();
 
   @Test
   void anyOneOfThreeReadyNodesMayStop() {
@@ -42,19 +45,22 @@ class ClusterStatusTest {
     assertThat(status.isSettled()).isFalse();
   }
 
-  @Test
-  void onlyTheLastNodeOfAnEarlierReleaseMayStop() {
-    ClusterStatus status = status(Condition.Builder::clearProcess);
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0.4.0"})
+  void aNodeThatIsTooOldIsNoReplicaAndIsToBeUpgraded(String release) {
+    ClusterStatus status = status(condition -> condition.setRelease(release));
 
+    assertThat(status.node(2).state()).isEqualTo(LocalCluster.State.INCOMPATIBLE);
     assertThat(status.nodes()).map(Member::mayStop).containsExactly(false, false, true);
-    assertThat(status.nodes()).map(Member::outdated).containsExactly(false, false, true);
+    assertThat(status.troubles())
+        .map(Trouble::remedy)
+        .singleElement(STRING)
+        .contains("upgrade node 2");
   }
 
   @Test
-  void anyNodeMayStopWhileTooFewAreUpgradedToFormAQuorum() {
-    outdated.addAll(List.of(0, 1));
-
-    assertThat(status(condition -> condition).nodes()).allMatch(Member::mayStop);
+  void oneOfTheLastReleaseIsLikeAnyOther() {
+    assertThat(status(condition -> condition.setRelease(Build.OLDEST_PEER)).isSettled()).isTrue();
   }
 
   @Test
@@ -100,9 +106,6 @@ class ClusterStatusTest {
     Calls calls =
         (node, request, timeout, reply) -> {
           Condition.Builder sound = Watch.describe(voting).setSeat(Condition.Seat.READY);
-          if (!outdated.contains(node)) {
-            sound.setProcess(node);
-          }
           reply.accept(
               Note.newBuilder()
                   .setVersion(1)

@@ -16,7 +16,6 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Engine.Table;
 import org.blindrelay.wire.Frame;
-import org.blindrelay.wire.MapRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,11 +119,6 @@ public final class Maps {
   /** The same for a device, which has no use for fences. */
   public Frame.Builder updateForDevice(long since) {
     return cachedUpdate(since, false);
-  }
-
-  /** The reply to a search for the cluster. */
-  public Frame.Builder directions(MapRequest request) {
-    return update(request.getSince());
   }
 
   private static boolean isNewer(ClusterMap one, ClusterMap other) {

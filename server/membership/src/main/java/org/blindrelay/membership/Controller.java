@@ -62,11 +62,9 @@ public final class Controller {
   /** Returns null if there is nothing to do now. */
   public @Nullable ClusterConfig next(
       ClusterConfig clusterConfig, FailureDetector failureDetector, long nowMillis) {
-    boolean mayFence = failureDetector.allKnowCurrentFormat(clusterConfig.map());
     IntPredicate staysSilent =
         node ->
-            mayFence
-                && !clusterConfig.map().isGone(node)
+            !clusterConfig.map().isGone(node)
                 && failureDetector.silentMillis(node, nowMillis) >= fenceAfterMillis;
     MapEdit fences = FencePolicy.next(clusterConfig.map(), failureDetector, staysSilent);
     if (fences != null) {
@@ -118,9 +116,7 @@ public final class Controller {
       ClusterConfig clusterConfig, FailureDetector failureDetector, long nowMillis) {
     Weights measured = clusterConfig.weights().updated(clusterConfig.map(), failureDetector);
     double excess = plan(clusterConfig).excess(measured);
-    if (excess < 1
-        || nowMillis < reweighAt
-        || !failureDetector.allKnowCurrentFormat(clusterConfig.map())) {
+    if (excess < 1 || nowMillis < reweighAt) {
       return null;
     }
     ClusterConfig next = clusterConfig.nextWith(measured);
@@ -283,7 +279,6 @@ public final class Controller {
     others.removeAll(replicas);
     return clusterConfig.voters().size() == replicas.size()
         && others.equals(List.of(move.to()))
-        && failureDetector.allKnowCurrentFormat(map)
         && failureDetector.acking(replicas, number, map).equals(replicas)
         && VoterChoice.wouldKeep(map, replicas);
   }

@@ -30,8 +30,6 @@ public final class FailureDetector {
   private final Set<Integer> seatsAwaitingVouch = new HashSet<>();
   private final Set<Integer> incompatible = new HashSet<>();
   private final Set<Integer> otherKeys = new HashSet<>();
-  private final Set<Integer> outdated = new HashSet<>();
-  private final Set<Integer> ofEarlierFormat = new HashSet<>();
 
   public void heard(int node, List<PartitionReport> report) {
     Map<Integer, PartitionReport> byPartition = new HashMap<>();
@@ -100,24 +98,6 @@ public final class FailureDetector {
     return nodes.size() > 1 && nodes.stream().anyMatch(this::lacksStore) ? nodes : List.of();
   }
 
-  public void setCurrentFormat(int node, boolean knows) {
-    set(ofEarlierFormat, node, !knows);
-  }
-
-  /** Whether no present node was last heard to run a release that knows no fences or weights. */
-  boolean allKnowCurrentFormat(ClusterMap map) {
-    return ofEarlierFormat.stream().allMatch(map::isGone);
-  }
-
-  public void setOutdated(int node, boolean runsAnEarlierRelease) {
-    set(outdated, node, runsAnEarlierRelease);
-  }
-
-  /** Whether it answers with a release before 0.5.0, which acks no work of upgraded devices. */
-  public boolean isOutdated(int node) {
-    return answers(node) && outdated.contains(node);
-  }
-
   public void setUnready(int node, boolean startsOrStops) {
     set(unready, node, startsOrStops);
   }
@@ -175,7 +155,7 @@ public final class FailureDetector {
     set(incompatible, node, speaksAnotherProtocol);
   }
 
-  /** Whether the node runs, and yet does not answer, since its protocol is another. */
+  /** Whether the node runs, and yet counts as silent, for its protocol or its release. */
   public boolean isIncompatible(int node) {
     return incompatible.contains(node);
   }

@@ -165,9 +165,9 @@ public record Trouble(
     Trouble explain(Plan plan, boolean outage) {
       if (!incompatible.isEmpty()) {
         return of(
-            "another protocol than that of blindrelay "
+            "a release that blindrelay "
                 + Build.VERSION
-                + " at "
+                + " does not work with runs at "
                 + name(incompatible),
             "upgrade "
                 + name(incompatible)

@@ -470,14 +470,6 @@ class ControllerTest {
   }
 
   @Test
-  void nothingIsFencedWhileANodeRunsAnEarlierRelease() {
-    failureDetector.setCurrentFormat(5, false);
-    silent.add(0);
-    pass(2 * Controller.FENCE_AFTER_MILLIS);
-    assertThat(clusterConfig.version()).isOne();
-  }
-
-  @Test
   void silentVotersGiveUpTheirSeatsOnceNoOtherCouldRestart() {
     silent.add(0);
     pass(Controller.FENCE_AFTER_MILLIS);

@@ -4,7 +4,6 @@ import static org.blindrelay.format.FormatException.check;
 
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
-import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.FormatLevel;
@@ -51,9 +50,6 @@ final class Inbound implements Link.Listener {
   private ByteString introduction = ByteString.EMPTY;
   private int node;
   private boolean turnedAway;
-
-  /** It is a node that opens to devices at its first reply from any peer, sure or not. */
-  private boolean keepsNoLease;
 
   Inbound(
       NodeConfig config,
@@ -108,12 +104,6 @@ final class Inbound implements Link.Listener {
     } else if (frame.getInspect().getTotals()) {
       NodeStatus.Builder totals = NodeStatus.newBuilder().putAllTotals(events.totals());
       link.send(Frame.newBuilder().setRequest(frame.getRequest()).setNodeStatus(totals).build());
-    } else if (!map.isGone(node)
-        && keepsNoLease
-        && !frame.hasInspect()
-        && shards.revocations.isLost()) {
-      // It would take even a refusal for a reply. It asks again, and this node asks it meanwhile.
-      neighbours.news.heard(node, frame.getMapVersion());
     } else if (!map.isGone(node) && frame.hasRevocations()) {
       Consumer<Frame.Builder> reply =
           out ->
@@ -153,10 +143,7 @@ final class Inbound implements Link.Listener {
   private void sendMap(Link link, MapRequest request) {
     if (request.getCluster().equals(Wire.bytes(config.map().cluster()))) {
       link.send(
-          (nodeKey == null
-                  ? maps.directions(request).setNewestLevel(FormatLevel.NEWEST.number())
-                  : maps.update(request.getSince()))
-              .build());
+          maps.update(request.getSince()).setNewestLevel(FormatLevel.NEWEST.number()).build());
     }
   }
 
@@ -182,7 +169,6 @@ final class Inbound implements Link.Listener {
       } else if (frame.getHello().hasNode()) {
         node = Hellos.node(frame.getHello(), map, tlsPin, verifier);
         nodeKey = map.nodes().get(node).key();
-        keepsNoLease = Build.isBeforeThird(frame.getHello().getRelease());
       } else {
         deviceSession = gateway.open(frame, link, tlsPin);
       }

@@ -264,7 +264,7 @@ final class Redating {
           });
     }
 
-    /** A peer of an earlier release replies with something else, and has no say. */
+    /** A peer that refuses has no say. */
     private void heard(int peer, Frame reply) {
       if (sources.fence != 0 && !(reply.hasCutoff() && reply.getReplica().getVoting())) {
         replica.after(Follower.RETRY_MILLIS, () -> ask(peer));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -19,6 +20,7 @@ import org.blindrelay.reconcile.Quorums;
 import org.blindrelay.reconcile.ReceiptCount;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Hello;
 import org.blindrelay.wire.Put;
 import org.blindrelay.wire.Refusal;
 import org.blindrelay.wire.Stored;
@@ -73,7 +75,8 @@ final class Trip {
     int number = 0;
     for (Frame frame = reader.next(); frame != null; frame = reader.next(), number++) {
       if (number == 0) {
-        line.send(frame.toBuilder().setMapVersion(map.version()));
+        Hello.Builder hello = frame.getHello().toBuilder().setRelease(Build.VERSION);
+        line.send(frame.toBuilder().setHello(hello).setMapVersion(map.version()));
         if (frame.getKnownRevocations().getEntriesCount() > 0) {
           awaitRevocationsAck(number); // Files of version 0.2.0 have them in the first frame.
         }

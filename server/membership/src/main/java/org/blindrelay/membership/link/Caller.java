@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -168,6 +169,7 @@ public final class Caller implements Calls {
     private void prove(Note challenge) {
       Hash digest = Pieces.proofDigest(entry.tlsPin(), challenge.getChallenge());
       Proof.Builder proof = Proof.newBuilder().setSignature(Wire.bytes(signer.sign(digest)));
+      proof.setRelease(Build.VERSION);
       if (self != OPERATOR) {
         proof.setNode(self);
       }

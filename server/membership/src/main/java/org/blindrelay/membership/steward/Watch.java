@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import org.blindrelay.format.Build;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.FailureDetector;
 import org.blindrelay.membership.link.Calls;
@@ -45,7 +46,8 @@ public final class Watch {
 
   /** Puts a report in the form in which it travels. */
   public static Condition.Builder describe(List<PartitionReport> reports) {
-    Condition.Builder condition = Condition.newBuilder().setStoreOpen(true).setCurrentFormat(true);
+    Condition.Builder condition =
+        Condition.newBuilder().setStoreOpen(true).setCurrentFormat(true).setRelease(Build.VERSION);
     for (PartitionReport report : reports) {
       Condition.Share.Builder share =
           Condition.Share.newBuilder()
@@ -118,16 +120,16 @@ public final class Watch {
   private void heard(int node, long askedMillis, Note reply) {
     asking.remove(node);
     replies.put(node, reply);
-    failureDetector.setIncompatible(node, reply.getFailure().contains(Link.OTHER_PROTOCOL));
+    boolean isTooOld = reply.hasCondition() && Build.isTooOld(reply.getCondition().getRelease());
+    failureDetector.setIncompatible(
+        node, isTooOld || reply.getFailure().contains(Link.OTHER_PROTOCOL));
     failureDetector.setOtherKeys(node, reply.getFailure().contains(Link.OTHER_CERTIFICATE));
     failureDetector.setLacksStore(node, reply.getCondition().getLacksStore());
     failureDetector.setRestored(node, reply.getCondition().getRestored());
-    if (reply.getCondition().getStoreOpen()) {
+    if (reply.getCondition().getStoreOpen() && !isTooOld) {
       failureDetector.heard(
           node, reply.getCondition().getSharesList().stream().map(Watch::read).toList());
       failureDetector.setBlank(node, reply.getCondition().getOrigin().getBlank());
-      failureDetector.setCurrentFormat(node, reply.getCondition().getCurrentFormat());
-      failureDetector.setOutdated(node, !reply.getCondition().hasProcess());
       failureDetector.setUnready(node, reply.getCondition().getUnready());
       failureDetector.setSeatAwaitsVouch(node, reply.getCondition().getSeatAwaitsVouch());
       failureDetector.setUsage(node, reply.getCondition().getUsage());
