@@ -29,6 +29,7 @@ import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Change;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
@@ -109,6 +110,30 @@ class SalvageTest {
     Space aurora = device.space("aurora");
     aurora.documents().forEach(name -> all.put(name, aurora.document(name).json()));
     return all;
+  }
+
+  @Test
+  void anUnsavedRaiseOfTheLevelOutlastsAnyOneRottenRowOfItsOwn() throws IOException {
+    Path office = dir.resolve("office");
+    DeviceOptions options = OPTIONS.withFoundingLevel(FormatLevel.V0_5);
+    Internals.createOrganization(office, KEY, "Tidewater", options).close();
+    List<String> before = keys(office);
+    try (Device device = Device.open(office, KEY, OPTIONS)) {
+      device.organization().raiseLevel(device.organization().planLevel(FormatLevel.V0_6), false);
+    }
+    List<String> added = keys(office);
+    added.removeAll(before);
+    assertThat(added).isNotEmpty();
+
+    for (int i = 0; i < added.size(); i++) {
+      Path rotten = copy(office, "rotten-" + i);
+      rot(rotten, added.get(i));
+      Device.salvage(rotten, KEY, OPTIONS);
+      try (Device device = Device.open(rotten, KEY, OPTIONS)) {
+        assertThat(device.organization().level()).isEqualTo(FormatLevel.V0_6);
+        assertThat(device.core().revocations().unacked()).hasSize(1);
+      }
+    }
   }
 
   @Test

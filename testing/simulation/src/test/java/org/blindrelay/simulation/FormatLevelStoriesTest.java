@@ -110,6 +110,30 @@ class FormatLevelStoriesTest {
   }
 
   @Test
+  void norDoesOneThatAShipmateBringsInMidSync() {
+    found(1);
+    revokeDeputy();
+    quay.upToDate(quay.admin);
+    raise(deputy);
+    Core anna = core(quay.anna);
+    List<RevocationEntry> news = new ArrayList<>(core(deputy).revocations().unacked());
+    quay.upToDate(quay.anna);
+    quay.loses =
+        (from, frame) -> {
+          if (frame.hasAnswer() && Quay.sends(quay.anna, from.other())) {
+            anna.run(() -> anna.revocations().queue(news));
+            news.clear();
+          }
+          return false;
+        };
+
+    settle(List.of(quay.anna, quay.admin, quay.ben));
+
+    assertThat(news).isEmpty();
+    assertThat(honest()).allMatch(each -> level(each) == V0_5 && levelRecords(each) == 0);
+  }
+
+  @Test
   void aRaiseThatARestoredClusterTakesForLateIsSignedAgain() {
     found(1);
     Runnable backup = quay.backUp();
