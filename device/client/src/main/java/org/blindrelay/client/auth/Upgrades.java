@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
-import org.blindrelay.access.Raises;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.format.FormatFeature;
@@ -49,7 +48,8 @@ public final class Upgrades {
 
   /**
    * Returns whether it published anything. Call it only when the space has just been read from the
-   * cluster, so that a large space does not get a record from every member.
+   * cluster, so that a large space does not get a record from every member. By then the cluster has
+   * also judged any raise.
    */
   public static boolean publishIfDue(AuthContext auth, Hash space) {
     SpaceState state = auth.spaces.current(space);
@@ -61,9 +61,7 @@ public final class Upgrades {
     if (lacksUpgrade(access)) {
       due.add(new Action.Upgrade(FormatVersion.CURRENT));
     }
-    // Until the cluster has acked a raise, it may yet find that its issuer had been revoked.
-    if (lacksLevel(auth, access)
-        && auth.revocations.unacked().stream().allMatch(entry -> Raises.levelOf(entry) == 0)) {
+    if (lacksLevel(auth, access)) {
       due.add(new Action.Level(auth.level()));
     }
     due.forEach(action -> auth.recorder.record(space, action, Wrapping.NONE, new Batch()));
