@@ -70,7 +70,8 @@ public final class OrganizationView {
 
   /** Syncs briefly, asks every node, and says what raising the level to that one would stop. */
   public LevelPlan planLevel(FormatLevel to) {
-    syncFirst.getAsBoolean(); // If it fails, the nodes' answers show what that left out.
+    // If it fails, the nodes' answers show what that left out.
+    boolean unused = syncFirst.getAsBoolean();
     FormatLevel from = core.with(parts -> new LevelRaiser(parts).check(to));
     List<String> stops = from == to ? List.of() : LevelRaiser.stops(to);
     if (from == to || core.transact(() -> core.identity().clusterJson().isEmpty())) {
