@@ -55,7 +55,6 @@ final class DocConflictCommands {
       lines.add(place + "  (" + explain(conflict) + ")  " + conflict.id());
       for (int i = 0; i < conflict.values().size(); i++) {
         Conflict.Value value = conflict.values().get(i);
-        boolean isBlend = i == 0 && conflict.kind() == Conflict.Kind.TEXT;
         if (conflict.kind() == Conflict.Kind.ATTACHMENT && value.value().isJsonArray()) {
           lines.add("  " + i + "  keep all of them");
           continue;
@@ -63,7 +62,7 @@ final class DocConflictCommands {
         lines.add(
             ("  " + i + (i == 0 ? "  shown  " : "  other  "))
                 + (value.removed() ? "removed" : Json.print(value.value()))
-                + (isBlend ? "  as merged" : "  by " + value.author()));
+                + (value.merged() ? "  as merged" : "  by " + value.author()));
       }
     }
     lines.replaceAll(DocConflictCommands::escaped);

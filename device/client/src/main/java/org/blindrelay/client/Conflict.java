@@ -34,6 +34,8 @@ public record Conflict(String id, Kind kind, String pointer, int index, List<Val
    * One outcome, with the name of the device whose edit it is.
    *
    * @param removed whether the outcome is that there is no value
+   * @param merged whether it is a text with others' edits in it, which the author did not leave so
    */
-  public record Value(JsonElement value, boolean removed, String author, Hash change) {}
+  public record Value(
+      JsonElement value, boolean removed, String author, Hash change, boolean merged) {}
 }

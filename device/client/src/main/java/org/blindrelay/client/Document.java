@@ -264,7 +264,8 @@ public interface Document {
 
   /**
    * An edit, for {@link #edit} or {@link #editAt}, that makes the value and the attachments what
-   * they were with these changes. Like {@link #put}, it writes only what differs.
+   * they were with these changes. It sets each field that differs, or that has a conflict which it
+   * lacked then, and so settles that.
    *
    * <p>If it would write text that was in conflict then, and so may be a mix that nobody wrote, it
    * is refused with {@link ConflictedVersionException}.

@@ -34,6 +34,16 @@ public record Conflict(
    * One of the competing outcomes, and the change behind it.
    *
    * @param removed whether the outcome is that there is no value
+   * @param merged whether it is a text with others' edits in it, which the author did not leave so
    */
-  public record Value(JsonElement value, boolean removed, PublicKey author, Hash change) {}
+  public record Value(
+      JsonElement value, boolean removed, PublicKey author, Hash change, boolean merged) {
+    public Value(JsonElement value, boolean removed, PublicKey author, Hash change) {
+      this(value, removed, author, change, false);
+    }
+
+    public Value mergedIf(boolean isSo) {
+      return new Value(value, removed, author, change, isSo);
+    }
+  }
 }

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.edit.Rollback;
+import org.blindrelay.merge.edit.EarlierRollback;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -20,7 +21,7 @@ class AfterGoingBackTest {
   private final Device ada = devices.get(0);
   private final Device bo = devices.get(1);
   private final Device cy = devices.get(2);
-  private final Rollback back = Rollback.confirmed(ada.document);
+  private final Consumer<Transaction> back = EarlierRollback.to(ada.document);
 
   static IntStream seeds() {
     return IntStream.range(0, 30 * Integer.getInteger("merge.seeds", 1));
@@ -112,7 +113,7 @@ class AfterGoingBackTest {
   void keepingBothCopiesOfARowKeepsTheEditOfEither(int seed) {
     String rest = seed % 2 == 0 ? "'frame':'F1'" : "'readings':[{'id':1,'mm':11}]";
     ada.put("{'l':[{'tank':'T1'," + rest + "}]}");
-    Rollback toRow = Rollback.confirmed(ada.document);
+    Consumer<Transaction> toRow = EarlierRollback.to(ada.document);
     ada.edit(edit -> edit.remove("/l/0"));
     part(seed);
     ada.commit(null, toRow);

@@ -17,7 +17,6 @@ import org.blindrelay.merge.WordLedger.View;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.edit.Resolution;
-import org.blindrelay.merge.edit.Rollback;
 
 /**
  * Two or three people edit a report by whole words, sync now and then, undo, redo, go back and
@@ -38,7 +37,7 @@ final class AtSeaStory implements Stories.Story {
   private final Map<Device, Deque<Done>> undone = new HashMap<>();
   private final StringBuilder account;
 
-  AtSeaStory(int seed, String rowKey, StringBuilder account) {
+  AtSeaStory(int seed, String rowKey, int upgraded, StringBuilder account) {
     this.account = account;
     SplittableRandom shape = new SplittableRandom(seed);
     edits = new WordEdits(ledger, rowKey, shape.nextInt(3) > 0);
@@ -46,6 +45,7 @@ final class AtSeaStory implements Stories.Story {
     length = 4 + shape.nextInt(26);
     Act first = new Act(false);
     crew = Device.sharing(NAMES.size(), edits.firstReport(first));
+    Device.upgradeOnly(upgraded, crew);
     first.change = crew.get(0).document.heads().get(0);
     ledger.acts.add(first);
     for (Device device : crew) {
@@ -107,9 +107,9 @@ final class AtSeaStory implements Stories.Story {
     act.clears = "";
     String what = "goes back to [" + ledger.acts.indexOf(target) + "]";
     try {
-      perform(device, act, what, new Rollback(version, device.log.values()::forEach));
+      perform(device, act, what, device.backTo(version, false));
     } catch (ConflictedVersionException e) {
-      perform(device, act, what + " and confirms", Rollback.confirmed(version));
+      perform(device, act, what + " and confirms", device.backTo(version, true));
       ledger.keepDoubles(device.json());
       ledger.keepTexts(version.value());
     }

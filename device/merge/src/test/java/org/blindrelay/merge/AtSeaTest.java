@@ -10,7 +10,6 @@ import org.blindrelay.merge.WordLedger.Act;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs random {@linkplain AtSeaStory stories}. {@code -Datsea.stories=N} and {@code
@@ -23,9 +22,10 @@ class AtSeaTest {
   };
 
   @ParameterizedTest
-  @ValueSource(strings = {"id", "number"})
-  void nothingIsLostGarbledOrDoubledWithoutAConflict(String rowKey) {
-    Stories stories = new Stories((seed, account) -> new AtSeaStory(seed, rowKey, account));
+  @CsvSource({"id, 0", "number, 0", "id, 1", "id, 3", "number, 3"})
+  void nothingIsLostGarbledOrDoubledWithoutAConflict(String rowKey, int upgraded) {
+    Stories stories =
+        new Stories((seed, account) -> new AtSeaStory(seed, rowKey, upgraded, account));
     assertThat(stories.failures("atsea", 1000)).isEmpty();
     assertThat(stories.failures(IntStream.of(ONCE_FAILED))).isEmpty();
   }

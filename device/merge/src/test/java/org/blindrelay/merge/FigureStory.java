@@ -23,7 +23,6 @@ import org.blindrelay.merge.crdt.Location;
 import org.blindrelay.merge.crdt.ValueType;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.edit.Resolution;
-import org.blindrelay.merge.edit.Rollback;
 import org.blindrelay.merge.graph.Ids;
 
 /**
@@ -48,7 +47,7 @@ final class FigureStory implements Stories.Story {
   private final StringBuilder account;
 
   /** It tells what happens to the account, unless that is null. */
-  FigureStory(int seed, String rowKey, StringBuilder account) {
+  FigureStory(int seed, String rowKey, int upgraded, StringBuilder account) {
     this.seed = seed;
     this.rowKey = rowKey;
     this.account = account;
@@ -57,6 +56,7 @@ final class FigureStory implements Stories.Story {
     people = 2 + shape.nextInt(2);
     length = 4 + shape.nextInt(26);
     crew = Device.sharing(3, edits.firstReport());
+    Device.upgradeOnly(upgraded, crew);
     for (Device device : crew) {
       done.put(device, new ArrayDeque<>());
       undone.put(device, new ArrayDeque<>());
@@ -175,7 +175,7 @@ final class FigureStory implements Stories.Story {
         Kind.PICK,
         WHATEVER_IT_HIDES,
         List.of(),
-        Rollback.confirmed(then),
+        device.backTo(then, true),
         "goes back to act " + ledger.acts.indexOf(version));
     require(device.document.value().equals(then.value()), "went back inexactly", "");
   }

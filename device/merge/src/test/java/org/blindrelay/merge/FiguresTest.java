@@ -9,7 +9,6 @@ import org.blindrelay.merge.edit.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs random {@linkplain FigureStory stories}. {@code -Dfigures.stories=N} and {@code
@@ -28,9 +27,10 @@ class FiguresTest {
   };
 
   @ParameterizedTest
-  @ValueSource(strings = {"id", "k"})
-  void nothingIsLostGarbledOrDoubledWithoutAConflict(String rowKey) {
-    Stories stories = new Stories((seed, account) -> new FigureStory(seed, rowKey, account));
+  @CsvSource({"id, 0", "k, 0", "id, 1", "id, 3", "k, 3"})
+  void nothingIsLostGarbledOrDoubledWithoutAConflict(String rowKey, int upgraded) {
+    Stories stories =
+        new Stories((seed, account) -> new FigureStory(seed, rowKey, upgraded, account));
     assertThat(stories.failures("figures", 400)).isEmpty();
     assertThat(stories.failures(IntStream.of(ONCE_FAILED))).isEmpty();
   }

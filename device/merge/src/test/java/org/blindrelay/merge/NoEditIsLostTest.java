@@ -21,7 +21,6 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Ledger.View;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.edit.Resolution;
-import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -268,11 +267,12 @@ class NoEditIsLostTest {
   }
 
   private void goBack(Device device) {
+    Device.upgradeOnly(2, devices);
     isRewritten = true;
     Hash version = any(List.copyOf(device.log.keySet()));
     View before = View.of(device);
     Hash change =
-        device.commit(null, Rollback.confirmed(Device.replay(device.upTo(List.of(version)))));
+        device.commit(null, device.backTo(Device.replay(device.upTo(List.of(version))), true));
     View after = View.of(device);
     ledger.replaced(change, before.goneFrom(after));
     if (report != null) {

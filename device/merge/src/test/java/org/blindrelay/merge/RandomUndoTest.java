@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.merge.edit.Document;
-import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.api.Test;
 
 /** Undo and redo among edits of every kind, at any depth. */
@@ -46,7 +45,7 @@ class RandomUndoTest {
     private Consumer<Transaction> nextEdit() {
       if (random.nextInt(6) == 0) {
         List<Change> all = List.copyOf(device.log.values());
-        return Rollback.confirmed(Device.replay(all.subList(0, 1 + random.nextInt(all.size()))));
+        return device.backTo(Device.replay(all.subList(0, 1 + random.nextInt(all.size()))), true);
       }
       RandomEdits edits = new RandomEdits(random);
       Consumer<Transaction> edit =

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.edit.Rollback;
+import org.blindrelay.merge.edit.EarlierRollback;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -104,7 +104,7 @@ class RestoredRowTest {
   /** The seed decides the order of the three returns. */
   private Random restore(int seed) {
     Random random = new Random(seed * 0x9e3779b97f4a7c15L);
-    Rollback back = Rollback.confirmed(ada.document);
+    Consumer<Transaction> back = EarlierRollback.to(ada.document);
     ada.edit(edit -> edit.remove("/l/0"));
     Device.syncAll(devices);
     for (Device device : devices) {

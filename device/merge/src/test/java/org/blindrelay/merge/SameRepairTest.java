@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonPrimitive;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.merge.crdt.Editor;
 import org.blindrelay.merge.crdt.Operation;
+import org.blindrelay.merge.edit.EarlierRollback;
 import org.blindrelay.merge.edit.Resolution;
-import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,7 +121,7 @@ class SameRepairTest {
     ada.edit(edit -> edit.set("/t", ""));
     ada.edit(edit -> edit.splice("/t", 0, 0, "Bow dry. Keel bent. Deck dry."));
     String whole = ada.json();
-    Rollback back = Rollback.confirmed(Device.replay(ada.log.values()));
+    Consumer<Transaction> back = EarlierRollback.to(Device.replay(ada.log.values()));
     bo.pull(ada);
     Change row = bo.edit(edit -> edit.remove("/l/0"));
     Change sentence = bo.edit(edit -> edit.splice("/t", 9, 11, ""));
@@ -148,7 +149,7 @@ class SameRepairTest {
   void aCorrectionInsideARepairOutlivesTheSameRepairOfAShipmate(String repair, int corrector) {
     ada.edit(edit -> edit.set("/t", ""));
     ada.edit(edit -> edit.splice("/t", 0, 0, "Bow sound. Plate is 12 mm thick. Aft fine."));
-    Rollback back = Rollback.confirmed(Device.replay(ada.log.values()));
+    Consumer<Transaction> back = EarlierRollback.to(Device.replay(ada.log.values()));
     bo.pull(ada);
     Change erasure = bo.edit(edit -> edit.splice("/t", 11, 22, ""));
     ada.pull(bo);
@@ -167,7 +168,7 @@ class SameRepairTest {
   @Test
   void anUndoStillCountsOnceGoingBackIsUndone() {
     String whole = ada.json();
-    Rollback back = Rollback.confirmed(Device.replay(ada.log.values()));
+    Consumer<Transaction> back = EarlierRollback.to(Device.replay(ada.log.values()));
     Change removal = bo.edit(edit -> edit.remove("/l/0"));
     ada.pull(bo);
     Change wentBack = ada.edit(back);
@@ -179,7 +180,7 @@ class SameRepairTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void bringingBackARowThatGoingBackRestoredGivesOneCopyOrAConflict(boolean isSynced) {
-    Rollback back = Rollback.confirmed(Device.replay(ada.log.values()));
+    Consumer<Transaction> back = EarlierRollback.to(Device.replay(ada.log.values()));
     ada.edit(edit -> edit.remove("/l/0"));
     bo.edit(edit -> edit.set("/l/0/text", "hole"));
     bo.pull(ada);

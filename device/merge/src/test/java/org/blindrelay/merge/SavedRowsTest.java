@@ -9,10 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.edit.Rollback;
+import org.blindrelay.merge.edit.EarlierRollback;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -243,7 +244,7 @@ class SavedRowsTest extends TwoDevices {
       })
   void aRestoredRowIsNoCopyOfALikeOneThatAShipmateEdits(String edit) {
     start("{'l':[{'state':'open','what':'crack'},{'state':'open','what':'rust'}]}");
-    Rollback back = Rollback.confirmed(a.document);
+    Consumer<Transaction> back = EarlierRollback.to(a.document);
     a.patch("{'op':'remove','path':'/l/0'}");
     merged();
     a.edit(back);
@@ -279,7 +280,7 @@ class SavedRowsTest extends TwoDevices {
         Device.sharing(
             3,
             "{'l':[{'frame':'F0','ship':'S1','tank':'T1'},{'frame':'F1','ship':'S1','tank':'T2'}]}");
-    Rollback back = Rollback.confirmed(devices.get(0).document);
+    Consumer<Transaction> back = EarlierRollback.to(devices.get(0).document);
     List<String> story = new ArrayList<>();
     for (int step = 2, last = 4 + random.nextInt(10); step < last; step++) {
       Device device = devices.get(random.nextInt(3));
@@ -320,9 +321,9 @@ class SavedRowsTest extends TwoDevices {
   @Test
   void twoVersionsOfARowThatComeBackAreAConflict() {
     start("{'l':[{'mm':12,'part':'bow'}]}");
-    Rollback first = Rollback.confirmed(a.document);
+    Consumer<Transaction> first = EarlierRollback.to(a.document);
     a.edit(edit -> edit.set("/l/0/mm", 9));
-    Rollback second = Rollback.confirmed(a.document);
+    Consumer<Transaction> second = EarlierRollback.to(a.document);
     a.edit(edit -> edit.remove("/l/0"));
     merged();
     a.edit(first);

@@ -7,7 +7,7 @@ import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.merge.crdt.GuessMark;
-import org.blindrelay.merge.edit.Rollback;
+import org.blindrelay.merge.edit.EarlierRollback;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,6 +110,7 @@ class UndoCasesTest extends TwoDevices {
     inEachOrder(
         "{'t':'" + whole + "'}",
         () -> {
+          Device.upgradeOnly(0, List.of(a, b));
           retype(a, "Bow ok. Anchor worn.");
           merged();
           a.goBackTo(first);
@@ -256,6 +257,7 @@ class UndoCasesTest extends TwoDevices {
           Hash undo = a.undo(edit);
           merged();
           a.undo(undo);
+          b.isOfEarlierRelease = true;
           b.goBackTo(edit);
           assertOffers("Plate 120 mm.");
         });
@@ -396,7 +398,7 @@ class UndoCasesTest extends TwoDevices {
         .isInstanceOfSatisfying(
             ConflictedVersionException.class, e -> assertThat(e.pointer()).isEqualTo("/t"));
     assertThat(a.string("/t")).isEqualTo("Plate 8 mm.");
-    a.edit(Rollback.confirmed(Device.replay(a.upTo(List.of(version)))));
+    a.edit(EarlierRollback.to(Device.replay(a.upTo(List.of(version)))));
     assertThat(a.json()).isEqualTo(mixed);
   }
 

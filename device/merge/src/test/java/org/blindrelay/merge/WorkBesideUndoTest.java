@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.merge.crdt.Attachments;
+import org.blindrelay.merge.edit.EarlierRollback;
 import org.blindrelay.merge.edit.Resolution;
-import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -269,7 +270,7 @@ class WorkBesideUndoTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aMemberThatIsRemovedFromARowThatTwoRestoredStaysRemoved(int lead) {
-    Rollback back = Rollback.confirmed(ada.document);
+    Consumer<Transaction> back = EarlierRollback.to(ada.document);
     ada.edit(edit -> edit.remove("/l/1"));
     Device.syncAll(devices);
     ada.edit(edit -> edit.set("/count", 0));
@@ -287,7 +288,7 @@ class WorkBesideUndoTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aRemovalInARowThatTwoRestoredGarblesNoTyping(int lead) {
-    Rollback back = Rollback.confirmed(ada.document);
+    Consumer<Transaction> back = EarlierRollback.to(ada.document);
     ada.edit(edit -> edit.remove("/l/1"));
     Device.syncAll(devices);
     ada.edit(edit -> edit.set("/count", 0));
@@ -320,7 +321,7 @@ class WorkBesideUndoTest {
   @CsvSource({"true,false", "true,true", "false,false", "false,true"})
   void aSentenceThatCameBackTwiceAndWasEditedIsAConflict(boolean byUndo, boolean erasesOne) {
     ada.edit(edit -> edit.splice("/n", 0, 0, "Plate is 12 mm. "));
-    Rollback back = Rollback.confirmed(ada.document);
+    Consumer<Transaction> back = EarlierRollback.to(ada.document);
     Change erasure = ada.edit(edit -> edit.splice("/n", 0, 16, ""));
     Device.syncAll(devices);
     bo.edit(back);
@@ -354,7 +355,7 @@ class WorkBesideUndoTest {
   @Test
   void aRowWithoutAnIdThatCameBackTwiceIsAConflictToo() {
     ada.put("{'l':[{'part':'bow','text':'dent'}]}");
-    Rollback back = Rollback.confirmed(ada.document);
+    Consumer<Transaction> back = EarlierRollback.to(ada.document);
     Change removal = ada.edit(edit -> edit.remove("/l/0"));
     Device.syncAll(devices);
     bo.edit(back);
@@ -400,7 +401,7 @@ class WorkBesideUndoTest {
 
   @Test
   void aRowThatCameBackTwiceAndWasTypedInIsAConflict() {
-    Rollback back = Rollback.confirmed(ada.document);
+    Consumer<Transaction> back = EarlierRollback.to(ada.document);
     Change removal = ada.edit(edit -> edit.remove("/l/1"));
     Device.syncAll(devices);
     bo.edit(back);

@@ -68,6 +68,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.Json;
+import org.blindrelay.merge.Past;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
@@ -452,7 +453,7 @@ final class StoredDocument implements Document {
             List<Conflict.Value> values = new ArrayList<>();
             for (org.blindrelay.merge.Conflict.Value v : found.values()) {
               String author = authors.computeIfAbsent(v.author(), this::nameOf);
-              values.add(new Conflict.Value(v.value(), v.removed(), author, v.change()));
+              values.add(new Conflict.Value(v.value(), v.removed(), author, v.change(), v.merged()));
             }
             Conflict.Kind kind = Conflict.Kind.valueOf(found.kind().name());
             String id = new VersionNames(source()).markedConflict(found.id());
@@ -662,27 +663,24 @@ final class StoredDocument implements Document {
 
   @Override
   public Consumer<Transaction> backTo(List<Hash> changes) {
-    History history = historyFor(changes);
-    List<Hash> heads = headsOf(changes);
-    return goingBack(
-        changes, new Rollback(history.at(heads, spelling()::equals), history.upTo(heads)::forEach));
+    return goingBack(changes, Rollback::edit);
   }
 
   @Override
   public Consumer<Transaction> backToDespiteConflicts(List<Hash> changes) {
-    return goingBack(
-        changes, Rollback.confirmed(historyFor(changes).at(headsOf(changes), spelling()::equals)));
+    return goingBack(changes, Rollback::confirmed);
   }
 
-  private static Consumer<Transaction> goingBack(List<Hash> version, Rollback edit) {
-    return new Tries.Asked(new Encoder().ids(version).hash(), edit);
-  }
-
-  private History historyFor(List<Hash> version) {
+  private Consumer<Transaction> goingBack(
+      List<Hash> version, BiFunction<Rollback, Past, Consumer<Transaction>> edit) {
     if (version.isEmpty()) {
       throw new BlindrelayException("no version was named; take a change from the history");
     }
-    return historyAsIn(version);
+    History history = historyAsIn(version);
+    List<Hash> heads = headsOf(version);
+    Rollback back =
+        new Rollback(history.at(heads, spelling()::equals), history.upTo(heads)::forEach);
+    return new Tries.Asked(new Encoder().ids(version).hash(), edit.apply(back, locked(this::past)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.blindrelay.merge.conflict;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.gson.JsonArray;
@@ -100,6 +101,9 @@ public final class ConflictFinder {
   private @Nullable KeptFindings kept;
   private @Nullable SignedTexts signed;
 
+  /** The steps at a place, if it is one whose history is read. */
+  private Function<Path, List<PathHistory.Step>> stepsAt = place -> List.of();
+
   private ConflictFinder(State state, History history, Predicate<Path> within) {
     this.history = history;
     this.unseen = new UnseenEdits(state, history);
@@ -181,6 +185,10 @@ public final class ConflictFinder {
     List<Site> counts = doubtfulCounts(state, suspects);
     counts.forEach(count -> places.add(count.path()));
     PathHistory recall = past == null ? null : state.recall(places, past);
+    if (recall != null) {
+      Set<Path> recalled = new HashSet<>(places);
+      stepsAt = place -> recalled.contains(place) ? recall.at(place) : List.of();
+    }
     KeptFindings known = kept;
     if (known != null) {
       suspects.removeIf(suspect -> known.cover(suspect.path()));
@@ -550,6 +558,8 @@ public final class ConflictFinder {
     if (distinct.size() < 2) {
       return false;
     }
+    List<PathHistory.Step> steps = stepsAt.apply(path);
+    distinct.replaceAll(each -> each.mergedIf(Authorship.isMerged(each, path, steps, history)));
     String id = ConflictIds.print(ConflictIds.of(kind, path, distinct, history));
     found.add(new Finding(new Conflict(id, kind, pointer, index, distinct), path, null));
     if (kind == Kind.REMOVED) {

@@ -1,5 +1,8 @@
 package org.blindrelay.merge.crdt;
 
+import java.util.Map;
+import org.blindrelay.merge.text.SentenceRule;
+import org.blindrelay.merge.graph.Frontier;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,10 +28,12 @@ public final class TextConflict {
 
   private final Clash clash;
   private final Transcript transcript;
+  private final List<Slot.Write> writes;
   private final int start;
   private @Nullable Conflict described;
 
-  TextConflict(Clash clash, Transcript transcript, BitSet present, History history) {
+  TextConflict(Clash clash, Transcript transcript, List<Slot.Write> writes, BitSet present, History history) {
+    this.writes = writes;
     this.clash = clash;
     this.transcript = transcript;
     this.start = clash.among(present).from();
@@ -46,13 +51,37 @@ public final class TextConflict {
       PathHistory.checkSize((long) Character.BYTES * whole.length() * wordings.size());
       Outcomes outcomes = new Outcomes(history);
       List<Conflict.Value> values = new ArrayList<>();
-      wordings.forEach(
-          each ->
-              values.add(outcomes.value(new JsonPrimitive(textWith(each, whole)), each.node())));
+      Map<String, Integer> shown = SentenceRule.count(whole);
+      for (Wording each : wordings) {
+        String text = textWith(each, whole);
+        boolean isOwn = isOwn(each, text, shown, history);
+        values.add(outcomes.value(new JsonPrimitive(text), each.node()).mergedIf(!isOwn));
+      }
       described = new Conflict(id.get(), Conflict.Kind.TEXT, pointer, -1, values);
     }
     return new Conflict(
         described.id(), Conflict.Kind.TEXT, pointer, -1, new ArrayList<>(described.values()));
+  }
+
+  /**
+   * Whether its author left the passage so, in this very text, and had each sentence that it adds
+   * to those that show. Someone may have retyped one beside the passage, which would then be there
+   * twice.
+   */
+  private boolean isOwn(Wording wording, String text, Map<String, Integer> shown, History history) {
+    Frontier version = Frontier.of(wording.node(), history);
+    String passage = transcript.text(transcript.shown(clash.from(), clash.to(), version));
+    if (!passage.trim().equals(wording.text().trim())
+        || writes.stream().noneMatch(write -> version.test(write.node()))) {
+      return false;
+    }
+    Map<String, Integer> own = SentenceRule.count(transcript.text(transcript.runs, version));
+    Map<String, Integer> offered = SentenceRule.count(text);
+    return offered.size() <= Math.max(shown.size(), own.size()) && offered.entrySet().stream()
+        .allMatch(
+            each ->
+                each.getValue() <= shown.getOrDefault(each.getKey(), 0)
+                    || each.getValue() <= own.getOrDefault(each.getKey(), 0));
   }
 
   /** The whole text, given how it reads now, with the passage in this wording. */

@@ -34,6 +34,7 @@ public final class TextReview {
   final PastDisputes past;
 
   private final Transcript transcript;
+  private final List<Slot.Write> writes;
   private final History history;
 
   private final Supplier<List<Clash>> findClashes;
@@ -45,6 +46,7 @@ public final class TextReview {
 
   TextReview(Transcript transcript, PastDisputes known, List<Slot.Write> writes, History history) {
     this.transcript = transcript;
+    this.writes = new ArrayList<>(writes);
     this.history = history;
     this.origins = new TextOrigins(transcript, writes, history);
     // A late eraser may have pushed another off such a list, which changes past versions.
@@ -126,7 +128,7 @@ public final class TextReview {
       if (!isOpen.test(clashes().get(i))) {
         continue;
       }
-      TextConflict conflict = new TextConflict(clashes().get(i), transcript, shown, history);
+      TextConflict conflict = new TextConflict(clashes().get(i), transcript, writes, shown, history);
       if (conflict.wordings.size() > 1) {
         conflicts.add(conflict);
         characters += length * conflict.wordings.size();

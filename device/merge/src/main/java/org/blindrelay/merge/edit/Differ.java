@@ -17,8 +17,6 @@ import org.blindrelay.merge.crdt.Lineage;
 import org.blindrelay.merge.crdt.Location;
 import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.SharedList;
-import org.blindrelay.merge.crdt.Slot;
-import org.blindrelay.merge.crdt.TextReview;
 import org.blindrelay.merge.crdt.ValueType;
 import org.blindrelay.merge.text.Alignment;
 import org.blindrelay.merge.text.WordDiff;
@@ -50,19 +48,25 @@ public final class Differ {
   /** Those of the wanted rows, or null unless they come from a past version. */
   private final @Nullable Map<JsonElement, Lineage> lineages;
 
+  private final Overwrites overwrites;
+
   Differ(Editor editor) {
-    this(editor, null);
+    this(editor, null, null, Overwrites.NONE);
   }
 
-  Differ(Editor editor, @Nullable Map<JsonElement, Lineage> lineages) {
-    this(editor, null, lineages);
+  Differ(Editor editor, Map<JsonElement, Lineage> lineages, Overwrites overwrites) {
+    this(editor, null, lineages, overwrites);
   }
 
   private Differ(
-      Editor editor, @Nullable Listener listener, @Nullable Map<JsonElement, Lineage> lineages) {
+      Editor editor,
+      @Nullable Listener listener,
+      @Nullable Map<JsonElement, Lineage> lineages,
+      Overwrites overwrites) {
     this.lineages = lineages;
     this.editor = editor;
     this.listener = listener;
+    this.overwrites = overwrites;
   }
 
   /** Tells what {@code Transaction.put} would write to the value, however much that is. */
@@ -70,7 +74,7 @@ public final class Differ {
     document.edit(
         transaction -> {
           Editor editor = Editor.of(transaction);
-          new Differ(editor, listener, null).update(editor.root(), wanted);
+          new Differ(editor, listener, null, Overwrites.NONE).update(editor.root(), wanted);
           editor.operations().clear();
         });
   }
@@ -81,25 +85,18 @@ public final class Differ {
   }
 
   private void update(Location location, String pointer, JsonElement wanted) {
-    if (location.is(ValueType.MAP) && wanted instanceof JsonObject object) {
+    if (overwrites.include(location, wanted)) {
+      set(location.path, pointer, wanted);
+    } else if (location.is(ValueType.MAP) && wanted instanceof JsonObject object) {
       updateMap(location, pointer, object);
     } else if (location.is(ValueType.LIST) && wanted instanceof JsonArray array) {
       updateList(location, pointer, array);
-    } else if (location.is(ValueType.TEXT)
-        && location.length() > 0
-        && Json.isString(wanted)
-        && !goesBackOverMix(location)) {
+    } else if (location.is(ValueType.TEXT) && location.length() > 0 && Json.isString(wanted)) {
       // An empty string is overwritten instead: two people who fill in a blank field conflict.
       updateText(location, pointer, Json.checkText(wanted.getAsString()));
     } else if (!Json.equal(location.toJson(), wanted)) {
       set(location.path, pointer, wanted);
     }
-  }
-
-  /** Splices would leave parts of each rival text, and its conflict would offer mere fragments. */
-  private boolean goesBackOverMix(Location text) {
-    TextReview review = lineages == null ? null : text.slot().review(editor.history());
-    return review != null && !review.origins.isQuiet();
   }
 
   /** A past version's rows say which they were, so their likeness need not be trusted. */
@@ -126,8 +123,9 @@ public final class Differ {
   }
 
   private void updateMap(Location map, String pointer, JsonObject wanted) {
-    for (Map.Entry<String, Slot> entry : map.map().entries()) {
-      String key = entry.getKey();
+    List<String> keys = new ArrayList<>(overwrites.hiddenKeysOf(map.path));
+    map.map().entries().forEach(entry -> keys.add(entry.getKey()));
+    for (String key : keys) {
       if (wanted.has(key)) {
         continue;
       }

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Conflict;
 import org.blindrelay.merge.ConflictedVersionException;
 import org.blindrelay.merge.Past;
@@ -29,45 +31,64 @@ import org.blindrelay.merge.graph.History;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The edit that gives a document the value and the attachments of one of its past versions. It
- * writes only what differs, so concurrent edits of everything else survive it.
+ * The way back to the value and the attachments of one of a document's past versions. It sets only
+ * the fields that differ or have since come into conflict, so concurrent edits of the others
+ * survive it.
  */
-public final class Rollback implements Consumer<Transaction> {
+public final class Rollback {
   private final JsonObject value;
   private final Map<String, byte[]> attachments;
 
   /** By the very elements of the value. */
   private final IdentityHashMap<JsonElement, Lineage> lineages = new IdentityHashMap<>();
 
+  /** The digests of the places that had a conflict in the version. */
+  private final Set<Hash> disputed = new HashSet<>();
+
   /**
    * Where the version shows a merge that was in conflict, such as a mixed text or a doubled row.
    */
   private final List<String> unsettled = new ArrayList<>();
 
-  /**
-   * The edit throws {@link ConflictedVersionException} rather than write a merge that was in
-   * conflict in that version.
-   */
   public Rollback(Document version, Past past) {
-    this(version);
+    value = version.value();
+    attachments = version.attachments();
     Location root = new Location(version.state().wholeValue());
+    noteLineages(value, root, version.history);
     for (Finding finding : version.findingsEvenIfDeleted(past, path -> true)) {
-      Conflict conflict = finding.conflict();
-      if (!finding.isOfFile() && showsMerge(conflict, root)) {
-        unsettled.add(conflict.pointer());
+      if (!finding.isOfFile()) {
+        disputed.add(finding.path().digest(version.history));
+        if (showsMerge(finding.conflict(), root)) {
+          unsettled.add(finding.conflict().pointer());
+        }
       }
     }
   }
 
-  private Rollback(Document version) {
-    value = version.value();
-    attachments = version.attachments();
-    noteLineages(value, new Location(version.state().wholeValue()), version.history);
+  /**
+   * The edit of a document with this past. It throws {@link ConflictedVersionException} rather than
+   * write a merge that was in conflict in the version.
+   */
+  public Consumer<Transaction> edit(Past past) {
+    return edit(editor -> new Overwrites.OfGoingBack(editor, past, disputed), false);
   }
 
-  /** Goes back to what a version shows, whatever conflicts it had. */
-  public static Rollback confirmed(Document version) {
-    return new Rollback(version);
+  /** The same, but it goes back to what the version shows, whatever conflicts that had. */
+  public Consumer<Transaction> confirmed(Past past) {
+    return edit(editor -> new Overwrites.OfGoingBack(editor, past, disputed), true);
+  }
+
+  Consumer<Transaction> edit(Function<Editor, Overwrites> overwrites, boolean isConfirmed) {
+    return transaction -> {
+      Editor editor = Editor.of(transaction);
+      editor.atomically(
+          () -> {
+            transaction.undelete();
+            new Differ(editor, lineages, overwrites.apply(editor)).update(editor.root(), value);
+            refuseIfWritten(isConfirmed ? List.of() : unsettled, editor);
+          });
+      putAttachments(transaction);
+    };
   }
 
   /** One of several plain values is no merge: somebody wrote it. */
@@ -94,9 +115,7 @@ public final class Rollback implements Consumer<Transaction> {
     }
   }
 
-  @Override
-  public void accept(Transaction transaction) {
-    Editor.of(transaction).atomically(() -> putValue(transaction));
+  private void putAttachments(Transaction transaction) {
     Map<String, byte[]> present = new TreeMap<>();
     Attachments.list(Editor.of(transaction).state())
         .forEach((name, file) -> present.put(name, file.reference()));
@@ -111,16 +130,13 @@ public final class Rollback implements Consumer<Transaction> {
         });
   }
 
-  private void putValue(Transaction transaction) {
-    Editor editor = Editor.of(transaction);
-    transaction.undelete();
-    new Differ(editor, lineages).update(editor.root(), value);
+  private static void refuseIfWritten(List<String> pointers, Editor editor) {
     Set<Path> written = new HashSet<>();
     editor
         .operations()
         .forEach(
             each -> written.add(new PathHistory.Step(each, editor.node(), false, null).target()));
-    for (String pointer : unsettled) {
+    for (String pointer : pointers) {
       if (written.contains(editor.root().require(pointer).path)) {
         throw new ConflictedVersionException(pointer);
       }

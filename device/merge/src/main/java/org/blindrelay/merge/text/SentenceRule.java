@@ -169,7 +169,7 @@ public final class SentenceRule {
   }
 
   /** How often each sentence occurs. */
-  private static Map<String, Integer> count(String text) {
+  public static Map<String, Integer> count(String text) {
     Map<String, Integer> counts = new HashMap<>();
     for (String line : text.split("\n", -1)) {
       Sentences.certainIn(line).forEach(sentence -> counts.merge(sentence, 1, Integer::sum));

@@ -103,7 +103,7 @@ public final class Transcript {
     return codePoints.codePoints(from, to - from);
   }
 
-  String text(BitSet indexes) {
+  public String text(BitSet indexes) {
     return text(indexes, new Range(0, size()));
   }
 

@@ -63,7 +63,7 @@ public record PreviewFork(Preview fetched, String authors) {
 
   private static Conflict.Value valueOf(Document version, String author) {
     Hash change = version.heads().stream().findFirst().orElse(Hash.ZERO);
-    return new Conflict.Value(version.value(), version.isDeleted(), author, change);
+    return new Conflict.Value(version.value(), version.isDeleted(), author, change, false);
   }
 
   private String publisher(DocumentSource source) {
