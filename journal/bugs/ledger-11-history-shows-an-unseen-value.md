@@ -17,7 +17,9 @@ Increments, moves and insertions had no such mark, and now get one. The two othe
 Otherwise it cannot be told: an admission, for one, starts no epoch. The history then works the values out with and without the doubtful work, and gives only those that agree.
 
 **An undo beside a rival figure** follows only its author's writes, so it was told as 198000 to 193000 where the tablet showed 198002 and 193002. Following the rival's increments would cancel them. The undo now names them in a mark, and the history adds them.
-An undo by 0.4.0, or beside over 1,000 increments, is told by the figures that it wrote. That stays open, with a script in `known-bugs/ledger`.
+An undo by 0.4.0, or beside over 1,000 increments, has no such mark, and until 0.6.0 was told by the figures that it wrote. `UnnamedIncrements` now leaves its figures out.
+A study that the project was given refused the undo beside so many, and saw no fix for 0.4.0's, which looks like any edit. But refusing takes an undo from the user and mends nothing that is stored.
+And the old one need not be recognized, only suspected: it returns to a figure that its author had replaced, beside a concurrent increment under the same key. A plain edit that does the same loses its figures too.
 
 **Tests.** `OwnPastTest.soItDoesIfAnEarlierReleaseMadeTheIncrementOrItGivesNoFigure`, and the random `soItDoesForIncrementsAndUndos`.
 

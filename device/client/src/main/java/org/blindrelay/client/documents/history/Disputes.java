@@ -10,7 +10,7 @@ import org.blindrelay.merge.edit.Document;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The conflicts of a version of which its state has a trace, which include every mixed text.
+ * The conflicts of a version, as a device that had just that version listed them.
  *
  * @param conflicts null if they do not fit in memory, so that all is in doubt
  */

@@ -48,8 +48,12 @@ public final class ValueHistory {
   private final boolean findsDisputes;
   private final Map<Hash, Change> changes = new LinkedHashMap<>();
   private final HeldForAuthor heldThen = new HeldForAuthor(() -> changes().values());
+  private final UnnamedIncrements unnamed = new UnnamedIncrements(() -> changes().values());
 
-  /** {@code read} gives the whole history, and is called only if that has branches or held work. */
+  /**
+   * {@code read} gives the whole history, and is called only if that may have branches or held
+   * work.
+   */
   public ValueHistory(Supplier<List<Change>> read, boolean findsDisputes) {
     this.read = read;
     this.findsDisputes = findsDisputes;
@@ -69,6 +73,7 @@ public final class ValueHistory {
     Set<String> disputed = new HashSet<>();
     List<Difference> sure = differences(change, readings.get(0), disputed);
     readings.stream().skip(1).forEach(held -> sure.retainAll(differences(change, held, disputed)));
+    sure.removeIf(each -> unnamed.mayHaveShownIn(each, entry));
     Stream<String> places = sure.stream().map(Difference::pointer).filter(disputed::contains);
     return new RevisionValues(
         entry.revision(), sure, places.distinct().collect(Collectors.toList()));
