@@ -6,4 +6,4 @@
 
 **Fix.** A press in a text ends only when the browser says so.
 
-**Test.** `TypingTogetherTest.theTextStaysStillForAsLongAsItIsPressed`.
+**Status.** Since 0.6.0 a disputed text [no longer changes when it is tapped](page-4-a-field-and-its-card-say-what-nobody-wrote.md), and the test went with that.

@@ -11,4 +11,6 @@ over a line that calls it a mix and gives the wordings.
 
 **Test.** `ConflictsPageTest.aDisputedFigureShowsAsItsAuthorsWroteItUntilItIsEdited`.
 
+**Status.** Replaced in 0.6.0: the field [shows what is stored](page-4-a-field-and-its-card-say-what-nobody-wrote.md).
+
 **Left.** The stored value is still the merge, so programs must look at the conflicts.

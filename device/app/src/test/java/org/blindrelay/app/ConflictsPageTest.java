@@ -65,21 +65,22 @@ class ConflictsPageTest extends OpenSurvey {
   }
 
   @Test
-  void aDisputedFigureShowsAsItsAuthorsWroteItUntilItIsEdited() {
+  void aDisputedFigureShowsAsItIsStoredOverWhatItsAuthorsWrote() {
     ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 0, 0, "Plate 12 mm. "));
     ship.meet();
     ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 6, 2, "9"));
     ship.ours(SURVEY).edit(edit -> edit.splice("/notes", 6, 2, "8"));
     ship.meet();
-    String shown = "Plate \\[to decide: (9 \\| 8|8 \\| 9)] mm. Bow sound. Stern dry.";
-    eventually(() -> assertThat(value(browser.field("/notes"))).matches(shown));
-
     String merged = stored("/notes");
+    eventually(() -> assertThat(value(browser.field("/notes"))).isEqualTo(merged));
+    browser.awaitText(".disputed [name='/notes'] + small", "“9” by admin");
+
     typeAndAwait();
     assertThat(stored("/notes")).isEqualTo(merged + "!");
-    browser.awaitText("[name='/notes'] + small", "mixes two edits");
+    browser.awaitText("[name='/notes'] + small", "“8” by tablet-1");
     leaveField();
-    eventually(() -> assertThat(value(browser.field("/notes"))).matches(shown + "!"));
+    browser.awaitText("[name='/notes'] + small", "“9” by admin");
+    assertThat(value(browser.field("/notes"))).isEqualTo(merged + "!");
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 
 /** Each test starts with a shipmate's survey open in a real browser, at a tablet's size. */
@@ -81,6 +82,17 @@ abstract class OpenSurvey {
   void typeAndAwait() {
     browser.field("/notes").sendKeys("!");
     eventually(() -> assertThat(stored("/notes")).endsWith("!"));
+  }
+
+  void select(String pointer, int from, int to) {
+    browser.field(pointer).click();
+    browser.driver.executeScript(
+        "document.activeElement.setSelectionRange(...arguments)", from, to);
+  }
+
+  /** Types wherever the caret is. */
+  void type(CharSequence keys) {
+    new Actions(browser.driver).sendKeys(keys).perform();
   }
 
   void leaveField() {

@@ -385,9 +385,4 @@ class SlipsTest extends OpenSurvey {
     assertThat(ship.ours(SURVEY).get("/hull").orElseThrow())
         .hasToString("{\"plating\":\"monitor\"}");
   }
-
-  /** Types wherever the caret is. */
-  private static void type(String keys) {
-    new Actions(browser.driver).sendKeys(keys).perform();
-  }
 }

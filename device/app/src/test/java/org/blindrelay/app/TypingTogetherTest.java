@@ -190,27 +190,11 @@ class TypingTogetherTest extends OpenSurvey {
     ship.ours(SURVEY).edit(edit -> edit.splice("/notes", 4, 5, "worn"));
     ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", 4, 5, "bent"));
     ship.meet();
-    eventually(() -> assertThat(value(browser.field("/notes"))).contains("to decide"));
-  }
-
-  // mooring-5
-  @Test
-  void theTextStaysStillForAsLongAsItIsPressed() {
-    disputeTheBow();
-    // Timers fire in the order of their times, so this one comes after the page's own.
-    Object shown =
-        browser.driver.executeAsyncScript(
-            """
-            const [notes, done] = arguments;
-            notes.dispatchEvent(new MouseEvent('mousedown'));
-            notes.focus();
-            setTimeout(() => done(notes.value), 1200)""",
-            browser.field("/notes"));
-    assertThat(shown).asString().contains("to decide");
+    browser.awaitText("[name='/notes'] + small", "To decide");
   }
 
   @Test
-  void aCaretThatIsPutAmongChoicesStaysByItsLetter() {
+  void aCaretThatIsPutInADisputedTextStaysByItsLetter() {
     disputeTheBow();
     // A tap gives the focus first, and then sets the selection by what was under the finger.
     browser.driver.executeScript(
@@ -263,20 +247,10 @@ class TypingTogetherTest extends OpenSurvey {
     browser.awaitText(".form", "Meanwhile: " + value.substring(0, 3));
   }
 
-  private void select(String pointer, int from, int to) {
-    browser.field(pointer).click();
-    browser.driver.executeScript(
-        "document.activeElement.setSelectionRange(...arguments)", from, to);
-  }
-
   private void arrive(int at, int erased, String inserted, String shown) {
     ship.theirs(SURVEY).edit(edit -> edit.splice("/notes", at, erased, inserted));
     ship.meet();
     browser.awaitText("[name='/notes'] + small", shown);
-  }
-
-  private void type(String keys) {
-    new Actions(browser.driver).sendKeys(keys).perform();
   }
 
   private void awaitOffered(String... wordings) {

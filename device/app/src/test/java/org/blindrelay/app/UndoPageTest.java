@@ -3,6 +3,7 @@ package org.blindrelay.app;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.blindrelay.app.Browser.eventually;
 
+import java.util.Comparator;
 import java.util.List;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
@@ -54,8 +55,11 @@ class UndoPageTest extends OpenSurvey {
   private void choose(String notes) {
     browser.find(".conflict");
     Conflict conflict = ship.ours(SURVEY).conflicts().get(0);
-    int mergeIsLast = conflict.kind() == Conflict.Kind.TEXT ? 1 : 0;
-    int option = Math.floorMod(indexOf(notes, conflict) - mergeIsLast, conflict.values().size());
+    int option =
+        conflict.values().stream()
+            .sorted(Comparator.comparing(Conflict.Value::merged))
+            .toList()
+            .indexOf(conflict.values().get(indexOf(notes, conflict)));
     browser.driver.findElements(By.cssSelector(".option")).get(option).click();
     eventually(() -> assertThat(ship.ours(SURVEY).conflicts()).isEmpty());
     awaitNotes(notes);
@@ -99,7 +103,7 @@ class UndoPageTest extends OpenSurvey {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aSentenceThatBothBroughtBackIsOfferedOnce(boolean isRetyped) {
+  void aSentenceThatBothBroughtBackShowsOrIsOfferedOnce(boolean isRetyped) {
     String first = "Bow ok. Rudder sound. Anchor worn.";
     List<Hash> version = startWith(first);
     ship.ours(SURVEY).edit(edit -> edit.splice("/notes", 8, 14, ""));
@@ -113,7 +117,12 @@ class UndoPageTest extends OpenSurvey {
     goBackToRow(2);
     awaitNotes(first);
     ship.meet();
-    choose(isRetyped ? first + " Chain fine." : first);
+    if (isRetyped) {
+      choose(first + " Chain fine.");
+    } else {
+      assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
+      awaitNotes(first);
+    }
   }
 
   @Test

@@ -162,6 +162,13 @@ public interface Document {
   /** The index that a list's item of such a version has now. Empty if it was since removed. */
   OptionalInt followItem(List<Hash> seen, String pointer);
 
+  /**
+   * Whether an edit that such a version lacks has written the value at a place, or erased what that
+   * version erased there. Though nothing may look changed, a user who is still correcting it should
+   * go on from their own version, so that the two corrections can conflict.
+   */
+  boolean isWrittenAgain(List<Hash> seen, String pointer);
+
   /** Hides the document. This wins over concurrent edits, which {@link #restore} brings back. */
   Hash delete();
 

@@ -158,7 +158,8 @@ final class OwnWordsStory implements Stories.Story {
             word ->
                 Collections.frequency(words, word) <= Collections.frequency(shown, word)
                     || Collections.frequency(wordsOf(own), word)
-                        >= Math.min(Collections.frequency(words, word), word.equals("Plate") ? 2 : 1));
+                        >= Math.min(
+                            Collections.frequency(words, word), word.equals("Plate") ? 2 : 1));
   }
 
   private static List<String> wordsOf(String text) {

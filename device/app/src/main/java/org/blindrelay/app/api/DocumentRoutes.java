@@ -52,7 +52,8 @@ final class DocumentRoutes {
       List<Hash> signedAsShown,
       boolean maySign,
       @Nullable List<Integer> selection,
-      @Nullable Integer index) {}
+      @Nullable Integer index,
+      boolean writtenAgain) {}
 
   /** What there is to know even of a document that is deleted, or whose every edit is held. */
   private record State(
@@ -83,7 +84,7 @@ final class DocumentRoutes {
 
   /** It holds the device's lock throughout, so that no change lands between two of its reads. */
   private View view(Call call) {
-    Fields asked = call.parameters("seen", "text", "from", "to", "item", "have");
+    Fields asked = call.parameters("seen", "text", "from", "to", "item", "field", "have");
     return targets.device().readTogether(() -> viewOf(targets.existing(call), asked));
   }
 
@@ -106,7 +107,11 @@ final class DocumentRoutes {
         state == SignOff.State.SIGNED ? document.signOffs().ofPresentVersion() : List.of(),
         document.signOffs().maySign(),
         selection(document, asked),
-        index(document, asked));
+        index(document, asked),
+        asked
+            .text("field")
+            .map(at -> document.isWrittenAgain(ids(asked, "seen"), at))
+            .orElse(false));
   }
 
   private static List<SignOff> signOffs(Document document, SignOff.State state) {
@@ -133,7 +138,9 @@ final class DocumentRoutes {
   /** Where a selection in a text of an earlier version is now, if that is asked and can be told. */
   private static @Nullable List<Integer> selection(Document document, Fields asked) {
     if (Stream.of("text", "from", "to").allMatch(key -> asked.value(key).isEmpty())
-        && (asked.value("seen").isEmpty() || asked.value("item").isPresent())) {
+        && (asked.value("seen").isEmpty()
+            || asked.value("item").isPresent()
+            || asked.value("field").isPresent())) {
       return null;
     }
     List<Hash> seen = ids(asked, "seen");

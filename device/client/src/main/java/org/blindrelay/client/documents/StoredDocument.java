@@ -319,11 +319,14 @@ final class StoredDocument implements Document {
     return follow(seen, (then, now) -> Caret.followItem(then, pointer, now));
   }
 
-  private OptionalInt follow(
+  @Override
+  public boolean isWrittenAgain(List<Hash> seen, String pointer) {
+    return follow(seen, (then, now) -> Caret.isWrittenAgain(then, pointer, now));
+  }
+
+  private <T> T follow(
       List<Hash> seen,
-      BiFunction<
-              org.blindrelay.merge.edit.Document, org.blindrelay.merge.edit.Document, OptionalInt>
-          find) {
+      BiFunction<org.blindrelay.merge.edit.Document, org.blindrelay.merge.edit.Document, T> find) {
     return locked(
         () -> {
           requireHistory();
@@ -453,7 +456,8 @@ final class StoredDocument implements Document {
             List<Conflict.Value> values = new ArrayList<>();
             for (org.blindrelay.merge.Conflict.Value v : found.values()) {
               String author = authors.computeIfAbsent(v.author(), this::nameOf);
-              values.add(new Conflict.Value(v.value(), v.removed(), author, v.change(), v.merged()));
+              values.add(
+                  new Conflict.Value(v.value(), v.removed(), author, v.change(), v.merged()));
             }
             Conflict.Kind kind = Conflict.Kind.valueOf(found.kind().name());
             String id = new VersionNames(source()).markedConflict(found.id());

@@ -1,6 +1,5 @@
 package org.blindrelay.merge.conflict;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.gson.JsonArray;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;

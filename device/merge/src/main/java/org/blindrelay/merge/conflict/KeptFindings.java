@@ -68,7 +68,11 @@ final class KeptFindings {
     values.replaceAll(
         each ->
             new Conflict.Value(
-                each.value().deepCopy(), each.removed(), each.author(), each.change(), each.merged()));
+                each.value().deepCopy(),
+                each.removed(),
+                each.author(),
+                each.change(),
+                each.merged()));
     Conflict conflict = new Conflict(old.id(), old.kind(), old.pointer(), old.index(), values);
     return kept.with(conflict);
   }

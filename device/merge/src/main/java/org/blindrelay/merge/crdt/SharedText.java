@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -204,6 +205,14 @@ public final class SharedText implements Container {
                   && id < piece.getKey() + piece.getValue().length
                   && Arrays.stream(piece.getValue().erasers).noneMatch(change::saw)));
     };
+  }
+
+  /** Whether a character was erased both in a version and by a change that this lacks. */
+  public boolean isErasedInAndBeside(IntPredicate version, History history) {
+    return erasures.pieces(sequence(), history).values().stream()
+        .map(piece -> piece.erasers)
+        .anyMatch(
+            by -> Arrays.stream(by).anyMatch(version) && !Arrays.stream(by).allMatch(version));
   }
 
   /** Keeps a change from adopting a string only because it follows held splices of that. */

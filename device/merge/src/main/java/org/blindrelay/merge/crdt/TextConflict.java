@@ -1,17 +1,17 @@
 package org.blindrelay.merge.crdt;
 
-import java.util.Map;
-import org.blindrelay.merge.text.SentenceRule;
-import org.blindrelay.merge.graph.Frontier;
 import com.google.gson.JsonPrimitive;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.blindrelay.merge.Conflict;
+import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.text.Clash;
 import org.blindrelay.merge.text.Dispute;
+import org.blindrelay.merge.text.SentenceRule;
 import org.blindrelay.merge.text.Transcript;
 import org.blindrelay.merge.text.WordDiff;
 import org.blindrelay.merge.text.Wordings;
@@ -32,7 +32,12 @@ public final class TextConflict {
   private final int start;
   private @Nullable Conflict described;
 
-  TextConflict(Clash clash, Transcript transcript, List<Slot.Write> writes, BitSet present, History history) {
+  TextConflict(
+      Clash clash,
+      Transcript transcript,
+      List<Slot.Write> writes,
+      BitSet present,
+      History history) {
     this.writes = writes;
     this.clash = clash;
     this.transcript = transcript;
@@ -77,11 +82,12 @@ public final class TextConflict {
     }
     Map<String, Integer> own = SentenceRule.count(transcript.text(transcript.runs, version));
     Map<String, Integer> offered = SentenceRule.count(text);
-    return offered.size() <= Math.max(shown.size(), own.size()) && offered.entrySet().stream()
-        .allMatch(
-            each ->
-                each.getValue() <= shown.getOrDefault(each.getKey(), 0)
-                    || each.getValue() <= own.getOrDefault(each.getKey(), 0));
+    return offered.size() <= Math.max(shown.size(), own.size())
+        && offered.entrySet().stream()
+            .allMatch(
+                each ->
+                    each.getValue() <= shown.getOrDefault(each.getKey(), 0)
+                        || each.getValue() <= own.getOrDefault(each.getKey(), 0));
   }
 
   /** The whole text, given how it reads now, with the passage in this wording. */

@@ -128,7 +128,8 @@ public final class TextReview {
       if (!isOpen.test(clashes().get(i))) {
         continue;
       }
-      TextConflict conflict = new TextConflict(clashes().get(i), transcript, writes, shown, history);
+      TextConflict conflict =
+          new TextConflict(clashes().get(i), transcript, writes, shown, history);
       if (conflict.wordings.size() > 1) {
         conflicts.add(conflict);
         characters += length * conflict.wordings.size();

@@ -9,6 +9,8 @@ import org.blindrelay.merge.crdt.SharedList;
 import org.blindrelay.merge.crdt.SharedMap;
 import org.blindrelay.merge.crdt.Slot;
 import org.blindrelay.merge.crdt.ValueType;
+import org.blindrelay.merge.graph.Frontier;
+import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,28 @@ public final class Caret {
     int index = list.slot(path.item) == null ? list.size() : list.indexOf(path.item);
     boolean shows = index < list.size() && list.itemAt(index).id == path.item;
     return shows ? OptionalInt.of(index) : OptionalInt.empty();
+  }
+
+  /**
+   * Whether an edit that the earlier version lacks has written the value at a place, or has erased
+   * a character there that this version has erased too. It may show no difference.
+   */
+  public static boolean isWrittenAgain(Document earlier, String pointer, Document later) {
+    Location place = new Location(earlier.state().wholeValue()).find(pointer);
+    if (place == null
+        || place.path.length == 0
+        || earlier.heads().equals(later.heads())
+        || !earlier.heads().stream().allMatch(later::contains)) {
+      return false;
+    }
+    History history = later.history;
+    Frontier seen =
+        Frontier.of(earlier.heads().stream().mapToInt(id -> history.ids.find(id, 0)), history);
+    Path path = place.path.withItems(id -> earlier.history.renumber(id, history));
+    Slot now = find(later.state().wholeValue(), path);
+    return now != null
+        && (now.writes().stream().anyMatch(write -> !seen.test(write.node()))
+            || (now.type() == ValueType.TEXT && now.text().isErasedInAndBeside(seen, history)));
   }
 
   private static long idAt(Location text, int index) {

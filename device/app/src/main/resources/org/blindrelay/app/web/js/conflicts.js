@@ -12,8 +12,8 @@ const CONTEXT = 40;
 const KINDS = {
   value: ({ pointer, values }, editor) => ({
     title: `${labelOf(pointer, editor.value)}: entries differ`,
-    options: values.map((entry) =>
-      signed(entry.removed ? 'Removed' : wordsOf(entry.value, fieldAt(pointer, editor.value)), entry),
+    options: values.map((entry, i) =>
+      option(entry.removed ? 'Removed' : wordsOf(entry.value, fieldAt(pointer, editor.value)), originOf(entry, i)),
     ),
   }),
 
@@ -26,14 +26,12 @@ const KINDS = {
       after.length > CONTEXT ? `${after.slice(0, CONTEXT).join('')}…` : end,
     ];
     const letters = (i) => parts[i].replace(/\n/g, '');
-    const origin = ({ author }, i) => {
-      if (i === 0) return 'merged, as it reads now';
+    const origin = (entry, i) => {
       const isBoth = i > 2 && i === values.length - 1 && letters(i) === letters(0);
-      return isBoth ? 'both, kept apart' : `by ${author}`;
+      return isBoth ? 'both, kept apart' : originOf(entry, i);
     };
     return {
       title: `${labelOf(pointer, editor.value)}: the same sentence was changed`,
-      isMixed: true,
       options: values.map((entry, i) => option(excerpt(parts[i]), origin(entry, i))),
     };
   },
@@ -45,10 +43,11 @@ const KINDS = {
     const isPhoto = pointer.startsWith('attachment:');
     const place = () => (isPhoto ? captionOf(whole) : labelOf(pointer, editor.value));
     const label = field?.kind === 'row' ? rowLabel(field.list, index, whole) : place();
-    const outcome = ({ value, removed, author }, i) => {
+    const outcome = (entry, i) => {
+      const { value, removed, author } = entry;
       if (removed) return option(i === 0 ? 'Leave it out' : 'Remove it', `removed by ${author}`);
       const content = wordsOf(value, field);
-      return option(`${i === 0 ? 'Keep' : 'Bring back'}: ${content}`, `edited by ${author}`);
+      return option(`${i === 0 ? 'Keep' : 'Bring back'}: ${content}`, originOf(entry, i, 'edited by'));
     };
     return { title: `${label}: removed while it was being edited`, options: values.map(outcome) };
   },
@@ -58,7 +57,7 @@ const KINDS = {
     options: values.map((entry) =>
       Array.isArray(entry.value)
         ? option(entry.value.length > 2 ? 'Keep all' : 'Keep both', 'each under a name of its own')
-        : [preview(editor, entry.value), ...signed('Only this one', entry)],
+        : [preview(editor, entry.value), ...option('Only this one', originOf(entry))],
     ),
   }),
 };
@@ -82,24 +81,27 @@ function option(content, detail) {
   return [h('strong', {}, content), h('span', {}, detail)];
 }
 
-function signed(content, { author }) {
-  return option(content, `by ${author}`);
+/** It names an author only for a text that they wrote. */
+function originOf({ author, merged }, index, by = 'by') {
+  if (!merged) return `${by} ${author}`;
+  return index === 0 ? 'merged, as it reads now' : 'merged from several edits';
 }
 
 function conflictCards(editor) {
   const element = h('div.conflicts', { 'aria-live': 'polite' });
   const card = (conflict) => {
-    const { title, options, isMixed } = KINDS[conflict.kind](conflict, editor);
+    const { title, options } = KINDS[conflict.kind](conflict, editor);
     const choice = (content, i) =>
       h('button.option', { type: 'button', onclick: () => editor.choose(conflict, i) }, content);
-    const [shown, ...others] = options.map(choice);
+    const choices = options.map(choice);
+    const those = (isMerged) => choices.filter((_, i) => conflict.values[i].merged === isMerged);
     return h(
       'section.conflict',
       {},
       h('h2', {}, icon('alert'), title),
       h('p', {}, 'Tap the one to keep. The others stay in the history.'),
       // What nobody wrote comes last.
-      h('div.options', {}, isMixed ? [...others, shown] : [shown, ...others]),
+      h('div.options', {}, those(false), those(true)),
     );
   };
   let places = [];

@@ -2,17 +2,19 @@
 //
 // Nothing that arrives may change what the next key is meant for. If it would, the entry steps
 // aside: it shows the user's own version, and keys are edits of that one, until the field is left
-// and the report has those keys.
+// and the report has those keys. It also does if a shipmate's correction is the same so far, since
+// the next key would otherwise overrule that unseen.
 
 import { h } from './dom.js';
 import { asText } from './layout.js';
 import { afterTap } from './taps.js';
-import { choiceAmong, clip, differingWords } from './text.js';
+import { clip, differingWords } from './text.js';
 
 const CONTEXT = 20;
+const LONGEST_WORDING = 24;
 
 export class Entry {
-  /** Says what the field would show if it were not aside, or that it shows a mix. */
+  /** Says what the field would show if it were not aside, or what is disputed in it. */
   notice = h('small.meanwhile');
   /** Whether the user has typed since the field got the caret. */
   hasTyped = false;
@@ -32,6 +34,7 @@ export class Entry {
     this.#isDisturbed = isDisturbed;
     input.addEventListener('focus', () => {
       editor.isTypingAside = () => this.#isAside && document.activeElement === input;
+      editor.typedIn = () => (this.hasTyped && document.activeElement === input ? place() : null);
       draw();
     });
     input.addEventListener('blur', () => {
@@ -55,11 +58,12 @@ export class Entry {
       this.release();
     } else if (!this.#isAside) {
       const [own, now] = [this.#own, this.#editor.entryAt(this.#place())];
-      this.#isAside = own !== null && own.base !== now.base && this.#isDisturbed(own, now);
+      const hasArrived = own !== null && own.base !== now.base;
+      this.#isAside = hasArrived && (this.#editor.writtenAgain === own.pointer || this.#isDisturbed(own, now));
       if (!this.#isAside) this.#own = now;
     }
     // Until the device has answered, it gives the user's side without the last keys.
-    if (!this.#isAside) this.notice.textContent = hasCaret ? this.#aboutMix() : '';
+    if (!this.#isAside) this.notice.textContent = this.#aboutDisputes();
     else if (!this.#editor.hasAsides) this.notice.textContent = this.#meanwhile();
     return this.value;
   }
@@ -89,9 +93,10 @@ export class Entry {
     this.follow();
   }
 
-  #aboutMix() {
-    const choices = this.#editor.wordingsAt(this.#place()).map((each) => choiceAmong(each).words);
-    return choices.length > 0 ? `This text mixes two edits ${clip(choices.join(' '))}` : '';
+  #aboutDisputes() {
+    const isOwn = ({ pointer, kind }) => pointer === this.#place() && kind === 'text';
+    const disputes = this.#editor.conflicts.filter(isOwn).map(wordingsOf);
+    return disputes.length > 0 ? `To decide: ${clip(disputes.join('; '), 120)}` : '';
   }
 
   #meanwhile() {
@@ -103,6 +108,16 @@ export class Entry {
     const other = all.map((value) => asText(value ?? '')).find((text) => text !== own);
     return other === undefined ? '' : `Meanwhile: ${excerpt(other, own)}`;
   }
+}
+
+/** A disputed passage as it shows, and as its authors left it. */
+function wordingsOf({ values: [shown, ...others] }) {
+  const own = others.filter(({ merged }) => !merged);
+  const named = [shown, ...(own.length > 0 ? own : others)];
+  const { parts } = differingWords(named.map(({ value }) => value));
+  const quoted = (part) => (part.trim() ? `“${clip(part.trim(), LONGEST_WORDING)}”` : 'nothing');
+  const signed = ({ author, merged }, i) => quoted(parts[i]) + (i === 0 || merged ? '' : ` by ${author}`);
+  return named.map(signed).join(', or ');
 }
 
 function isAnother(own, now) {

@@ -13,7 +13,7 @@ export function printReportsAsText() {
   addEventListener('beforeprint', () => {
     clear();
     // A field with the caret may be holding back a shipmate's edit.
-    document.querySelector('.field:has(.meanwhile:not(:empty)) > :is(input, textarea)')?.blur();
+    document.querySelector('.field:has(.meanwhile:not(:empty)) > :focus')?.blur();
     const past = document.querySelector('dialog[open] .form')?.closest('dialog');
     const report = past ?? document.querySelector('.report');
     if (report) document.body.prepend(printout(report));
