@@ -7,7 +7,9 @@
 **Fix.** A `Version` names its `disputed` places. The local API passes them on, the command warns, and the sheet marks its rows and versions. `historyWithDisputes` does the same for each change's values, for `--values` and the local API.
 `readAt` and `historyWithValues` stay as bare as `read`.
 
-**Not taken.** A full listing of conflicts for each change would read the history again each time. The values are marked where the state has a trace of a conflict, under the keys that the change touched (see scuttle-4).
+**Status.** Since 0.6.0 the history uses the full listing: see [plumb-2](plumb-2-a-value-leaves-without-its-conflict.md).
+
+**Not taken at first.** A full listing of conflicts for each change would read the history again each time. The values are marked where the state has a trace of a conflict, under the keys that the change touched (see scuttle-4).
 That leaves out some conflicts between an overwrite and an edit, where what shows is one author's own text. It may mark a text that a sign-off had settled.
 
 **Tests.** `OwnPastTest.aPastVersionNamesThePlacesThatWereDisputedThen` and `theHistoryMarksEveryMixAndOnlyWhatWasDisputedThen` compare a random history with what its devices showed at the time.

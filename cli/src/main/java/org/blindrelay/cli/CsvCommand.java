@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.CsvResult;
-import org.blindrelay.client.Document;
 import org.blindrelay.client.Space;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -132,11 +131,7 @@ final class CsvCommand {
               .space(target.space)
               .spreadsheets()
               .exportTable(target.name, pointer, Output.RESULTS);
-          Document document = target.in(device);
-          document.warnings().forEach(Output::warn);
-          if (!document.conflicts().isEmpty()) {
-            Output.warn("the document has conflicts, and only the values that show are here");
-          }
+          target.in(device).warnings().forEach(Output::warn);
         });
   }
 }

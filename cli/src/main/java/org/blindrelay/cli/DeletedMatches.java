@@ -7,6 +7,7 @@ import org.blindrelay.client.Document;
 import org.blindrelay.client.Filter;
 import org.blindrelay.client.Searchable;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.Version;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 
@@ -52,11 +53,15 @@ final class DeletedMatches {
   private boolean settle(Space space, String name) {
     try {
       Document document = space.document(name);
-      JsonObject last = document.readAt(document.heads());
+      Version version = document.versionAt(document.heads());
+      JsonObject last = version.value();
       if (!scope.passes(filter, space.name(), name, last)) {
         return true;
       } else if (room > 0) {
         lines.accept(DocumentList.line(space, name, last));
+        if (!version.disputed().isEmpty()) {
+          warnings.add(DocumentList.disputed(space.name(), name));
+        }
         room--;
         return true;
       }

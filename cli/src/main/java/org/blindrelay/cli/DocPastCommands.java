@@ -100,6 +100,7 @@ final class DocPastCommands {
         List<Hash> heads,
         boolean deleted,
         Object value,
+        List<String> disputed,
         List<Revision> revisions) {}
 
     @Override
@@ -121,6 +122,10 @@ final class DocPastCommands {
       List<String> lines = new ArrayList<>();
       history.revisions().forEach(revision -> lines.add(HistoryText.describe(revision)));
       lines.add(Json.print(history.value()));
+      if (!history.disputed().isEmpty()) {
+        String places = String.join("', '", history.disputed());
+        lines.add(HistoryText.printable("It has conflicts, and is disputed at '" + places + "'."));
+      }
       lines.add(
           ("Verified " + Output.count(history.revisions().size(), "change") + " to ")
               + (history.document() + (history.deleted() ? " (deleted)" : ""))
@@ -139,6 +144,7 @@ final class DocPastCommands {
               history.heads(),
               history.deleted(),
               history.value(),
+              history.disputed(),
               history.revisions()),
           lines);
       return Exit.OK;

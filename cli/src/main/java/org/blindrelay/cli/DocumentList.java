@@ -38,6 +38,11 @@ final class DocumentList {
     return String.join("\t", space.name(), name, Json.print(value), heads);
   }
 
+  /** The warning that goes with such a line if the document has conflicts, for want of a column. */
+  static String disputed(String space, String name) {
+    return "'" + name + "' in " + space + " has conflicts, so its value may be disputed";
+  }
+
   /**
    * Gives each line, and throws at a line of any other form or space, or if the list is cut off.
    */

@@ -161,7 +161,7 @@ final class QueryCommands {
               .map(each -> Objects.requireNonNullElse(each.person(), each.name()))
               .distinct()
               .collect(joining(", ")),
-          value == null ? "" : Json.print(value));
+          value == null ? "" : Json.print(value) + QueryOptions.mark(update.hasConflicts()));
     }
 
     private static String describe(DocumentChange change) {

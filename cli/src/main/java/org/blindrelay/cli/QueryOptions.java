@@ -172,17 +172,29 @@ final class QueryOptions {
             });
     report.print(
         groups.stream()
-            .map(each -> new Count(each.value() != null, each.value(), each.count()))
+            .map(
+                each ->
+                    new Count(
+                        each.value() != null, each.value(), each.count(), each.withConflicts()))
             .toList(),
         groups.stream().map(QueryOptions::describe).toList());
   }
 
   /** In JSON, null could otherwise mean either a null value or none. */
-  private record Count(boolean hasValue, @Nullable JsonElement value, int count) {}
+  private record Count(
+      boolean hasValue, @Nullable JsonElement value, int count, int withConflicts) {}
 
   private static String describe(Group group) {
     JsonElement value = group.value();
-    return group.count() + "\t" + (value == null ? "(none)" : Json.print(value));
+    return group.count()
+        + "\t"
+        + (value == null ? "(none)" : Json.print(value))
+        + mark(group.withConflicts() > 0);
+  }
+
+  /** The last column of a line whose value may be disputed. */
+  static String mark(boolean hasConflicts) {
+    return hasConflicts ? "\thas conflicts" : "";
   }
 
   /** An answer whose rows have been listed. */
@@ -195,6 +207,11 @@ final class QueryOptions {
       QueryResult page = space.query(query.after(listed.next).limit(query.limit() - listed.rows));
       page.rows().forEach(row -> listing.add(row, () -> line(device, space, row)));
       listed.warnings.addAll(page.warnings());
+      for (QueryResult.Row row : page.rows()) {
+        if (withSpace && row.hasConflicts()) {
+          listed.warnings.add(DocumentList.disputed(row.space(), row.name()));
+        }
+      }
       listed =
           new Listed(listed.rows + page.rows().size(), page.total(), page.next(), listed.warnings);
     } while (listed.next != null && listed.rows < query.limit());
@@ -208,7 +225,8 @@ final class QueryOptions {
     return (scope instanceof AllSpaces ? row.space() + "\t" : "")
         + row.name()
         + "\t"
-        + Json.print(row.value());
+        + Json.print(row.value())
+        + mark(row.hasConflicts());
   }
 
   private void end(Listing listing, Listed result) {

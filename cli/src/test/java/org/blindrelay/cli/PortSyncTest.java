@@ -6,6 +6,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -128,6 +129,38 @@ class PortSyncTest {
         .containsPattern("/paint: .* -> .*  \\(disputed");
     assertThat(shell.ok("blindrelay --home t1 doc get aurora deck"))
         .isNotIn(both.lines().map(line -> line + "\n").toList());
+    shell.ok("for home in t1 t2; do blindrelay --home $home sync; done");
+  }
+
+  // plumb-2
+  @Test
+  void noCommandPrintsADisputedValueWithoutItsMark() {
+    shell.ok(
+        """
+        blindrelay --home t1 index add aurora gauge /gauge
+        blindrelay --home t1 index add aurora words --text
+        echo '{"gauge": "7 mm", "rows": [{"mm": 7}]}' | blindrelay --home t1 doc put aurora keel
+        echo '{"gauge": "8 mm", "rows": [{"mm": 8}]}' | blindrelay --home t2 doc put aurora keel
+        for home in t1 t2 t1; do blindrelay --home $home sync; done
+        """);
+    String t1 = "blindrelay --home t1 ";
+    for (String reader :
+        List.of("query aurora", "search aurora mm", "query aurora --count-by gauge", "feed '*'")) {
+      assertThat(shell.ok(t1 + reader).lines().filter(line -> line.contains(" mm")))
+          .singleElement()
+          .asString()
+          .endsWith("\thas conflicts");
+    }
+    assertThat(shell.ok(t1 + "query aurora --with-space 2>&1")).contains("'keel' in aurora has");
+    assertThat(shell.ok(t1 + "export aurora | tee all.jsonl")).contains("\"disputed\":[\"/gauge\"");
+    shell.fails(Exit.FAILED, t1 + "import aurora all.jsonl", "had conflicts");
+    shell.fails(Exit.FAILED, t1 + "query aurora --csv", "'keel' has a conflict");
+    assertThat(shell.ok(t1 + "query aurora --csv --where-json '$conflicts' eq false"))
+        .doesNotContain("keel");
+    assertThat(shell.ok(t1 + "doc export aurora keel | blindrelay doc verify --org org.json"))
+        .contains("is disputed at '/gauge'");
+    shell.ok(t1 + "doc delete aurora keel");
+    assertThat(shell.ok(t1 + "query aurora --with-space 2>&1")).contains("'keel' in aurora has");
     shell.ok("for home in t1 t2; do blindrelay --home $home sync; done");
   }
 

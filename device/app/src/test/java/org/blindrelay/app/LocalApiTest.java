@@ -91,6 +91,27 @@ class LocalApiTest {
     assertThat(ship.ours("blind").json()).isEqualTo("{}");
   }
 
+  // plumb-2
+  @Test
+  void aDisputedValueIsRefusedAsCsvAndMarkedOnceDeleted() {
+    ship.ours("gauges").put("{\"rows\":[{\"note\":\"Plate 12 mm.\"}],\"dry\":[{\"n\":1}]}");
+    ship.meet();
+    ship.ours("gauges").edit(edit -> edit.splice("/rows/0/note", 6, 2, "9"));
+    ship.theirs("gauges").edit(edit -> edit.splice("/rows/0/note", 6, 2, "8"));
+    ship.meet();
+
+    api.fails(409, "GET", DOCS + "gauges/csv?table=/rows", "", "has a conflict");
+    api.fails(409, "POST", SPACE + "/query/csv", "{}", "has a conflict");
+    assertThat(api.send("GET", DOCS + "gauges/csv?table=/dry", "").statusCode()).isEqualTo(200);
+    ship.ours("gauges").delete();
+    assertThat(api.ok("POST", SPACE + "/deleted", "{}").getAsJsonArray("rows"))
+        .map(JsonElement::toString)
+        .filteredOn(row -> row.contains("gauges"))
+        .singleElement()
+        .asString()
+        .contains("\"has_conflicts\":true");
+  }
+
   @Test
   void theStatusHasTheFormatLevel() {
     assertThat(api.get("/v1/status").get("format_level").getAsString()).isEqualTo("0.6");

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * CSV in UTF-8, into and out of a space. An import adds and updates, and never removes anything. No
- * exported text can run as a formula. No call closes its stream.
+ * exported text can run as a formula, and an export refuses rows that have a conflict. No call
+ * closes its stream.
  */
 public final class Spreadsheets {
   public static final int MAX_BYTES = Sheet.MAX_BYTES;
@@ -41,11 +42,11 @@ public final class Spreadsheets {
   }
 
   public void exportTable(String document, String pointer, OutputStream out) {
-    CsvExport.table(space.document(document), pointer, out);
+    CsvExport.table(core, space.document(document), pointer, out);
   }
 
   /** Writes a row for every document that a query finds, on all pages, and returns its warnings. */
   public List<String> exportQuery(Query query, OutputStream out) {
-    return CsvExport.query(space, query, out);
+    return CsvExport.query(space::query, query, out);
   }
 }

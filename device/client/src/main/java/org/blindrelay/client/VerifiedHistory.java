@@ -18,6 +18,8 @@ import org.blindrelay.format.PublicKey;
  * file.
  *
  * @param organization the root of trust that it was checked against
+ * @param disputed the pointers of its conflicts. A text or list there may be a mix that nobody
+ *     wrote.
  */
 public record VerifiedHistory(
     Organization organization,
@@ -27,7 +29,8 @@ public record VerifiedHistory(
     List<Revision> revisions,
     List<Hash> heads,
     JsonObject value,
-    boolean deleted) {
+    boolean deleted,
+    List<String> disputed) {
 
   /**
    * Checks what {@link Document#exportHistory} wrote. It throws unless all of it is sound and of

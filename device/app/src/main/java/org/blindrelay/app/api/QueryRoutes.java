@@ -2,7 +2,6 @@ package org.blindrelay.app.api;
 
 import static org.blindrelay.app.api.Targets.SPACE;
 
-import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
 import org.blindrelay.client.Searchable;
 import org.blindrelay.client.Space;
+import org.blindrelay.client.Version;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.TooLargeException;
 import org.jspecify.annotations.Nullable;
@@ -138,9 +138,9 @@ final class QueryRoutes {
   }
 
   private static QueryResult.Row lastVersion(Space space, Document document) {
-    JsonObject value = document.readAt(document.heads());
+    Version last = document.versionAt(document.heads());
     return new QueryResult.Row(
-        document.name(), value, document.status(), hasConflicts(document), space.name());
+        document.name(), last.value(), document.status(), !last.disputed().isEmpty(), space.name());
   }
 
   private static boolean hasConflicts(Document document) {

@@ -18,18 +18,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
+import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Index;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.QueryResult;
-import org.blindrelay.client.Searchable;
+import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.merge.Pointer;
 
-/** Writes rows as CSV. It reads them twice, first for their columns, and so keeps none. */
+/**
+ * Writes rows as CSV. It reads them twice, first for their columns, and so keeps none. A cell has
+ * no place for a conflict's mark, so it refuses what may be disputed.
+ */
 public final class CsvExport {
   /** Every cell is quoted, so that no other separator in a text can start a new one. */
   private static final CSVFormat FORMAT =
@@ -47,11 +52,8 @@ public final class CsvExport {
 
   private CsvExport() {}
 
-  public static void table(Document document, String pointer, OutputStream out) {
-    Table table = Table.at(document.read(), pointer, document.form());
-    if (table.columns().isEmpty() && !document.get(pointer).isPresent()) {
-      throw new BlindrelayException("the document has no table at " + pointer);
-    }
+  public static void table(DocumentHost host, Document document, String pointer, OutputStream out) {
+    Table table = host.transact(() -> undisputedTable(document, pointer));
     Set<String> headings = new LinkedHashSet<>();
     table.columns().forEach(column -> headings.add(column.key()));
     write(
@@ -60,22 +62,39 @@ public final class CsvExport {
         out);
   }
 
-  public static List<String> query(Searchable space, Query query, OutputStream out) {
+  private static Table undisputedTable(Document document, String pointer) {
+    Table table = Table.at(document.read(), pointer, document.form());
+    if (table.columns().isEmpty() && !document.get(pointer).isPresent()) {
+      throw new BlindrelayException("the document has no table at " + pointer);
+    }
+    for (Conflict conflict : document.conflicts()) {
+      String place = conflict.pointer() + "/";
+      if (place.startsWith(pointer + "/") || (pointer + "/").startsWith(place)) {
+        throw new BlindrelayException(
+            "the table has a conflict, which CSV cannot mark; settle that first");
+      }
+    }
+    return table;
+  }
+
+  public static List<String> query(
+      Function<Query, QueryResult> space, Query query, OutputStream out) {
     Set<String> warnings = new LinkedHashSet<>();
     Rows rows =
         action -> {
           String after = query.after();
           do {
-            QueryResult page = space.query(query.limit(Query.MAX_LIMIT).after(after));
+            QueryResult page = space.apply(query.limit(Query.MAX_LIMIT).after(after));
             warnings.addAll(page.warnings());
             for (QueryResult.Row row : page.rows()) {
+              if (row.hasConflicts()) {
+                throw new BlindrelayException(
+                    ("document '" + row.name() + "' has a conflict, which CSV cannot mark;")
+                        + " settle that first, or leave out the documents that have one");
+              }
               Map<String, JsonElement> cells = cells(row.value());
               cells.put(Index.NAME, new JsonPrimitive(row.name()));
               action.accept(cells);
-              if (row.hasConflicts()) {
-                warnings.add(
-                    "some documents have conflicts, and only the values that show are here");
-              }
             }
             after = page.next();
           } while (after != null);

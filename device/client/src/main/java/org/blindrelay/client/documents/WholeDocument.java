@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.attachments.FileComparison;
@@ -135,12 +136,15 @@ public final class WholeDocument implements AutoCloseable {
     return version.value;
   }
 
-  /** Whether it now has a conflict, other than between files, which are all listed. */
-  public boolean hidesValues() {
+  /** The places that now have a conflict, other than between files, which are all listed. */
+  public List<String> disputed() {
     return document.viewWhole(
         merged ->
             SpaceReader.conflicts(merged, document.past()).stream()
-                .anyMatch(conflict -> conflict.kind() != Conflict.Kind.ATTACHMENT));
+                .filter(conflict -> conflict.kind() != Conflict.Kind.ATTACHMENT)
+                .map(Conflict::pointer)
+                .distinct()
+                .collect(Collectors.toList()));
   }
 
   /** What the document takes of the heap when it is loaded. */

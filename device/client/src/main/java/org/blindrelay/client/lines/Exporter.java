@@ -53,8 +53,15 @@ public final class Exporter {
 
   private void export(String name) throws IOException {
     WholeDocument document;
+    List<String> disputed = new ArrayList<>();
     try {
-      document = new WholeDocument(host, space, name);
+      document =
+          host.transact(
+              () -> {
+                WholeDocument whole = new WholeDocument(host, space, name);
+                disputed.addAll(whole.value() == null ? List.of() : whole.disputed());
+                return whole;
+              });
     } catch (BlindrelayException e) {
       problems.add("document '" + name + "' is left out: " + e.getMessage());
       return;
@@ -62,11 +69,11 @@ public final class Exporter {
     JsonObject value = document.value();
     if (value != null) {
       Map<String, Long> sizes = readable(name, document);
-      out.write(new Form(name, value, sizes).print());
+      out.write(new Form(name, value, sizes).print(disputed));
       for (String file : sizes.keySet()) {
         document.attachment(file, new DataWriter(name, file));
       }
-      if (document.hidesValues()) {
+      if (!disputed.isEmpty()) {
         warnings.add(
             "document '"
                 + name

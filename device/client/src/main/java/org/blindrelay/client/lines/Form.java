@@ -2,10 +2,12 @@ package org.blindrelay.client.lines;
 
 import static org.blindrelay.format.FormatException.check;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.blindrelay.client.Document;
@@ -22,6 +24,7 @@ record Form(String name, JsonObject value, Map<String, Long> attachments) {
   static final String NAME = "name";
   static final String VALUE = "value";
   static final String ATTACHMENTS = "attachments";
+  private static final String DISPUTED = "disputed";
 
   /** The keys of an attachment's line, beside {@link #NAME}. */
   static final String ATTACHMENT = "attachment";
@@ -31,6 +34,10 @@ record Form(String name, JsonObject value, Map<String, Long> attachments) {
 
   /** Reads a line as an export writes it. An unknown key is refused, since it would be lost. */
   static Form ofExported(JsonObject line) {
+    check(
+        !line.has(DISPUTED),
+        "it had conflicts, so its value may be a mix that nobody wrote; settle them and export it"
+            + " again, or check the places that \"disputed\" lists and take that key out");
     check(
         line.get(NAME) instanceof JsonPrimitive name
             && name.isString()
@@ -72,12 +79,16 @@ record Form(String name, JsonObject value, Map<String, Long> attachments) {
     return Long.parseLong(digits);
   }
 
-  String print() {
+  /** With the pointers of its conflicts, if it has any. */
+  String print(List<String> disputed) {
+    JsonArray places = new JsonArray();
+    disputed.forEach(places::add);
     JsonObject sizes = new JsonObject();
     attachments.forEach(sizes::addProperty);
     return "{\"name\":"
         + Json.print(new JsonPrimitive(name))
         + (",\"value\":" + Json.print(value))
+        + (disputed.isEmpty() ? "" : ",\"disputed\":" + Json.print(places))
         + (attachments.isEmpty() ? "}" : ",\"attachments\":" + Json.print(sizes) + "}");
   }
 }

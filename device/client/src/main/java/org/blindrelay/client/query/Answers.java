@@ -2,6 +2,7 @@ package org.blindrelay.client.query;
 
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +53,12 @@ final class Answers {
 
   List<Group> countBy(String index, Filter filter) {
     int number = catalog.schema().number(index, Index.Kind.FIELD);
-    Postings.Walk walk = catalog.postings.walk(Postings.Span.whole(number), select(filter));
+    BitSet documents = select(filter);
+    BitSet disputed = select(Filter.hasConflicts());
+    disputed.and(documents);
+    Postings.Walk walk = catalog.postings.walk(Postings.Span.whole(number), documents);
+    Postings.Walk marks = catalog.postings.walk(Postings.Span.whole(number), disputed);
+    boolean hasMark = !disputed.isEmpty() && marks.next();
     List<Group> groups = new ArrayList<>();
     long bytes = 0;
     while (walk.next()) {
@@ -61,7 +67,10 @@ final class Answers {
         throw new TooLargeException(
             "a count with so many groups", "count fewer documents, or read a query by pages");
       }
-      groups.add(new Group(Values.decode(walk.value()), walk.count()));
+      boolean isMarked = hasMark && Arrays.equals(marks.value(), walk.value());
+      groups.add(
+          new Group(Values.decode(walk.value()), walk.count(), isMarked ? marks.count() : 0));
+      hasMark = isMarked ? marks.next() : hasMark;
     }
     return groups;
   }

@@ -16,6 +16,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
+import org.blindrelay.client.Revision;
 import org.blindrelay.client.RevisionValues;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
@@ -307,6 +308,101 @@ class OwnPastTest {
         .contains(List.of())
         .anyMatch(places -> places.contains("/t"));
     assertThat(versions.stream().map(at -> report.versionAt(at).disputed())).isEqualTo(disputed);
+  }
+
+  // plumb-2, cleat-7, taffrail-1
+  @ParameterizedTest
+  @CsvSource({"1", "2", "3", "4"})
+  void everyReaderMarksJustWhatTheListingOfConflictsHas(int seed) {
+    Random random = new Random(seed);
+    office.report(ben).put("{\"rows\":[" + row(0) + "," + row(1) + "]}");
+    office.settle(ben, rita);
+    Set<Boolean> met = new HashSet<>();
+    Map<Hash, Boolean> editsOfDisputes = new HashMap<>();
+    try (Readers readers = new Readers(ben, office.space, office.report(ben))) {
+      for (int step = 2; step < 80; step++) {
+        Document report = office.report(random.nextBoolean() ? ben : rita);
+        String at = "/rows/0/gauge/t";
+        switch (random.nextInt(8)) {
+          case 0, 1 -> office.settle(ben, rita);
+          case 2 -> {
+            List<Revision> all = report.history();
+            Hash version = all.get(1 + random.nextInt(all.size() - 1)).id();
+            report.edit(report.backToDespiteConflicts(List.of(version)));
+          }
+          case 3 -> {
+            if (report.get(at).isPresent()) {
+              boolean was = isDisputed(report, at);
+              Hash made = report.edit(edit -> edit.splice(at, 0, 0, "Aft: "));
+              editsOfDisputes.put(made, was || isDisputed(report, at));
+            }
+          }
+          default -> editRows(report, random, step);
+        }
+        boolean isDisputed = !office.report(ben).conflicts().isEmpty();
+        met.add(isDisputed);
+        assertThat(readers.marks())
+            .allSatisfy((reader, mark) -> assertThat(mark).as(reader).isEqualTo(isDisputed));
+      }
+    }
+    office.settle(ben, rita);
+    Map<Hash, Boolean> told = new HashMap<>();
+    office
+        .report(ben)
+        .historyWithDisputes(each -> told.put(each.revision().id(), !each.disputed().isEmpty()));
+    assertThat(told).containsAllEntriesOf(editsOfDisputes);
+    assertThat(met).hasSize(2);
+  }
+
+  // cleat-7, taffrail-1
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void theHistoryMarksAConflictThatOnlyThePastTells(boolean isRemoved) {
+    office.report(ben).put("{\"t\":\"Plate not sound.\"}");
+    office.settle(ben, rita);
+    office.report(rita).edit(edit -> edit.splice("/t", 6, 4, isRemoved ? "quite " : ""));
+    office
+        .report(ben)
+        .edit(isRemoved ? edit -> edit.remove("/t") : edit -> edit.set("/t", "Keel."));
+    office.settle(ben, rita);
+    Hash made = office.report(rita).edit(edit -> edit.splice("/t", 0, 0, "Aft: "));
+
+    Map<Hash, List<String>> told = new HashMap<>();
+    office
+        .report(rita)
+        .historyWithDisputes(each -> told.put(each.revision().id(), each.disputed()));
+    assertThat(told.get(made)).containsExactly("/t");
+  }
+
+  // ledger-11
+  @ParameterizedTest
+  @CsvSource({"1000, 1", "1001, 0"})
+  void anUndoBesideMoreIncrementsThanItCanNameIsToldWithoutFigures(int increments, int told) {
+    office.report(rita).edit(edit -> edit.set("/mm", 198_000));
+    office.report(ben).edit(edit -> edit.set("/mm", 5000));
+    for (int i = 0; i < increments; i++) {
+      office.report(ben).edit(edit -> edit.increment("/mm", 2));
+    }
+    office.settle(ben, rita);
+    office.report(rita).undo();
+
+    assertThat(toldTo(rita)).doesNotContain("198000 0").hasSize(3 + increments + told);
+  }
+
+  // ledger-11
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void soIsWhatMayBeSuchAnUndoByAnEarlierRelease(boolean isIncremented) {
+    office.report(rita).edit(edit -> edit.set("/mm", 198_000));
+    office.report(rita).edit(edit -> edit.set("/mm", 0));
+    office.report(ben).edit(edit -> edit.set("/mm", 5000));
+    if (isIncremented) {
+      office.report(ben).edit(edit -> edit.increment("/mm", 2));
+    }
+    carryAsOfTheFourthRelease(rita, ben);
+
+    assertThat(toldTo(ben)).contains("0 198000", "0 5000");
+    assertThat(toldTo(ben).contains("198000 0")).isEqualTo(!isIncremented);
   }
 
   // cleat-5

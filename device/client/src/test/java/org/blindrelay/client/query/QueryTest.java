@@ -140,7 +140,7 @@ class QueryTest {
         .map(group -> group.value() + " " + group.count())
         .containsExactly("null 1", "2 1", "100 1");
     assertThat(space.countBy(Index.STATUS, Filter.all()))
-        .containsExactly(new Group(Json.parse("\"on_device\""), 2));
+        .containsExactly(new Group(Json.parse("\"on_device\""), 2, 0));
   }
 
   @Test

@@ -94,7 +94,8 @@ public final class ExportReader {
       checkAgainst(trusted, organization, access, exporter);
     }
     Document document = new Document(name::equals);
-    PieceMark.finished(history.inOrder()).forEach(document::apply);
+    var changes = PieceMark.finished(history.inOrder());
+    changes.forEach(document::apply);
     check(document.name().equals(Optional.of(name)), "the changes are not of that document");
     return new VerifiedHistory(
         organization,
@@ -104,7 +105,8 @@ public final class ExportReader {
         revisions(),
         document.heads(),
         document.value(),
-        document.isDeleted());
+        document.isDeleted(),
+        PastVersions.disputed(document, changes::forEach));
   }
 
   private void checkAgainst(

@@ -67,7 +67,7 @@ public final class PastVersions {
   }
 
   /** If they do not fit in memory, all of the version is in doubt. */
-  private static List<String> disputed(Document merged, Past past) {
+  static List<String> disputed(Document merged, Past past) {
     try {
       Stream<Conflict> conflicts =
           merged.isDeleted()
