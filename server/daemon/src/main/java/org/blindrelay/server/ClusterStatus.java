@@ -138,7 +138,8 @@ public record ClusterStatus(
         state = State.OTHER_KEYS;
       }
       boolean knowsVoters = reply.getVersion() >= clusterConfig.votersSince();
-      ready += knowsVoters && condition.getSeatValue() >= Condition.Seat.READY_VALUE ? 1 : 0;
+      boolean isSeated = condition.getSeatValue() >= Condition.Seat.READY_VALUE;
+      ready += knowsVoters && isSeated && state != State.INCOMPATIBLE ? 1 : 0;
       members.add(
           new Member(
               node,

@@ -51,6 +51,7 @@ class ClusterStatusTest {
     ClusterStatus status = status(condition -> condition.setRelease(release));
 
     assertThat(status.node(2).state()).isEqualTo(LocalCluster.State.INCOMPATIBLE);
+    assertThat(status.votersReady()).isEqualTo(2);
     assertThat(status.nodes()).map(Member::mayStop).containsExactly(false, false, true);
     assertThat(status.troubles())
         .map(Trouble::remedy)
