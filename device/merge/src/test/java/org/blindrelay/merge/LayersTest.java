@@ -15,7 +15,17 @@ class LayersTest {
 
   /** The lowest first. */
   private static final List<String> LAYERS =
-      Stream.of("", ".snapshot", ".graph", ".text", ".crdt", ".conflict", ".edit", ".undo")
+      Stream.of(
+              "",
+              ".snapshot",
+              ".graph",
+              ".text",
+              ".crdt",
+              ".past",
+              ".legacy",
+              ".conflict",
+              ".edit",
+              ".undo")
           .map(ROOT::concat)
           .toList();
 

@@ -7,6 +7,7 @@ import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.past.Removed;
 
 /** Tells a whole text that its named author left so from one that only a merge made. */
 final class Authorship {

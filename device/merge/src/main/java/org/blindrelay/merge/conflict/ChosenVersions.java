@@ -13,6 +13,8 @@ import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Slot;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.past.Removed;
+import org.blindrelay.merge.past.UnmixedValue;
 import org.blindrelay.merge.text.Clash;
 
 /**

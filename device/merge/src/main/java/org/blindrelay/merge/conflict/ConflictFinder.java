@@ -49,6 +49,10 @@ import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
+import org.blindrelay.merge.legacy.ReopenedWork;
+import org.blindrelay.merge.past.OwnVersions;
+import org.blindrelay.merge.past.Removed;
+import org.blindrelay.merge.past.RestoredFile;
 import org.blindrelay.merge.snapshot.Lazy;
 import org.jspecify.annotations.Nullable;
 

@@ -20,6 +20,7 @@ import org.blindrelay.merge.crdt.SharedMap;
 import org.blindrelay.merge.crdt.Slot;
 import org.blindrelay.merge.crdt.ValueType;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.past.Removed;
 import org.blindrelay.merge.text.SentenceRule;
 import org.jspecify.annotations.Nullable;
 

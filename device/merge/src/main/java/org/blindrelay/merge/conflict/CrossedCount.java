@@ -12,6 +12,7 @@ import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Slot;
 import org.blindrelay.merge.crdt.ValueType;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.past.Removed;
 
 /**
  * What a number would be had no undone edit been made. An undo that writes a number back includes

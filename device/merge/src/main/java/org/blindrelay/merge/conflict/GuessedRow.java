@@ -16,6 +16,7 @@ import org.blindrelay.merge.crdt.Operation;
 import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.past.Removed;
 
 /** A list item that someone edited while another saved it with a {@link GuessMark}. */
 final class GuessedRow {

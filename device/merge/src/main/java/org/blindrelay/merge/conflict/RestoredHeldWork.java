@@ -20,6 +20,10 @@ import org.blindrelay.merge.crdt.PathHistory.Step;
 import org.blindrelay.merge.crdt.Steps;
 import org.blindrelay.merge.crdt.TakeBackMark;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.legacy.UnmarkedUndos;
+import org.blindrelay.merge.past.Removed;
+import org.blindrelay.merge.past.Restoration;
+import org.blindrelay.merge.past.RestoredFile;
 import org.jspecify.annotations.Nullable;
 
 /**

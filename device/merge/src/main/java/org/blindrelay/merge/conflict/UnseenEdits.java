@@ -32,6 +32,8 @@ import org.blindrelay.merge.crdt.Value;
 import org.blindrelay.merge.crdt.ValueType;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
+import org.blindrelay.merge.past.Removed;
+import org.blindrelay.merge.past.UnmixedValue;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -22,6 +22,7 @@ import org.blindrelay.merge.crdt.ValueType;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.merge.graph.Ids;
+import org.blindrelay.merge.past.Removed;
 import org.blindrelay.merge.text.Clash;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class ValueConflict {
   private final History history;
   private final Outcomes outcomes;
 
-  /** The own versions are as {@link OwnVersions} finds them. */
+  /** The own versions are as {@code OwnVersions} finds them. */
   ValueConflict(
       AtSlot at,
       @Nullable Removed removed,

@@ -1,4 +1,4 @@
-package org.blindrelay.merge.conflict;
+package org.blindrelay.merge.past;
 
 import java.util.List;
 import java.util.NavigableMap;
@@ -18,8 +18,8 @@ import org.blindrelay.merge.graph.History;
  * A file that is in dispute because an undo repeated what held work had done to its name. First the
  * file that the undo attached is; then, once the name is free, the one that it had before.
  */
-record RestoredFile(Attachments.File file, int undo, boolean isListed) {
-  static Optional<RestoredFile> at(
+public record RestoredFile(Attachments.File file, int undo, boolean isListed) {
+  public static Optional<RestoredFile> at(
       Path name, int undo, IntPredicate stands, History history, Steps past) {
     NavigableMap<Integer, Step> writes = writesOf(name, history, past);
     Step made = writes.get(undo);
@@ -58,7 +58,7 @@ record RestoredFile(Attachments.File file, int undo, boolean isListed) {
   }
 
   /** The last operation on the name by each change, in the total order. */
-  static NavigableMap<Integer, Step> writesOf(Path name, History history, Steps past) {
+  public static NavigableMap<Integer, Step> writesOf(Path name, History history, Steps past) {
     NavigableMap<Integer, Step> writes = new TreeMap<>(history::compare);
     Predicate<Operation> concerns = each -> each.kind().writesFile() && each.path().equals(name);
     past.forEach(

@@ -1,4 +1,4 @@
-package org.blindrelay.merge.conflict;
+package org.blindrelay.merge.past;
 
 import com.google.gson.JsonElement;
 import java.util.ArrayList;
@@ -23,11 +23,12 @@ import org.blindrelay.merge.text.Clash;
  * A place as each of those who spliced a text in it left it. A value that is rebuilt from the
  * history is itself a merge, and may say what nobody wrote.
  */
-final class OwnVersions {
+public final class OwnVersions {
   private OwnVersions() {}
 
   /** By the authors' last splices before a merge, unless someone who had one replaced its text. */
-  static SortedMap<Integer, JsonElement> at(Path place, PathHistory pathHistory, History history) {
+  public static SortedMap<Integer, JsonElement> at(
+      Path place, PathHistory pathHistory, History history) {
     List<Step> steps = pathHistory.at(place);
     Map<Path, Set<Integer>> splices = new HashMap<>();
     Map<Path, Set<Integer>> clears = new HashMap<>();

@@ -1,4 +1,4 @@
-package org.blindrelay.merge.conflict;
+package org.blindrelay.merge.legacy;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;

@@ -1,4 +1,4 @@
-package org.blindrelay.merge.conflict;
+package org.blindrelay.merge.past;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
@@ -21,7 +21,7 @@ import org.blindrelay.merge.graph.History;
  * would pass a mixed text off as sound. So a text that would have a conflict of any kind reads as
  * one author left it. The {@link OwnVersions} have the others.
  */
-final class UnmixedValue {
+public final class UnmixedValue {
   private final List<Step> steps;
   private final Map<Path, List<Integer>> indexesByTarget = new HashMap<>();
   private final Frontier preferred;
@@ -39,7 +39,8 @@ final class UnmixedValue {
   /**
    * Given the slot that these steps leave at a place. It prefers the splices that an editor had.
    */
-  static JsonElement of(Slot slot, Path place, List<Step> steps, int editor, History history) {
+  public static JsonElement of(
+      Slot slot, Path place, List<Step> steps, int editor, History history) {
     return new UnmixedValue(steps, editor, history).at(place, slot);
   }
 

@@ -1,4 +1,4 @@
-package org.blindrelay.merge.conflict;
+package org.blindrelay.merge.legacy;
 
 import com.google.gson.JsonElement;
 import java.util.ArrayList;
@@ -27,13 +27,14 @@ import org.blindrelay.merge.crdt.Steps;
 import org.blindrelay.merge.graph.EditGraph;
 import org.blindrelay.merge.graph.Frontier;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.past.Removed;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What to offer at {@link ReopenedPlaces}. The release that marked them merged the history again
  * without the undone edits. This offers each place as the authors of the other edits left it.
  */
-final class ReopenedWork implements Memo {
+public final class ReopenedWork implements Memo {
   /** Bounds both the copies of a place, and the versions of each. The latest versions are kept. */
   private static final int MAX_VERSIONS = 64;
 
@@ -44,7 +45,8 @@ final class ReopenedWork implements Memo {
   private long bytes;
 
   /** It is kept for next time, since no later change alters what the marks' authors had. */
-  static ReopenedWork at(Set<Path> sites, ReopenedPlaces places, History history, Steps past) {
+  public static ReopenedWork at(
+      Set<Path> sites, ReopenedPlaces places, History history, Steps past) {
     Frontier marks = Frontier.of(places.markers(), history);
     if (places.work instanceof ReopenedWork kept && kept.covers(marks, sites)) {
       return kept;
@@ -139,12 +141,12 @@ final class ReopenedWork implements Memo {
     return marks.equals(version) && versions.keySet().containsAll(places);
   }
 
-  List<Conflict.Value> at(Path place) {
+  public List<Conflict.Value> at(Path place) {
     return versions.getOrDefault(place, List.of());
   }
 
   /** The last file that was attached under a name, by an edit that stands. */
-  Attachments.@Nullable File file(String key) {
+  public Attachments.@Nullable File file(String key) {
     return files.get(key);
   }
 

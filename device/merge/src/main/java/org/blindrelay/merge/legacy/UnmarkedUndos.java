@@ -1,4 +1,4 @@
-package org.blindrelay.merge.conflict;
+package org.blindrelay.merge.legacy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,13 +22,16 @@ import org.blindrelay.merge.crdt.Steps;
 import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.merge.crdt.Twins;
 import org.blindrelay.merge.graph.History;
+import org.blindrelay.merge.past.Removed;
+import org.blindrelay.merge.past.Restoration;
+import org.blindrelay.merge.past.RestoredFile;
 
 /**
  * Finds the undos of 0.4.0, which have no mark, beside work that has been held since. Each leaves a
  * place just as an earlier edit by its author found it, but for what others did in between. So does
  * going back, or typing the old value again, and those are questioned too.
  */
-final class UnmarkedUndos {
+public final class UnmarkedUndos {
   private final History history;
 
   /** The edits whose authors were shown such work, each with what was held for its author. */
@@ -37,9 +40,9 @@ final class UnmarkedUndos {
   /** The sign-offs that were made in knowledge of all that is held. They accepted what showed. */
   private final Set<Integer> signOffs = new HashSet<>();
 
-  final List<Restoration> found = new ArrayList<>();
+  public final List<Restoration> found = new ArrayList<>();
 
-  UnmarkedUndos(HeldChanges held, History history, Steps past) {
+  public UnmarkedUndos(HeldChanges held, History history, Steps past) {
     this.history = history;
     past.forEach(operation -> true, change -> note(change, held));
     if (exposed.size() < 2) {

@@ -1,4 +1,4 @@
-package org.blindrelay.merge.conflict;
+package org.blindrelay.merge.past;
 
 import java.util.Set;
 import org.blindrelay.merge.crdt.HeldSince.Target;
@@ -9,9 +9,9 @@ import org.blindrelay.merge.crdt.Path;
  *
  * @param changes the undo, what it took back, and what was done and undone between those
  */
-record Restoration(Target target, int undo, Set<Integer> changes) {
+public record Restoration(Target target, int undo, Set<Integer> changes) {
   /** A row comes back as a new one, so its list is what is in dispute. */
-  static Target disputed(Target replaced) {
+  public static Target disputed(Target replaced) {
     Path path = replaced.path();
     return path.key == null ? new Target(path.prefix(path.length - 1), false) : replaced;
   }

@@ -1,4 +1,4 @@
-package org.blindrelay.merge.conflict;
+package org.blindrelay.merge.past;
 
 import com.google.gson.JsonElement;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *     saw, or was chosen or put back meanwhile
  * @param position where a list item last stood
  */
-record Removed(
+public record Removed(
     Slot slot,
     JsonElement value,
     List<Slot> typed,
@@ -46,7 +46,7 @@ record Removed(
     long position) {
 
   /** A list item that is gone. Null if no change in effect made or removed it. */
-  static @Nullable Removed item(
+  public static @Nullable Removed item(
       Path item,
       Set<Integer> editors,
       Map<Integer, JsonElement> own,
@@ -64,7 +64,7 @@ record Removed(
   }
 
   /** A value of which only these editors' work is left. Null if nobody removed the rest. */
-  static @Nullable Removed value(
+  public static @Nullable Removed value(
       Path place,
       Set<Integer> editors,
       Map<Integer, JsonElement> own,
@@ -102,7 +102,7 @@ record Removed(
    * A value whose remnant these changes have erased between them. None of them settled its conflict
    * if each left a part. Null if they had no such conflict.
    */
-  static @Nullable Removed behindRemnant(
+  public static @Nullable Removed behindRemnant(
       Path place,
       Set<Integer> erasers,
       Map<Integer, JsonElement> own,
@@ -224,7 +224,7 @@ record Removed(
   }
 
   /** The value at the place in a version. */
-  static @Nullable JsonElement valueIn(
+  public static @Nullable JsonElement valueIn(
       IntPredicate version, Path place, List<Step> steps, History history) {
     return valueOf(slotIn(version, place, steps, history));
   }
@@ -234,7 +234,7 @@ record Removed(
   }
 
   /** The value that these steps alone leave at the place. */
-  static @Nullable JsonElement valueAfter(Path place, List<Step> steps, History history) {
+  public static @Nullable JsonElement valueAfter(Path place, List<Step> steps, History history) {
     return valueOf(replay(place, steps, history));
   }
 
@@ -242,11 +242,12 @@ record Removed(
     return slot.isVisible() ? slot.toJson() : null;
   }
 
-  static Slot replay(Path place, List<Step> steps, History history) {
+  public static Slot replay(Path place, List<Step> steps, History history) {
     return replayOn(new Slot(), new Twins(), place, steps, history);
   }
 
-  static Slot replayOn(Slot slot, Twins twins, Path place, List<Step> steps, History history) {
+  public static Slot replayOn(
+      Slot slot, Twins twins, Path place, List<Step> steps, History history) {
     for (Step step : steps) {
       Operation operation = step.operation();
       Context context = Context.of(history, step.node(), step.held());

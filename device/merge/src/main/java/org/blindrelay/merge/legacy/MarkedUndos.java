@@ -1,4 +1,4 @@
-package org.blindrelay.merge.conflict;
+package org.blindrelay.merge.legacy;
 
 import java.util.HashMap;
 import java.util.HashSet;
