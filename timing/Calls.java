@@ -1,10 +1,12 @@
 import com.sun.management.OperatingSystemMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import org.blindrelay.access.PublicFile;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.*;
 import org.blindrelay.format.Hash;
@@ -32,7 +35,10 @@ public class Calls {
   private static final LongSupplier PROCESS =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime;
 
-  public static void main(String[] args) {
+  private static PublicFile organization;
+
+  public static void main(String[] args) throws IOException {
+    organization = PublicFile.fromJson(Files.readString(Path.of("org.json")));
     time("Device.open, close", i -> open("t1").close());
     try (Device tablet = open("t1");
         Device admin = open("admin")) {
@@ -79,7 +85,7 @@ public class Calls {
       export.reset();
       document.exportHistory(export);
     });
-    time("VerifiedHistory.read" + on, i -> VerifiedHistory.read(new ByteArrayInputStream(export.toByteArray()), organization()));
+    time("VerifiedHistory.read" + on, i -> VerifiedHistory.read(new ByteArrayInputStream(export.toByteArray()), organization));
   }
 
   private static void queries(Space space) {
