@@ -25,6 +25,8 @@ Two different changes share a nonce with the chance of random ones, so NIST's bo
 
 The write's id is an input because of the empty changes that join very many heads: two writes of one version would otherwise make the same join twice in one bundle. I first missed that.
 
+I also missed that the JDK's `Cipher` refuses the key and nonce that it last used. A tester found that each resend failed after a first try that the disk had refused (garboard-1). Each such change now gets a `Cipher` of its own.
+
 It costs 12 bytes for the nonce, which a counted one does not need, and 5 for a time that can no longer be left out. The merge's mark of such a write already takes more.
 
 ## The time
@@ -38,7 +40,7 @@ It costs 12 bytes for the nonce, which a counted one does not need, and 5 for a 
 | **The id is a UUID of version 7** | Chosen. It is standard, and whoever keeps the id keeps the time. |
 
 Any other id gives the change minute 0, which reads as unknown. That is the price: such programs lose `written_at` until they change their ids. We chose a missing time over a doubled finding.
-0.5.0 would show minute 0 as 1970, so below format level 0.6 those ids keep the device's clock, and the old risk.
+0.5.0 would show minute 0 as 1970, so below format level 0.6 those ids keep the device's clock, and the old risk (garboard-2).
 
 ## Three admissions that proved real
 

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.UnaryOperator;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Encoder;
@@ -45,7 +44,10 @@ public final class ChangeCipher {
       Topic document,
       List<Hash> dependencies,
       byte[] plaintext) {
-    return encrypt(key, context, document, dependencies, plaintext, data -> nextNonce(context));
+    byte[] nonce = nextNonce(context);
+    byte[] associatedData = Change.associatedData(context, document, dependencies);
+    byte[] ciphertext = gcm.encrypt(key.secret, nonce, associatedData, plaintext);
+    return new Change(context, document, dependencies, nonce, ciphertext);
   }
 
   /**
@@ -62,25 +64,12 @@ public final class ChangeCipher {
       List<Hash> dependencies,
       byte[] plaintext,
       String write) {
-    ContentKey epochKey = Objects.requireNonNull(key.epochKey);
-    UnaryOperator<byte[]> nonce =
-        associatedData -> {
-          byte[] all = new Encoder().string(write).bytes(associatedData).bytes(plaintext).toBytes();
-          return Arrays.copyOf(epochKey.mac("nonces " + document, all), Change.NONCE_BYTES);
-        };
-    return encrypt(key, context, document, dependencies, plaintext, nonce);
-  }
-
-  private Change encrypt(
-      DocumentKey key,
-      ChangeContext context,
-      Topic document,
-      List<Hash> dependencies,
-      byte[] plaintext,
-      UnaryOperator<byte[]> nonceFor) {
     byte[] associatedData = Change.associatedData(context, document, dependencies);
-    byte[] nonce = nonceFor.apply(associatedData);
-    byte[] ciphertext = gcm.encrypt(key.secret, nonce, associatedData, plaintext);
+    byte[] all = new Encoder().string(write).bytes(associatedData).bytes(plaintext).toBytes();
+    byte[] mac = Objects.requireNonNull(key.epochKey).mac("nonces " + document, all);
+    byte[] nonce = Arrays.copyOf(mac, Change.NONCE_BYTES);
+    // A Cipher refuses the nonce that it last used, which an earlier try may have been.
+    byte[] ciphertext = new Gcm().encrypt(key.secret, nonce, associatedData, plaintext);
     return new Change(context, document, dependencies, nonce, ciphertext);
   }
 

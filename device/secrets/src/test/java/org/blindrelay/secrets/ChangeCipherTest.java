@@ -44,6 +44,9 @@ class ChangeCipherTest {
     ChangeCipher restored = new ChangeCipher(new Random(2));
     assertThat(restored.encryptRepeatably(key, context, topic, after, TEXT, "a").id())
         .isEqualTo(first.id());
+    assertThat(cipher.encryptRepeatably(key, context, topic, after, TEXT, "a").id())
+        .as("garboard-1: a try that follows one which the disk refused")
+        .isEqualTo(first.id());
     assertThat(cipher.decrypt(key, first)).isEqualTo(TEXT);
 
     ChangeContext regranted = ChangeContext.of(hash(1), author, hash(9), hash(3));
