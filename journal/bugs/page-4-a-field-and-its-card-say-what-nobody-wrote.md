@@ -47,6 +47,6 @@ Two who both make 12 into 10 still get "100", with a card that offers 10. Counti
 
 ## Live typing
 
-The page cannot see an equal edit, so the device tells it: `isWrittenAgain`. The field then goes on from its own version, as it does for a visible edit. Stepping aside at every arrival would need no new call, but would refuse undo and sign-off whenever a shipmate works anywhere in the report. One-line fields had the same fault.
+The page cannot see an equal edit, so the device tells it: `isWrittenAgain`. The field then goes on from its own version, as it does for a visible edit. Stepping aside at every arrival would need no new call, but would refuse undo and sign-off whenever a shipmate works anywhere in the report. One-line fields had the same fault. The first version counted any write of the place, and so stopped following a finding that was written into another's; only an equal one counts now.
 
 **Tests.** `GoingBackTest`, and in the browser `DisputedTextPageTest`, each with random stories.

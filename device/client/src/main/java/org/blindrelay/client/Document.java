@@ -163,9 +163,9 @@ public interface Document {
   OptionalInt followItem(List<Hash> seen, String pointer);
 
   /**
-   * Whether an edit that such a version lacks has written the value at a place, or erased what that
-   * version erased there. Though nothing may look changed, a user who is still correcting it should
-   * go on from their own version, so that the two corrections can conflict.
+   * Whether an edit that such a version lacks has written the same value at a place, or erased what
+   * that version erased there. Though nothing may look changed, a user who is still correcting it
+   * should go on from their own version, so that the two corrections can conflict.
    */
   boolean isWrittenAgain(List<Hash> seen, String pointer);
 

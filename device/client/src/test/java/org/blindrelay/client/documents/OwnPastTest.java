@@ -346,12 +346,47 @@ class OwnPastTest {
       }
     }
     office.settle(ben, rita);
+    assertThat(marksToldTo(ben)).containsAllEntriesOf(editsOfDisputes);
+    assertThat(met).hasSize(2);
+  }
+
+  // cleat-7, taffrail-1
+  @Test
+  void theHistoryMarksAnEditJustIfItsAuthorSawAConflictThere() {
+    Random random = new Random(7);
+    Map<Hash, Boolean> saw = new HashMap<>();
+    for (int step = 0; step < 300; step++) {
+      if (random.nextInt(3) == 0) {
+        office.settle(ben, rita);
+      }
+      Document report = office.report(random.nextBoolean() ? ben : rita);
+      int length = report.get("/t").map(text -> text.getAsString().length()).orElse(0);
+      int kind = length < 2 ? 0 : random.nextInt(6);
+      String words = "Bow " + step + ". ";
+      boolean was = length > 0 && isDisputed(report, "/t");
+      Hash made =
+          report.edit(
+              edit -> {
+                switch (kind) {
+                  case 0 -> edit.set("/t", words);
+                  case 1 -> edit.remove("/t");
+                  case 2, 3 -> edit.splice("/t", 0, 1, "");
+                  default -> edit.splice("/t", 0, 0, words);
+                }
+              });
+      saw.put(made, was || isDisputed(report, "/t"));
+    }
+    office.settle(ben, rita);
+
+    assertThat(marksToldTo(ben)).containsAllEntriesOf(saw);
+  }
+
+  private Map<Hash, Boolean> marksToldTo(Core reader) {
     Map<Hash, Boolean> told = new HashMap<>();
     office
-        .report(ben)
+        .report(reader)
         .historyWithDisputes(each -> told.put(each.revision().id(), !each.disputed().isEmpty()));
-    assertThat(told).containsAllEntriesOf(editsOfDisputes);
-    assertThat(met).hasSize(2);
+    return told;
   }
 
   // cleat-7, taffrail-1

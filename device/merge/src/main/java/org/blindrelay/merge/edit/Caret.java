@@ -2,6 +2,7 @@ package org.blindrelay.merge.edit;
 
 import java.util.OptionalInt;
 import java.util.function.LongUnaryOperator;
+import org.blindrelay.merge.Json;
 import org.blindrelay.merge.crdt.Location;
 import org.blindrelay.merge.crdt.Path;
 import org.blindrelay.merge.crdt.Sequence;
@@ -76,8 +77,8 @@ public final class Caret {
   }
 
   /**
-   * Whether an edit that the earlier version lacks has written the value at a place, or has erased
-   * a character there that this version has erased too. It may show no difference.
+   * Whether an edit that the earlier version lacks has written the same value at a place, or has
+   * erased a character there that this version has erased too. It may show no difference.
    */
   public static boolean isWrittenAgain(Document earlier, String pointer, Document later) {
     Location place = new Location(earlier.state().wholeValue()).find(pointer);
@@ -93,7 +94,9 @@ public final class Caret {
     Path path = place.path.withItems(id -> earlier.history.renumber(id, history));
     Slot now = find(later.state().wholeValue(), path);
     return now != null
-        && (now.writes().stream().anyMatch(write -> !seen.test(write.node()))
+        && ((now.isVisible()
+                && Json.equal(now.toJson(), place.toJson())
+                && now.writes().stream().anyMatch(write -> !seen.test(write.node())))
             || (now.type() == ValueType.TEXT && now.text().isErasedInAndBeside(seen, history)));
   }
 
