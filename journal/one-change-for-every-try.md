@@ -21,7 +21,8 @@ Two things differed between tries: the nonce, and the author's time.
 
 The study's trial derived it from the document's own encryption key, through the label of a key derivation. We use the generic SIV construction instead: an HMAC-SHA256 of the write's id, the associated data and the plaintext,
 each with its length, under a key that is derived for this alone, cut to 96 bits. AES-GCM-SIV would be the packaged form, but 0.5.0 could not decrypt it.
-Two different changes share a nonce with the chance of random ones, so NIST's bound of 2^32 messages a key applies, and a key serves one document in one epoch. The host learns only that two tries were one change.
+Two different changes share a nonce with the chance of random ones, so NIST's bound of 2^32 messages a key applies, and a key serves one document in one epoch. A reader who had not written it found it sound, and named two small leaks. The host sees which changes have such a nonce, and that two tries were one.
+And a holder of the epoch's key could confirm a guess of an erased change from its id, if the write's id can be guessed too.
 
 The write's id is an input because of the empty changes that join very many heads: two writes of one version would otherwise make the same join twice in one bundle. I first missed that.
 
@@ -55,5 +56,5 @@ differs, so the device counts as restored in that space. The row that records th
 
 ## What is left
 
-Tries under different keys or grants are different changes. A restored folder waits for a sync, and after a rollback with no trace the merge still counts increments once, and shows doubled rows as a conflict.
+Tries under different keys or grants are different changes. So are those of an undo or a choice, which name no version, if other edits arrived between them (garboard-4). A restored folder waits for a sync, and after a rollback with no trace the merge still counts increments once, and shows doubled rows as a conflict.
 That is why `Twins` and `Tries.passesForAnother` stay, though the study hoped to delete the second.

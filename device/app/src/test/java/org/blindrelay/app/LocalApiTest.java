@@ -73,6 +73,7 @@ class LocalApiTest {
             "{'op': 'replace', 'path': '/tanks/0', 'value': 9}",
             "{'op': 'copy', 'from': '/tanks/1/mm', 'path': '/berth'}",
             "{'op': 'move', 'from': '/tanks', 'path': '/t'}, {'op': 'remove', 'path': '/t/0'}",
+            "{'op': 'move', 'from': '/tanks', 'path': '/by'}, {'op': 'remove', 'path': '/by/0'}",
             "{'op': 'splice', 'path': '/verdict', 'at': 1, 'delete': 1}",
             "{'op': 'replace', 'path': '', 'value': {}}")) {
       api.fails(409, "POST", path + "/edits", "{'patch': [" + step + "]}", "which version");

@@ -75,7 +75,10 @@ final class BlindWrites {
             || (path + text(step, "from")).matches("(?s).*/\\d.*"));
   }
 
-  /** A list or text that only the patch itself makes has no positions that could have moved. */
+  /**
+   * A list or text that the patch writes anew has no positions that could have moved. One that it
+   * moves or copies has, wherever it is put.
+   */
   private static boolean namesPosition(
       JsonElement root, String pointer, boolean splices, boolean movesValues) {
     if (!pointer.startsWith("/")) {
@@ -83,7 +86,7 @@ final class BlindWrites {
     }
     JsonElement at = root;
     for (String token : Pointer.tokens(pointer)) {
-      if (Pointer.index(token) >= 0 && (at instanceof JsonArray || (at == null && movesValues))) {
+      if (Pointer.index(token) >= 0 && (at instanceof JsonArray || movesValues)) {
         return true;
       }
       at = at instanceof JsonObject object ? object.get(token) : null;
