@@ -95,6 +95,8 @@ final class ClusterAttachments implements AttachmentDownload.Events {
   /** {@code then} follows, perhaps at once. */
   void fetch(List<Row> chosen, Runnable then) {
     done = then;
+    round.fetchesAttachments |= !chosen.isEmpty();
+    round.movesAttachments |= round.fetchesAttachments;
     running = new AttachmentDownload(host, findings.confirmed(), this);
     running.start(chosen, this::sourcesOf);
   }

@@ -35,6 +35,7 @@ final class ClusterIntake extends DeviceIntake {
   private final SignaturePreverifier signaturePreverifier;
   private final boolean linkHasDropped;
   private final boolean metered;
+  private final boolean leavesAttachments;
   private final Map<Hash, Failure> failures = new LinkedHashMap<>();
   private final Set<Hash> listedByQuorum = new HashSet<>();
   private int windowBytes = SHARED_WINDOW_BYTES;
@@ -49,6 +50,7 @@ final class ClusterIntake extends DeviceIntake {
     this.logsMended = verifiedStore().store().logsMended();
     this.linkHasDropped = linkHasDropped;
     this.metered = round.isMetered;
+    this.leavesAttachments = findings.leavesAttachments;
   }
 
   /** A problem for each item that no replica has supplied, by its id. */
@@ -160,7 +162,7 @@ final class ClusterIntake extends DeviceIntake {
 
   @Override
   public boolean takesTrailingParts(Hash space) {
-    return host.outbox().cache().takesUnasked(space);
+    return !leavesAttachments && host.outbox().cache().takesUnasked(space);
   }
 
   @Override

@@ -184,8 +184,9 @@ public final class ClusterSync {
     }
   }
 
-  boolean isMoving() {
-    return tally.progress > 0 && connector.isConnected();
+  /** False while the text that came when the device was away may still be on its way. */
+  boolean hasReadText() {
+    return stage != Stage.BULK || !findings.textFirst || keptUp.getAsBoolean();
   }
 
   /** Its present round, if that has moved more than a live edit's would. */
@@ -234,6 +235,7 @@ public final class ClusterSync {
     public void connected() {
       findings.forgetPositionsIfOutdated();
       findings.covered = isPartial() ? Covered.AS_LAST_KNOWN : Covered.NOTHING;
+      findings.leavesAttachments = keptUp.getAsBoolean();
       if (only != null) {
         startPartialPass(only);
         return;

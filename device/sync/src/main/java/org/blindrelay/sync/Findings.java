@@ -26,6 +26,9 @@ final class Findings {
   /** Until a pass has read every space's text, no round takes on a backlog of attachments. */
   boolean textFirst = true;
 
+  /** Whether no attachment is to come unasked behind its text, where nothing could overtake it. */
+  boolean leavesAttachments;
+
   /** Whether it has had its one try at {@link EveryReplica}. */
   boolean triedEveryReplica;
 

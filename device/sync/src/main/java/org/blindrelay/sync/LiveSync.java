@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
@@ -91,7 +92,7 @@ public final class LiveSync {
   private final Deque<Consumer<Boolean>> awaitingEnd = new ArrayDeque<>();
   private Connector connector;
   private @Nullable ClusterSync running;
-  private @Nullable PriorityUpload priorityUpload;
+  private @Nullable Overtaking overtaking;
   private Loop.@Nullable Timer next;
   private Loop.Timer commit = () -> {};
   private long commitAt = Long.MAX_VALUE;
@@ -157,7 +158,7 @@ public final class LiveSync {
     }
     awaitingEnd.add(done);
     if (running != null) {
-      running.edited();
+      edited();
     }
     startNext();
   }
@@ -174,10 +175,12 @@ public final class LiveSync {
 
   /** Saves the device's edits soon. A sync that is running sees to that, if it takes long. */
   public void edited() {
-    if (running != null) {
+    if (running == null) {
+      if (requests.isEmpty() && host.hasUnsealed()) {
+        startNext();
+      }
+    } else if (overtaking == null || !overtaking.takesEdits()) {
       running.edited();
-    } else if (requests.isEmpty() && host.hasUnsealed()) {
-      startNext();
     }
   }
 
@@ -254,9 +257,15 @@ public final class LiveSync {
             environment,
             options,
             r -> ended(request, r, partial));
-    priorityUpload =
-        new PriorityUpload(
-            host, environment.loop(), running, connector, standby, options.listener());
+    overtaking =
+        new Overtaking(
+            host,
+            environment.loop(),
+            running,
+            connector,
+            standby,
+            new PriorityUpload(host, running.tally(), options.listener()),
+            new PriorityRead(host, arrivals, new BothObservers(listener, new EarlyArrivals())));
     next =
         environment
             .loop()
@@ -308,9 +317,9 @@ public final class LiveSync {
   }
 
   private void stopOvertaking() {
-    if (priorityUpload != null) {
-      priorityUpload.stop();
-      priorityUpload = null;
+    if (overtaking != null) {
+      overtaking.stop();
+      overtaking = null;
     }
   }
 
@@ -394,6 +403,9 @@ public final class LiveSync {
         pushed(frame.getPush());
         frame.getPush().getMoreList().forEach(LiveSync.this::pushed);
       } else if (isStandby()) {
+        if (overtaking != null && frame.getPulse().getUnreachableCount() > 0) {
+          overtaking.replicaLost();
+        }
         tellOvertaking(events -> events.received(frame));
       } else {
         if (frame.getPulse().getUnreachableCount() > 0) {
@@ -449,7 +461,7 @@ public final class LiveSync {
   }
 
   private void tellOvertaking(Consumer<Connector.Events> event) {
-    Connector.Events events = priorityUpload == null ? null : priorityUpload.events();
+    Connector.Events events = overtaking == null ? null : overtaking.events();
     if (events != null) {
       event.accept(events);
     }
@@ -471,12 +483,27 @@ public final class LiveSync {
     }
   }
 
+  /** What has overtaken a sync leaves the same work for the next as its push would have. */
+  private final class EarlyArrivals implements SyncObserver {
+    @Override
+    public void stored(Item item) {
+      if (takesWholeSync(item)) {
+        fellBehind();
+      } else if (item instanceof AttachmentHeader) {
+        readSoon(item.space());
+      }
+    }
+  }
+
   private void pushed(Push push) {
     try {
       Hash space = Wire.hash(push.getSpace());
       if (host.verifiedStore().store().space(space).holds(Wire.hash(push.getId()))
           || !host.following().coverage().isFollowed(space)) {
         return;
+      }
+      if (overtaking != null) {
+        overtaking.pushed(space);
       }
       if (isFailoverDue()) {
         fellBehind();

@@ -10,117 +10,105 @@ import java.util.List;
 import java.util.Set;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
-import org.blindrelay.reconcile.Loop;
 import org.blindrelay.sync.Outbox.Entry;
-import org.jspecify.annotations.Nullable;
+import org.blindrelay.sync.Outbox.Kind;
 
 /**
- * Saves small edits that are made while an online device's sync is moving bulk. They go over the
- * {@link Standby} link, so they wait behind nothing in the first link's socket, either way. One
- * that needs an unsaved item is left to the sync, which confirms all of them afterwards.
+ * The sending half of {@link Overtaking}: the edits and access records that are newer than the
+ * sync's round. Each has one try on a link. The sync confirms all of them afterwards.
  */
-final class PriorityUpload implements Rounds.Events {
-  private static final int MIN_POLL_MILLIS = 25;
-  private static final int POLLS_PER_ROUND_TRIP = 4;
-
+final class PriorityUpload {
   /**
    * A round that is overtaken cannot be the last, so steady edits would keep a sync from ending.
+   * Rounds that move attachments do not count, since they may take hours.
    */
   private static final int MAX_OVERTAKEN_ROUNDS = 3;
 
+  /** How often it looks for access records, and for edits whose needs have been saved since. */
+  private static final int REVIEW_MILLIS = 500;
+
+  /** So few bundles are offered here too, if their acks would wait behind a download. */
+  private static final int MAX_TAKEN_OVER = 4;
+
   private final SyncHost host;
-  private final Loop loop;
-  private final ClusterSync sync;
-  private final Connector main;
-  private final Standby standby;
   private final Tally tally;
 
   /** Not the sync's: it may count only acks that came before its last read. */
   private final Acks acks;
 
   private final Set<Hash> sealed = new HashSet<>();
+  private final Set<Hash> tried = new HashSet<>();
   private final Set<Round> overtaken = new HashSet<>();
-  private Loop.Timer timer;
-  private @Nullable Connector link;
-  private @Nullable Rounds rounds;
-  private boolean due;
+  private long reviewAt = Long.MIN_VALUE;
+  private boolean isRunning;
 
-  /** It watches for edits until it is stopped. Its acks count as the sync's. */
-  PriorityUpload(
-      SyncHost host,
-      Loop loop,
-      ClusterSync sync,
-      Connector main,
-      Standby standby,
-      SyncObserver listener) {
+  /** Its acks count in the tally. */
+  PriorityUpload(SyncHost host, Tally tally, SyncObserver listener) {
     this.host = host;
-    this.loop = loop;
-    this.sync = sync;
-    this.main = main;
-    this.standby = standby;
-    this.tally = sync.tally();
+    this.tally = tally;
     this.acks = new Acks(host, tally, listener);
-    this.timer = pollLater();
   }
 
-  private Loop.Timer pollLater() {
-    long millis = Math.max(MIN_POLL_MILLIS, main.roundTripMillis() / POLLS_PER_ROUND_TRIP);
-    return loop.after(millis, this::poll);
+  /** Its round has ended early. */
+  void startAfresh() {
+    tried.clear();
+    reviewAt = Long.MIN_VALUE;
+    isRunning = false;
   }
 
-  private void poll() {
-    timer = pollLater();
-    Round bulk = sync.bulkRound();
-    if (bulk == null) {
-      return;
-    }
-    Connector second = standby.borrow(main.gateway());
-    if (second != null && !second.equals(link)) {
-      link = second;
-      rounds = new Rounds(host, loop, tally, second, this);
-    }
-    if (second != null && second.isConnected() && rounds != null && rounds.current() == null) {
-      if (host.hasUnsealed()
-          && (overtaken.contains(bulk) || overtaken.size() < MAX_OVERTAKEN_ROUNDS)) {
-        overtaken.add(bulk);
-        sealed.addAll(acks.seal());
-        tally.makeDurable();
-        due = true;
-      }
-      if (due) {
-        due = false;
-        send(second, rounds);
-      }
-    }
+  boolean isRunning() {
+    return isRunning;
   }
 
-  private void send(Connector second, Rounds over) {
-    List<Entry> entries = independent();
-    if (entries.isEmpty() || !host.revocations().unacked().isEmpty()) {
-      return;
+  /** Seals any edits that may overtake this round, and returns what to send now. */
+  List<Entry> due(Round bulk, long now) {
+    if (isRunning) {
+      return List.of();
     }
-    second.wake();
-    Round round = over.next();
-    Upload upload = new Upload(round, acks, entries, over.manner(round, false), this::endRound);
-    upload.start();
-    over.watchForStall(round, upload);
+    if (host.hasUnsealed() && mayOvertake(bulk)) {
+      sealed.addAll(acks.seal());
+    } else if (now < reviewAt || (sealed.isEmpty() && !bulk.movesAttachments)) {
+      return List.of();
+    }
+    reviewAt = now + REVIEW_MILLIS;
+    tally.makeDurable();
+    return host.revocations().unacked().isEmpty() ? independent(bulk) : List.of();
   }
 
-  /**
-   * The edits that were sealed here, have no attachments, and need nothing else that is unsaved.
-   */
-  private List<Entry> independent() {
+  private boolean mayOvertake(Round bulk) {
+    if (!bulk.movesAttachments && overtaken.size() < MAX_OVERTAKEN_ROUNDS) {
+      overtaken.add(bulk);
+    }
+    return bulk.movesAttachments || overtaken.contains(bulk);
+  }
+
+  /** Those that need nothing else that is unsaved. A grant never goes before its notice. */
+  private List<Entry> independent(Round bulk) {
     List<Entry> unsaved = acks.pending(false);
     unsaved.removeIf(entry -> !entry.isToBeSent());
     Set<Hash> blocked = unsaved.stream().map(Entry::id).collect(toSet());
-    unsaved.removeIf(entry -> entry.kind() != Outbox.Kind.BUNDLE || !sealed.contains(entry.id()));
+    boolean takesAllEdits =
+        bulk.fetchesAttachments
+            && unsaved.stream().filter(e -> e.kind() == Kind.BUNDLE).count() <= MAX_TAKEN_OVER;
+    boolean takesAccess =
+        bulk.movesAttachments
+            && unsaved.stream().noneMatch(e -> e.kind() == Kind.NOTICE && isTaken(e, bulk));
+    unsaved.removeIf(
+        entry ->
+            isTaken(entry, bulk)
+                || entry.kind() == Kind.ATTACHMENT
+                || !(entry.kind() == Kind.BUNDLE
+                    ? takesAllEdits || sealed.contains(entry.id())
+                    : takesAccess));
     unsaved.sort(
         Comparator.comparing(
             entry -> host.verifiedStore().store().space(entry.space()).position(entry.id())));
     List<Entry> free = new ArrayList<>();
     for (Entry entry : unsaved) {
       Item item = acks.itemToSend(entry);
-      if (item != null && item.parts().isEmpty() && Collections.disjoint(blocked, item.needs())) {
+      if (item != null
+          && (entry.kind() != Kind.BUNDLE || item.parts().isEmpty())
+          && Collections.disjoint(blocked, item.needs())) {
         blocked.remove(entry.id());
         free.add(entry);
       }
@@ -128,33 +116,20 @@ final class PriorityUpload implements Rounds.Events {
     return free;
   }
 
-  private void endRound() {
-    if (link != null && rounds != null && rounds.current() != null) {
-      rounds.end();
-      link.rest(false);
-    }
+  private boolean isTaken(Entry entry, Round bulk) {
+    return tried.contains(entry.id()) || bulk.offeredAccess.contains(entry.id());
   }
 
-  void stop() {
-    timer.cancel();
-    endRound();
-  }
-
-  /** What hears the standby link, once there is one. */
-  Connector.@Nullable Events events() {
-    return rounds;
-  }
-
-  @Override
-  public void connected() {}
-
-  @Override
-  public void lost(String reason, boolean notEnrolled) {
-    due = true;
-  }
-
-  @Override
-  public void outdated() {
-    due = true;
+  void start(Rounds rounds, Round round, List<Entry> entries, Runnable done) {
+    isRunning = true;
+    entries.forEach(entry -> tried.add(entry.id()));
+    Runnable ended =
+        () -> {
+          isRunning = false;
+          done.run();
+        };
+    Upload upload = new Upload(round, acks, entries, rounds.manner(round, false), ended);
+    upload.start();
+    rounds.watchForStall(round, upload);
   }
 }

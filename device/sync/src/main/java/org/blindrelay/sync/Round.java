@@ -2,6 +2,7 @@ package org.blindrelay.sync;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,15 @@ final class Round {
 
   /** Whether it is to start again without its download if the disk fills, rather than fail. */
   boolean yieldsWhenFull;
+
+  /** Whether it has begun to send or fetch attachments. */
+  boolean movesAttachments;
+
+  /** Whether it has begun to fetch some, so that the acks of its own uploads wait behind them. */
+  boolean fetchesAttachments;
+
+  /** The notices and access records that it uploads. */
+  final Set<Hash> offeredAccess = new HashSet<>();
 
   /** The spaces that it leaves out of any {@link BriefRead}. */
   Predicate<Hash> asksInFull = space -> false;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * first's path is silent, so a frozen gateway hardly delays them, and it can change places with the
  * first. Nothing rests on it: its answers are not read, and if it cannot be had the device does
  * without for a while. A metered link does without too, to save its handshakes and pulses. During a
- * long sync it is lent to {@link PriorityUpload}.
+ * long sync it is lent to {@link Overtaking}.
  */
 final class Standby {
   private static final int RENEW_MILLIS = 30_000;
@@ -97,6 +97,11 @@ final class Standby {
       connector = connect.apply(gateway);
     }
     return connector;
+  }
+
+  /** The borrower has had every item pushed to it, which {@link #tend} is to end. */
+  void watchedOtherwise() {
+    watched = Set.of();
   }
 
   /** While a sync runs, the cursors are about to move, so the watch waits for {@link #tend}. */

@@ -28,11 +28,6 @@ public final class SyncActivity {
     return !running.isEmpty();
   }
 
-  /** Whether one is connected, and has stored something or had it acked. Needs the lock. */
-  public boolean isMoving() {
-    return running.stream().anyMatch(ClusterSync::isMoving);
-  }
-
   /** What keeps them from getting on. Needs the lock. */
   public List<String> delays() {
     List<String> all = new ArrayList<>();

@@ -91,6 +91,10 @@ final class Upload {
         backlog.add(entry);
       } else {
         bySpace.computeIfAbsent(entry.space(), unused -> new ArrayList<>()).add(entry);
+        round.movesAttachments |= entry.kind() == Outbox.Kind.ATTACHMENT && entry.isToBeSent();
+        if (!entry.isContent()) {
+          round.offeredAccess.add(entry.id());
+        }
       }
     }
     for (List<Entry> group : bySpace.values()) {
@@ -160,6 +164,7 @@ final class Upload {
     }
     while (hasRoomForBatch()) {
       batchesLeft--;
+      round.movesAttachments = true;
       active.add(new SpaceUpload(this, backlog.nextBatch(round.linksAreShort()), false, true));
     }
     send(SpaceUpload::sendOffer);

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * The thread that calls listeners, and that indexes after a sync so that the next query need not.
  * It exists only while it has work. Thread-safe.
  *
- * <p>It gives way to syncs with the cluster. Indexing waits while one runs. Listeners wait only
- * once it moves data, so that a sync which keeps retrying at sea does not silence them.
+ * <p>Indexing waits while a sync with the cluster runs. Listeners never wait for its end, which may
+ * be hours away; see {@link Pacing}.
  */
 final class Notifier {
   /** A program that syncs and exits is gone by then, and so does not wait for a step. */
@@ -102,7 +102,7 @@ final class Notifier {
   }
 
   private void written(Batch batch) {
-    if (!Thread.currentThread().equals(asking) && !syncs.isMoving()) {
+    if (!Thread.currentThread().equals(asking)) {
       if (SpaceReader.isOwnEdit(batch)) {
         pacing.written(System.nanoTime());
       }
@@ -125,7 +125,7 @@ final class Notifier {
     }
     tellingDue.set(false);
     interests.forEach(this::tell);
-    pacing.told();
+    pacing.told(System.nanoTime(), syncs.isRunning());
   }
 
   private <T> void tell(Interest<T> interest) {
@@ -151,7 +151,7 @@ final class Notifier {
     long start = System.nanoTime();
     try {
       return catalogs.answerUnless(
-          () -> syncs.isMoving() || !interests.contains(interest),
+          () -> !interests.contains(interest),
           interest.space,
           answers -> {
             interest.askedAt = catalogs.writes.watch(interest.space);

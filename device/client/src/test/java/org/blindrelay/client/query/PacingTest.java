@@ -31,8 +31,20 @@ class PacingTest {
     assertThat(pacing.nanosToWait(9000 * MILLI)).isEqualTo(1000 * MILLI);
   }
 
+  @Test
+  void besideASyncTheyRestInProportionButBriefly() {
+    pacing.asked(10 * MILLI);
+    pacing.told(0, true);
+    assertThat(pacing.nanosToWait(15 * MILLI)).isEqualTo(25 * MILLI);
+    assertThat(pacing.nanosToWait(40 * MILLI)).isZero();
+
+    pacing.asked(60_000 * MILLI);
+    pacing.told(0, true);
+    assertThat(pacing.nanosToWait(0)).isEqualTo(300 * MILLI);
+  }
+
   private void costs(long millis) {
     pacing.asked(millis * MILLI);
-    pacing.told();
+    pacing.told(0, false);
   }
 }
