@@ -36,3 +36,17 @@ Three more ways were argued, and none was built.
 | A socket unit holds the port | It works only where someone installs it, and from boot on only as root. The plain `blindrelay app` would be as it is. |
 | A second process holds it | It outlives a kill, but not a reboot, after which browsers reload their tabs. |
 | A service worker answers the reload | The browser asks the port for a newer worker, so the other program would replace it. |
+
+## Keeping the private file as the top page
+
+A reload would then read `open.html`, which could frame the app once that has proved itself. I tried it in Chromium 156, with a bare server and four files, with and without third-party cookies and in a private window. All three gave the same answers.
+
+| Question | Answer |
+| --- | --- |
+| Can a file frame the port, and does the frame get storage, locks and a worker? | Yes. |
+| Can the app let just that file frame it? | No. `frame-ancestors` with the file's address refuses it. Only `file:` works, which admits every local file, a download too. |
+| Is the frame's storage its own? | No. Another file's frame sees the same. |
+| Does the frame see what the page stored as a top page? | No. It has another partition. |
+
+So the browser allows the frame, but not on the terms that the app needs. Unsent edits that 0.5.0 left in a browser, or that a page opened by the printed link leaves, would be out of the framed page's sight, and so in effect lost.
+That trades a form that another local user can show for lost work on any machine. Every program that drives the page would also have to find it in a frame. I did not build it, and the bug stays as a limit.

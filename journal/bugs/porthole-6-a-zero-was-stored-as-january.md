@@ -12,4 +12,4 @@
 
 **Cost.** Someone who slips to 00 and then really types 01 has to leave the field and type the date again.
 
-**Left.** Where the browser's correction shows while typing goes on, it is stored as it shows: 13 becomes month 12, and so does 00 become 01 in a date that was empty. `known-bugs/run porthole-6` shows it.
+**Since** [the date became a text field](../date-field.md), none of this code is left, and neither is the bug.

@@ -1,6 +1,6 @@
 # screen-25: Smaller faults with photos and status
 
-**Found by** the tester of the app. It is partly fixed.
+**Found by** the tester of the app. It is fixed.
 
 | How it showed | Cause and fix | Test |
 | --- | --- | --- |
@@ -16,4 +16,4 @@
 **A photo that was removed unsent counts as "to send".** That count is right. The sync does send the photo, since an undo, going back and a [signed version](wharf-1-saved-without-a-signed-photo.md) need it.
 The script demanded 0 while those bytes were on one tablet only. It is replaced by `PhotoStoriesTest.aRemovedPhotoIsToSendUntilAShipmateCanGoBackToIt`, and the *Sync* sheet now says why such photos count.
 
-**Left.** A held report that was made at sea is listed by its name and opens with only the notice of its held edits. `space held` lists them.
+**A held report opened with only the notice of its held edits.** `Document.versionIfAdmitted` now merges the whole history with nothing held, and the page shows that, with its disputes named. It does not show held photos. Test: `FindingYourWayTest.heldEditsCanBeReadBeforeTheyAreRestored`.

@@ -1,6 +1,6 @@
 # taffrail-2 and taffrail-3: real dates are refused after a 0
 
-Status: open, and no fix was tried. `known-bugs/run taffrail-2 taffrail-3` shows them.
+Status: fixed, by making [the date a text field](../date-field.md).
 
 **Found** by the tester of the app's fixes. Both are left by [scuttle-2](scuttle-2-a-january-date-was-refused.md). The page says that it refused, and keeps the stored date, so typing it again works.
 

@@ -24,6 +24,7 @@ import org.blindrelay.fleet.net.Line;
 import org.blindrelay.fleet.net.Traffic;
 import org.blindrelay.fleet.workload.Workload;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -73,6 +74,29 @@ class AppStatusTest {
       browser.awaitText(".sync-details", "The host lacks data");
       browser.screenshot("held-and-lost");
     }
+  }
+
+  // load-2
+  @Test
+  void anAdmissionThatIsNotSentIsCounted(@TempDir Path dir) {
+    Device leaver = port.writer("late");
+    leaver.space("late").document("survey").put("{}");
+    Port.sync(leaver);
+    port.admin.space("late").withoutSync().remove(leaver.name());
+    Port.sync(port.admin);
+    App.Options offline = new App.Options(null, false, List.of());
+    try (Browser browser = new Browser(dir);
+        App app = new App(port.admin, dir.resolve("app"), offline)) {
+      Caller api = new Caller(dir.resolve("app"));
+      Hash held = port.admin.space("late").document("survey").held().get(0).bundle();
+      api.ok("POST", "/v1/spaces/late/documents/survey/admit", "{'bundles': ['" + held + "']}");
+
+      assertThat(api.get("/v1/status").get("unacked_items").getAsInt()).isEqualTo(1);
+      browser.driver.get(app.folder().openingPage().toUri().toString());
+      browser.press("Working offline · 1 to send");
+      browser.awaitText(".sync-details", "Not known to be saved: 1 item");
+    }
+    Port.sync(port.admin);
   }
 
   @Test

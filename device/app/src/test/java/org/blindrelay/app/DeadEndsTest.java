@@ -128,7 +128,7 @@ class DeadEndsTest extends OpenSurvey {
   @Test
   void aTypedDateIsOneStepAndNoHalfOfItIsStored() {
     browser.driver.executeScript("performance.now = () => 0"); // However slowly keys come.
-    browser.field("/date").sendKeys("11112028");
+    retypeDate("2028-11-11");
     eventually(() -> assertThat(stored("/date")).isEqualTo("2028-11-11"));
     Document survey = ship.ours(SURVEY);
     assertThat(survey.history())

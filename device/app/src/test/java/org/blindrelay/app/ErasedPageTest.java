@@ -21,7 +21,8 @@ class ErasedPageTest extends OpenSurvey {
     erase();
     ship.serve();
     browser.awaitText(".report-notes", "erased for good");
-    assertThat(browser.find(".unsent-list").getText()).doesNotContain("Annual survey");
+    assertThat(browser.find(".unsent-list").getText())
+        .doesNotContain("Annual survey", "another name", "Try again");
 
     openTheApp();
     browser.awaitText(".unsent-list", "“survey”");
@@ -56,6 +57,38 @@ class ErasedPageTest extends OpenSurvey {
     browser.awaitText("dialog", "Created the report");
     erase();
     eventually(() -> assertThat(browser.driver.findElements(By.tagName("dialog"))).isEmpty());
+  }
+
+  // page-11
+  @Test
+  void aRemarkAboutAReportThatWasLeftGoesWithIt() {
+    browser.field("/findings/0/text").click();
+    ship.theirs(SURVEY).edit(edit -> edit.remove("/findings/0"));
+    ship.meet();
+    browser.awaitText(".unsent-list", "Annual survey");
+    browser.press("New report");
+    browser.awaitText(".list", "Untitled report");
+    erase();
+    eventually(() -> assertThat(browser.driver.getPageSource()).doesNotContain("Annual survey"));
+  }
+
+  // page-11
+  @Test
+  void anotherTabForgetsTheTitleOfThisOnesDraft() {
+    browser.driver.executeScript(
+        "const real = fetch; fetch = (url, ...rest) =>"
+            + " String(url).includes('/edits') ? new Promise(() => {}) : real(url, ...rest)");
+    browser.field("/notes").sendKeys("#");
+    browser.awaitText(".unsent-list", "This browser keeps them");
+    browser.inAnotherWindow(
+        () -> {
+          openTheApp();
+          browser.tap(".list .segments label:nth-child(2)");
+          browser.awaitText(".row", "Storing");
+          erase();
+          eventually(() -> assertThat(browser.find(".rows").getText()).startsWith("survey"));
+          assertThat(browser.driver.getPageSource()).doesNotContain("Annual survey");
+        });
   }
 
   private void erase() {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
@@ -93,6 +94,10 @@ abstract class OpenSurvey {
   /** Types wherever the caret is. */
   void type(CharSequence keys) {
     new Actions(browser.driver).sendKeys(keys).perform();
+  }
+
+  static void retypeDate(String keys) {
+    browser.field("/date").sendKeys(Keys.chord(Keys.CONTROL, "a"), keys);
   }
 
   void leaveField() {

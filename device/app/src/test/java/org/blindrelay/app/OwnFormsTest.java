@@ -21,12 +21,8 @@ import org.blindrelay.client.Form;
 import org.blindrelay.client.Space;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 
 @Tag("slow")
@@ -54,7 +50,7 @@ class OwnFormsTest extends OpenSurvey {
     browser.press("Close");
 
     browser.field("/persons").sendKeys(Keys.chord(Keys.CONTROL, "a"), "12");
-    browser.field("/lifeboats/due").sendKeys("02022027");
+    browser.field("/lifeboats/due").sendKeys("2027-02-02");
     Path photo = dir.resolve("davit.png");
     ImageIO.write(new BufferedImage(40, 30, BufferedImage.TYPE_INT_RGB), "png", photo.toFile());
     browser.driver.findElement(By.name("/lifeboats/photos")).sendKeys(photo.toString());
@@ -129,181 +125,6 @@ class OwnFormsTest extends OpenSurvey {
     browser.field("/persons").sendKeys(typed);
     browser.awaitText(".details", "must be a whole number");
     assertThat(stored("/persons")).isEqualTo(typed);
-  }
-
-  @Test
-  void aDateThatIsNotWholeLeavesTheStoredOneAndSaysSo() {
-    browser.field("/date").sendKeys(Keys.BACK_SPACE);
-    leaveField();
-    browser.awaitText(".unsent-list", "that was no date");
-    assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05");
-    typeAndAwait();
-    assertThat(stored("/date")).isEqualTo("2027-01-05");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"0431", "010620277", "061527"})
-  void nothingOnTheWayToAnImpossibleDateIsStoredAndTheNextTapActs(String keys) {
-    holdTimers();
-    browser.field("/date").sendKeys(keys.substring(0, 2));
-    browser.awaitText(".state", "Storing");
-    rest();
-    new Actions(browser.driver).sendKeys(keys.substring(2)).perform();
-    rest();
-    browser.awaitText(".state", "Not stored yet");
-    new Actions(browser.driver).click(browser.find(".choice label.defect")).perform();
-    browser.awaitText(".unsent-list", "Date is unchanged");
-    eventually(() -> assertThat(ship.ours(SURVEY).get("/hull/plating")).isPresent());
-    assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05");
-    assertThat(stored("/date")).isEqualTo("2027-01-05");
-    assertThat(ship.ours(SURVEY).history()).hasSize(2);
-  }
-
-  // porthole-6
-  @ParameterizedTest
-  @ValueSource(strings = {"0", "00", "040", "0\t152027", "00152027"})
-  void aZeroIsNotTakenForTheFirstMonthOrDay(String keys) {
-    ship.ours(SURVEY).edit(edit -> edit.set("/date", "2027-03-05"));
-    eventually(() -> assertThat(value(browser.field("/date"))).isEqualTo("2027-03-05"));
-    holdTimers();
-    browser.field("/date").sendKeys(keys);
-    rest();
-    typeAndAwait();
-    assertThat(stored("/date")).isEqualTo("2027-03-05");
-    browser.awaitText(".unsent-list", "It is still 2027-03-05");
-
-    browser.field("/date").sendKeys("01012020");
-    leaveField();
-    eventually(() -> assertThat(stored("/date")).isEqualTo("2020-01-01"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1001, 2027-10-01", "0110, 2027-01-10", "02292020, 2020-02-29", "00<04, 2027-04-05"})
-  void otherZerosMakeADate(String keys, String date) {
-    holdTimers();
-    browser.field("/date").sendKeys(keys.replace("<", Keys.LEFT));
-    leaveField();
-    eventually(() -> assertThat(stored("/date")).isEqualTo(date));
-  }
-
-  // scuttle-2
-  @ParameterizedTest
-  @CsvSource({
-    "2027-01-15, >0><7, 2027-01-07",
-    "2027-03-01, 0><4, 2027-04-01",
-    "2027-03-15, 0>0><7, 2027-03-15",
-    "2027-03-15, 0>0><<4, 2027-03-15",
-    "2027-01-15, 0>20, 2027-01-15",
-    "2027-01-15, 0>0><7, 2027-01-15"
-  })
-  void onlyThePartThatWasLeftAsZeroMustBeCorrected(String was, String keys, String date) {
-    ship.ours(SURVEY).edit(edit -> edit.set("/date", was));
-    eventually(() -> assertThat(value(browser.field("/date"))).isEqualTo(was));
-    holdTimers();
-    browser.field("/date").sendKeys(keys.replace("<", Keys.LEFT).replace(">", Keys.RIGHT));
-    typeAndAwait();
-    assertThat(stored("/date")).isEqualTo(date);
-  }
-
-  // wharf-2
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void eightDigitsAreNoWholeDateIfTheCaretWentBackBetweenThem(boolean byKey) {
-    holdTimers();
-    WebElement date = browser.field("/date");
-    date.sendKeys("0506");
-    Actions back = new Actions(browser.driver);
-    if (byKey) {
-      back.sendKeys(Keys.LEFT, Keys.LEFT);
-    } else {
-      back.moveToElement(date, 20 - date.getSize().width / 2, 0).click();
-    }
-    back.sendKeys("0403").perform();
-    assertThat(value(date)).isEqualTo("2027-04-03");
-    rest();
-    browser.awaitText(".state", "Not stored yet");
-    assertThat(stored("/date")).isEqualTo("2027-01-05");
-    leaveField();
-    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-04-03"));
-  }
-
-  @Test
-  void aStrayDigitDoesNotTakeBackADateThatWasStored() {
-    holdTimers();
-    browser.field("/date").sendKeys("05062027");
-    rest();
-    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-05-06"));
-    new Actions(browser.driver).sendKeys("2").perform();
-    typeAndAwait();
-    assertThat(stored("/date")).isEqualTo("2027-05-06");
-    browser.awaitText(".unsent-list", "It is still 2027-05-06");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"0430", "04302027"})
-  void aDisputedDateIsSettledOnlyByOneThatIsFinished(String keys) {
-    ship.ours(SURVEY).edit(edit -> edit.set("/date", "2027-02-02"));
-    ship.theirs(SURVEY).edit(edit -> edit.set("/date", "2027-03-03"));
-    ship.meet();
-    browser.find(".disputed");
-    holdTimers();
-    browser.field("/date").sendKeys("04");
-    rest();
-    new Actions(browser.driver).sendKeys("31").perform();
-    typeAndAwait();
-    assertThat(ship.ours(SURVEY).conflicts()).hasSize(1);
-    browser.field("/date").sendKeys(keys);
-    rest();
-    browser.awaitText(".state", "Not stored yet");
-    assertThat(ship.ours(SURVEY).conflicts()).hasSize(1);
-    leaveField();
-    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-04-30"));
-    assertThat(ship.ours(SURVEY).conflicts()).isEmpty();
-  }
-
-  @Test
-  void aPauseStoresADateBesideOneThatArrivedDuringItsTyping() {
-    ship.theirs(SURVEY).edit(edit -> edit.set("/date", "2027-06-21"));
-    holdTimers();
-    browser.field("/date").sendKeys("03052027");
-    rest();
-    awaitStored();
-    ship.meet();
-    browser.find(".disputed");
-    new Actions(browser.driver).sendKeys(Keys.LEFT, Keys.LEFT, "03042027").perform();
-    rest();
-    eventually(
-        () ->
-            assertThat(ship.ours(SURVEY).conflicts().toString())
-                .contains("2027-06-21", "2027-03-04"));
-  }
-
-  /** However slowly keys and presses go, no pause after one ends before {@link #rest}. */
-  private void holdTimers() {
-    browser.driver.executeScript(
-        """
-        const [set, clear] = [setTimeout, clearTimeout];
-        window.held = new Map();
-        setTimeout = (task, ms) => {
-          const isHeld = ms > 500 && ['change', 'keydown', 'mousedown'].includes(window.event?.type);
-          const id = set(isHeld ? () => {} : task, ms);
-          if (isHeld) held.set(id, task);
-          return id;
-        };
-        clearTimeout = (id) => (held.delete(id), clear(id));""");
-  }
-
-  private void rest() {
-    browser.driver.executeScript("[...held].forEach(([id, task]) => held.delete(id) && task())");
-  }
-
-  @Test
-  void anUndoShowsInTheDateThatHasTheCaret() {
-    browser.field("/date").sendKeys("06062027");
-    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-06-06"));
-    new Actions(browser.driver).keyDown(Keys.CONTROL).sendKeys("z").keyUp(Keys.CONTROL).perform();
-    eventually(() -> assertThat(stored("/date")).isEqualTo("2027-01-05"));
-    eventually(() -> assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05"));
   }
 
   @Test
@@ -426,15 +247,6 @@ class OwnFormsTest extends OpenSurvey {
                   "photos": {"type": "array", "x-widget": "photos"}}}}}}""");
     use(form, "'defects': [{'id': 'k', 'place': 'Keel'}, {'id': 's', 'place': 'Stern'}]");
     browser.field("/defects/1/place");
-  }
-
-  @Test
-  void aTypedDateIsStoredOnce() {
-    holdTimers();
-    browser.field("/date").sendKeys("11112028");
-    browser.field("/notes").click();
-    eventually(() -> assertThat(stored("/date")).isEqualTo("2028-11-11"));
-    assertThat(ship.ours(SURVEY).history()).hasSize(2);
   }
 
   @Test

@@ -183,15 +183,15 @@ class SlipsTest extends OpenSurvey {
   }
 
   @Test
-  void aDateThatArrivesWhileTheYearIsHalfTypedIsNotOverwritten() {
+  void aDateThatArrivesWhileTheDayIsNotYetTypedIsNotOverwritten() {
     ship.theirs(SURVEY).edit(edit -> edit.set("/date", ""));
     ship.meet();
     eventually(() -> assertThat(value(browser.field("/date"))).isEmpty());
-    browser.field("/date").sendKeys("031420");
+    browser.field("/date").sendKeys("2028-03-");
     ship.theirs(SURVEY).edit(edit -> edit.set("/date", "2027-06-21"));
     ship.meet();
     LockSupport.parkNanos(Duration.ofSeconds(2).toNanos()); // The form is to show nothing of it.
-    new Actions(browser.driver).sendKeys("28").perform();
+    new Actions(browser.driver).sendKeys("14").perform();
     eventually(
         () ->
             assertThat(ship.ours(SURVEY).conflicts().toString())
@@ -216,11 +216,11 @@ class SlipsTest extends OpenSurvey {
       ship.theirs(SURVEY).edit(edit -> edit.set("/port", "Oslo"));
     }
     ship.theirs(SURVEY).edit(edit -> edit.set("/date", "2027-06-21"));
-    browser.field("/date").sendKeys("03", Keys.ENTER);
+    retypeDate("2027-03-05" + Keys.ENTER);
     awaitStored();
     ship.meet();
     browser.find(".disputed");
-    new Actions(browser.driver).sendKeys("04", Keys.ENTER).perform();
+    new Actions(browser.driver).sendKeys(Keys.BACK_SPACE, "4", Keys.ENTER).perform();
     eventually(
         () ->
             assertThat(ship.ours(SURVEY).conflicts().toString())

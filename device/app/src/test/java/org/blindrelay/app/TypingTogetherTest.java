@@ -138,8 +138,8 @@ class TypingTogetherTest extends OpenSurvey {
   void aDateThatArrivesBeforeTheFirstKeyIsNotTypedInto() {
     browser.driver.executeScript("arguments[0].focus()", browser.field("/date"));
     overwrite("/date", "2027-06-21");
-    type("03" + Keys.ENTER);
-    awaitOffered("2027-06-21", "2027-03-05");
+    type("" + Keys.END + Keys.BACK_SPACE + "9" + Keys.ENTER);
+    awaitOffered("2027-06-21", "2027-01-09");
   }
 
   @Test

@@ -191,6 +191,9 @@ class UndoPageTest extends OpenSurvey {
     eventually(() -> browser.driver.switchTo().alert().dismiss());
     awaitStored();
     assertThat(ship.ours(SURVEY).history()).hasSize(changes);
+    browser.press("Undo");
+    browser.awaitText(".unsent-list", "conflict"); // It has reached the choice.
+    browser.press("OK");
     goBackToRow(2);
     eventually(() -> browser.driver.switchTo().alert().accept());
     awaitNotes(mixed);

@@ -263,6 +263,9 @@ public interface Document {
   /** The same with its attachments' names, and the places that were in conflict. */
   Version versionAt(List<Hash> changes);
 
+  /** What it would be if all its {@link #held} edits were admitted. It reads the whole history. */
+  Version versionIfAdmitted();
+
   /**
    * Gives the reader several versions, each named as for {@link #readAt}, from one read of the
    * history. It is quickest with the oldest first.

@@ -47,6 +47,7 @@ public record Form(String id, String name, String title, List<Field> fields, Str
    *
    * @param initial what a new report or row starts with
    * @param conditional whether it shows only while it is required or filled in
+   * @param readOnly whether it, or what it lies in, is not to be filled in by hand
    * @param rowTitle what one row of a list is called
    * @param fields those of a section, or of each row
    */
@@ -62,6 +63,7 @@ public record Form(String id, String name, String title, List<Field> fields, Str
       @Nullable JsonElement initial,
       boolean required,
       boolean conditional,
+      boolean readOnly,
       String rowTitle,
       List<Field> fields) {}
 

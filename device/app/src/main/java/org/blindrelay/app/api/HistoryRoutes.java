@@ -52,6 +52,10 @@ final class HistoryRoutes {
   void addTo(Routes routes) {
     routes.add("GET", DOCUMENT + "/history", this::history);
     routes.add("GET", DOCUMENT + "/history/{changes}", this::version);
+    routes.add(
+        "GET",
+        DOCUMENT + "/if-admitted",
+        call -> whole(targets.document(call).versionIfAdmitted()));
     routes.addStream("POST", DOCUMENT + "/versions", this::versions);
   }
 
@@ -106,13 +110,17 @@ final class HistoryRoutes {
     return reply;
   }
 
-  private static void write(Version version, OutputStream out) {
+  private static Map<String, Object> whole(Version version) {
     Map<String, Object> line = new LinkedHashMap<>();
     line.put("value", version.value());
     line.put("attachments", version.attachments());
     line.put("deleted", version.deleted());
+    return withDisputes(line, version);
+  }
+
+  private static void write(Version version, OutputStream out) {
     try {
-      out.write((Replies.json(withDisputes(line, version)) + "\n").getBytes(UTF_8));
+      out.write((Replies.json(whole(version)) + "\n").getBytes(UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

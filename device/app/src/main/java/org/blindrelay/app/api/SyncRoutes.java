@@ -34,6 +34,7 @@ final class SyncRoutes {
       String formatLevel,
       List<SpaceInfo> spaces,
       long unackedChanges,
+      long unackedItems,
       AttachmentProgress attachments,
       long heldChanges,
       List<String> notices,
@@ -90,6 +91,7 @@ final class SyncRoutes {
             .map(space -> new SpaceInfo(space.name(), space.role(), space.maySign()))
             .toList(),
         status.unackedChanges(),
+        status.unackedItems(),
         device.attachmentProgress(),
         status.heldChanges(),
         Stream.concat(status.notices().stream(), notices.stream().distinct()).toList(),

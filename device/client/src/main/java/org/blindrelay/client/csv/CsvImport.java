@@ -83,11 +83,8 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
           tally.count(Tally.Step.of(row.key(), before, after), file.columns);
         });
     tally.requireCode(options.code());
-    CsvResult result = tally.result();
-    if (result.added() + result.changed() > 0) {
-      write(document, value, options.checkOnly());
-    }
-    return result;
+    return tally.result(
+        tally.hasDifferences() ? write(document, value, options.checkOnly()) : List.of());
   }
 
   /**
@@ -154,12 +151,13 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
     return tally;
   }
 
-  private void write(WholeDocument document, JsonObject value, boolean checkOnly) {
+  private List<Hash> write(WholeDocument document, JsonObject value, boolean checkOnly) {
     document.checkHasHistory();
     Json.checkStructure(value);
-    if (!checkOnly) {
-      var edits = Pieces.of(value, Json.print(value).getBytes(UTF_8).length, document);
-      host.run(() -> document.write(edits));
+    if (checkOnly) {
+      return List.of();
     }
+    var edits = Pieces.of(value, Json.print(value).getBytes(UTF_8).length, document);
+    return host.transact(() -> document.write(edits));
   }
 }

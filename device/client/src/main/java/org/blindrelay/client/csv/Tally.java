@@ -94,7 +94,15 @@ final class Tally {
     }
   }
 
+  boolean hasDifferences() {
+    return added + changed > 0;
+  }
+
   CsvResult result() {
+    return result(List.of());
+  }
+
+  CsvResult result(List<Hash> made) {
     return new CsvResult(
         added,
         changed,
@@ -103,6 +111,7 @@ final class Tally {
         problems,
         preview,
         new ArrayList<>(warnings),
-        changes.brief());
+        changes.brief(),
+        made);
   }
 }

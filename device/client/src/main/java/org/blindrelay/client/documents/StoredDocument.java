@@ -642,6 +642,12 @@ final class StoredDocument implements Document {
         .orElseGet(() -> PastVersions.one(historyAsIn(changes), heads, spelling()::equals));
   }
 
+  @Override
+  public Version versionIfAdmitted() {
+    return PastVersions.withAllAdmitted(
+        locked(() -> History.of(withHistory())), spelling()::equals);
+  }
+
   /** Empty unless the document is loaded, and is the merge of just these and all before them. */
   private <T> Optional<T> ifPresent(
       List<Hash> heads, Function<org.blindrelay.merge.edit.Document, T> read) {

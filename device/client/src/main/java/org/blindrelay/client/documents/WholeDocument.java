@@ -180,19 +180,22 @@ public final class WholeDocument implements AutoCloseable {
 
   /**
    * Makes these edits, and attaches the uploads. They are stored, and show, together or not at all.
+   * Returns the edits' changes.
    */
-  public void write(List<Consumer<Transaction>> edits) {
+  public List<Hash> write(List<Consumer<Transaction>> edits) {
     if (!document.heads().equals(version.heads)) {
       throw new Untouched("document '" + document.name() + "' was edited meanwhile; try again");
     }
-    host.documents().committer.together(space, () -> commit(edits));
+    List<Hash> changes = new ArrayList<>();
+    host.documents().committer.together(space, () -> changes.addAll(commit(edits)));
     if (isNew()) {
       // Imported by the thousand, they would push out what is in use, and burden the collector.
       document.unload();
     }
+    return changes;
   }
 
-  private void commit(List<Consumer<Transaction>> edits) {
+  private List<Hash> commit(List<Consumer<Transaction>> edits) {
     List<Committer.Request> requests = new ArrayList<>();
     edits.forEach(edit -> requests.add(document.request(edit)));
     uploads.forEach(one -> requests.add(document.attaching(one.name, one.attachment)));
@@ -204,10 +207,10 @@ public final class WholeDocument implements AutoCloseable {
     } catch (BlindrelayException e) {
       throw new Untouched(String.valueOf(e.getMessage()));
     }
-    for (int i = 0; i < edits.size(); i++) {
-      var unused = writes.next().get();
-    }
+    List<Hash> changes = new ArrayList<>();
+    edits.forEach(edit -> changes.add(writes.next().get()));
     uploads.forEach(one -> one.upload.commit(writes.next()));
+    return changes;
   }
 
   /** Deletes the uploads that were not attached. Call it outside any transaction. */

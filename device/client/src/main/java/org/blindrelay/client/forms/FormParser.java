@@ -58,11 +58,13 @@ public final class FormParser {
         name + "@" + digest.substring(0, ID_DIGITS),
         name,
         text(schema, "title", name),
-        fields(schema, "", false),
+        fields(schema, "", false, false),
         compact);
   }
 
-  private static List<Field> fields(JsonObject schema, String pointer, boolean inRow) {
+  private static List<Field> fields(
+      JsonObject schema, String pointer, boolean inRow, boolean inReadOnly) {
+    boolean readOnly = inReadOnly || isSet(schema, "readOnly");
     JsonObject properties = object(schema, "properties");
     check(!properties.isEmpty(), pointer, "needs \"properties\"");
     JsonArray required = schema.get("required") instanceof JsonArray list ? list : new JsonArray();
@@ -73,14 +75,15 @@ public final class FormParser {
       check(key.matches(WORD), place, "needs a key of " + WORD_RULE);
       check(!(inRow && key.equals("id")), place, "is each row's own id; use another key");
       boolean isRequired = required.contains(new JsonPrimitive(key));
-      Field field = field(key, object(properties, key), place, isRequired);
+      Field field = field(key, object(properties, key), place, isRequired, readOnly);
       check(!inRow || field.fields().isEmpty(), place, "is in a row, so it cannot have fields");
       fields.add(field);
     }
     return fields;
   }
 
-  private static Field field(String key, JsonObject schema, String pointer, boolean required) {
+  private static Field field(
+      String key, JsonObject schema, String pointer, boolean required, boolean inReadOnly) {
     for (String keyword : schema.keySet()) {
       check(
           !keyword.startsWith("x-") || HINTS.contains(keyword),
@@ -89,13 +92,14 @@ public final class FormParser {
     }
     Kind kind = kind(schema, pointer);
     JsonObject row = object(schema, "items");
+    boolean readOnly = inReadOnly || isSet(schema, "readOnly");
     List<Field> fields =
         switch (kind) {
-          case SECTION -> fields(schema, pointer, false);
-          case CARDS, TABLE -> fields(row, pointer + "/*", true);
+          case SECTION -> fields(schema, pointer, false, readOnly);
+          case CARDS, TABLE -> fields(row, pointer + "/*", true, readOnly);
           default -> List.of();
         };
-    boolean conditional = new JsonPrimitive(true).equals(schema.get("x-conditional"));
+    boolean conditional = isSet(schema, "x-conditional");
     check(!conditional || fields.isEmpty(), pointer, "has fields; make those conditional instead");
     return new Field(
         key,
@@ -109,8 +113,13 @@ public final class FormParser {
         schema.get("default"),
         required,
         conditional,
+        readOnly,
         text(row, "title", "Row"),
         fields);
+  }
+
+  private static boolean isSet(JsonObject schema, String keyword) {
+    return new JsonPrimitive(true).equals(schema.get(keyword));
   }
 
   private static Kind kind(JsonObject schema, String pointer) {

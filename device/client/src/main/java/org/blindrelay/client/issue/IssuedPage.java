@@ -339,7 +339,8 @@ public final class IssuedPage {
 
   private static Field plain(String key) {
     return new Field(
-        key, Kind.LINE, key, "", "", null, null, List.of(), null, false, false, "", List.of());
+        key, Kind.LINE, key, "", "", null, null, List.of(), null, false, false, false, "",
+        List.of());
   }
 
   private static boolean isBlank(@Nullable JsonElement value) {

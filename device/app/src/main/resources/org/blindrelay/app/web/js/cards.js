@@ -1,6 +1,6 @@
 // A list whose rows are cards, such as the findings.
 import { button, h, iconButton } from './dom.js';
-import { control, problemNote } from './fields.js';
+import { control, guidanceOf, problemNote } from './fields.js';
 import { asText } from './layout.js';
 import { rowViews } from './rows.js';
 
@@ -19,16 +19,18 @@ export function cardsSection(editor, list, pointer) {
     const fields = isPlain
       ? [control(editor, place, { ...list.fields[0], kind: 'text' }, { classes: '.wide' })]
       : [...list.fields.map(cell), otherMembers(editor, place, list.fields)];
-    const heading = h('h3');
+    const [title, rowNote] = [h('span'), problemNote(editor, place)];
+    const heading = h('h3', {}, title, !isPlain && rowNote.element);
     const remove = iconButton(`Remove ${noun}`, 'trash', () => rows.remove(view));
     const element = h(
       'article.finding',
       {},
-      h('header', {}, heading, remove),
+      h('header', {}, heading, !list.read_only && remove),
       fields.map((field) => field.element),
     );
     const update = (index) => {
-      heading.textContent = `${list.row_title} ${index + 1}`;
+      title.textContent = `${list.row_title} ${index + 1}`;
+      rowNote.update();
       element.dataset.severity =
         editor.get(`${place()}/closed`) === true ? '' : asText(editor.get(`${place()}/severity`));
       fields.forEach((field) => field.update());
@@ -44,8 +46,9 @@ export function cardsSection(editor, list, pointer) {
   };
   const note = problemNote(editor, () => pointer);
   const heading = h('h2', {}, list.title, note.element);
+  const adder = !list.read_only && button('add', `Add ${noun}`, add, 'plus');
   return {
-    element: h('section.card', {}, heading, parent, button('add', `Add ${noun}`, add, 'plus')),
+    element: h('section.card', {}, heading, guidanceOf(list), parent, adder),
     update: () => [rows, note].forEach((part) => part.update()),
   };
 }

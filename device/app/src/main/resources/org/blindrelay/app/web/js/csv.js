@@ -29,7 +29,8 @@ export function csvButtons(editor, list, pointer) {
     );
   // The device would export the present table, and not the one that shows.
   if (editor.isPast) return [];
-  return [button('add', 'Import CSV', () => picker.click()), link('Export CSV', save), picker];
+  const importer = !list.read_only && button('add', 'Import CSV', () => picker.click());
+  return [importer, link('Export CSV', save), picker];
 }
 
 /** A button that makes a report of each row of a file, in the space that `space()` gives. */
@@ -77,7 +78,8 @@ function showImport(file, { noun, questions, key, target, fields, onImported, ed
   async function send(more, onResult) {
     fill(outcome, h('p.muted', {}, 'Reading the file…'));
     answers.disabled = true;
-    await call('POST', target({ key: key.value, ...more }), file).then(onResult, fail);
+    const request = () => call('POST', target({ key: key.value, ...more }), file);
+    await (editor && more.code ? editor.importRows(request) : request()).then(onResult, fail);
     answers.disabled = false;
   }
   const finish = (result) => {
@@ -103,8 +105,10 @@ function showImport(file, { noun, questions, key, target, fields, onImported, ed
   check();
 }
 
-function refusals({ problems }) {
-  return problems.map(({ line, message }) => h('p.problem', {}, `Line ${line}: ${message}.`));
+function refusals({ problems, refused }) {
+  const lines = problems.map(({ line, message }) => `Line ${line}: ${message}.`);
+  if (refused > lines.length) lines.push(`And ${count(refused - lines.length, 'more row')}.`);
+  return lines.map((line) => h('p.problem', {}, line));
 }
 
 function describe({ pointer, before, after }, fields) {

@@ -1,120 +1,101 @@
-// The control for a date, which is stored only when its typing has ended, and is never taken back.
+// The control for a date: a text that is stored only once it is a whole date, and a calendar.
 //
-// A browser reports a date after each digit: the way to 31 April leads over 3 April, and 2027 comes
-// as the years 2, 20 and 202 first. Nobody meant those.
+// A browser's own date field is only the calendar here. Typed into, it turns what is no date into
+// one, as 00 into January.
 
-import { h } from './dom.js';
+import { h, icon } from './dom.js';
 import { Entry } from './entry.js';
 import { asText } from './layout.js';
 import { afterTap } from './taps.js';
 
 const REST_MS = 4000;
-const DIGITS = 8;
-const ADVICE = 'Type a real day, with four digits for the year.';
+const ADVICE = 'Type a real day as year, month and day, such as 2027-03-25.';
+const DEPARTURES = ['beforeunload', 'visibilitychange'];
 
-/** Which of a date's parts are 01. */
-const firstsIn = (date) => [1, 2].filter((part) => /^[1-9]/.test(date) && date.split('-')[part] === '01');
+/** The day that a text names, or null. A keypad may have no dash, so both can be left out. */
+function dateOf(text) {
+  const [, year, , month, day] = text.trim().match(/^([1-9]\d{3})(-?)(\d\d)\2(\d\d)$/) ?? [];
+  const date = `${year}-${month}-${day}`;
+  return new Date(date).toJSON()?.slice(0, 10) === date ? date : null;
+}
 
 export function dateInput(editor, place, label) {
+  /** Whether the field has typing that is neither stored nor given up. */
   let isTyping = false;
-  let hasChanged = false;
-  /** How many were typed in a row. Any others may have gone twice into one part. */
-  let digits = 0;
-  /** Whether the latest key to set a part was a zero, and whether the latest change left no date. */
-  let [isZero, wasBlank] = [false, false];
-  /** The parts in which the browser may have put 01, since they were left as 0 or 00. */
-  let madeUp = [];
-  /** The latest date that showed in this typing and was not picked, and the one picked since. */
-  let [typed, picked] = [null, null];
+  /** Who does so has given up typing, and needs no remark about it. */
+  let isTurningToCalendar = false;
   let timer;
-  const isMadeUp = () =>
-    input.value !== picked && firstsIn(input.value).some((part) => madeUp.includes(part));
-  const noteOrigin = () => {
-    if (picked === null && isZero && wasBlank) {
-      const [all, earlier] = [input.value, typed ?? asText(entry.value)].map(firstsIn);
-      const added = all.filter((part) => !earlier.includes(part));
-      madeUp.push(...(added.length > 0 ? added : all));
-    }
-    if (picked === null) typed = input.value || typed;
-    wasBlank = input.value === '';
-  };
-  const isWhole = () =>
-    /^([1-9]\d{3}-|$)/.test(input.value) && !input.validity.badInput && !isMadeUp();
-  const hasCaret = () => document.activeElement === input;
+  /** What to store: a date, nothing if the field was emptied, or null if it cannot be stored. */
+  const typed = () => (input.value.trim() === '' ? '' : dateOf(input.value));
 
   // Like a word that is being composed, the date will be an edit of the version before it.
   const wait = () => {
+    isTyping = true;
     clearTimeout(timer);
     timer = setTimeout(rest, REST_MS);
     editor.setComposing(true, 'storing');
   };
+  // A pause neither empties the date, nor chooses between a conflict's entries.
   const rest = () => {
-    // A pause is no choice between a conflict's entries.
-    const wouldSettle = hasChanged && editor.conflictAt(place()) && !editor.isTypingAside();
-    // Nor does it say that the parts which were not typed are to stay.
-    const isMidway = hasChanged && digits !== DIGITS;
-    if (hasCaret() && (wouldSettle || isMidway || !isWhole())) editor.setComposing(true, 'unsent');
-    else finish();
+    const wouldSettle = editor.conflictAt(place()) && !editor.isTypingAside();
+    if (typed() && !wouldSettle) finish(typed());
+    else editor.setComposing(true, 'unsent');
   };
-  const finish = () => {
+  const finish = (date) => {
     clearTimeout(timer);
-    if (hasChanged && isWhole() && input.value !== entry.value) entry.set(input.value);
-    hasChanged = isTyping = isZero = wasBlank = false;
-    [madeUp, typed, picked] = [[], null, null];
-    digits = 0;
+    isTyping = false;
+    const isNew = date !== (entry.value ?? '') || editor.conflictAt(place());
+    if (date !== null && isNew) entry.set(date);
     editor.setComposing(false);
+    draw();
   };
-  const finishIfWhole = () => isWhole() && finish();
-  const refuse = () => {
-    const kept = asText(entry.value) || 'empty';
-    input.value = '';
-    afterTap(() =>
-      editor.remark(`${label} is unchanged, since that was no date. It is still ${kept}. ${ADVICE}`),
-    );
+  const finishIfWhole = () => isTyping && typed() && finish(typed());
+  const leave = () => {
+    const date = typed();
+    finish(date);
+    if (date !== null || isTurningToCalendar) return;
+    const kept = `It is still ${asText(entry.value) || 'empty'}.`;
+    afterTap(() => editor.remark(`${label} is unchanged, since that was no date. ${kept} ${ADVICE}`));
   };
 
-  const departures = ['beforeunload', 'visibilitychange'];
   const input = h('input', {
-    type: 'date',
-    // The calendar may report its change only once it has closed. Escape brings back what was typed.
-    oninput: () => {
-      picked = input.matches(':is(:open)') && input.value !== typed ? input.value : null;
-    },
-    onchange: () => {
-      hasChanged = true;
-      noteOrigin();
-      // While the caret moves on to the date's next part, it is nowhere.
-      if (isTyping || isMadeUp() || (hasCaret() && !isWhole())) wait();
-      else finish();
-    },
+    inputmode: 'numeric',
+    placeholder: 'YYYY-MM-DD',
+    'aria-label': label,
+    oninput: wait,
     onkeydown: ({ key, ctrlKey, metaKey }) => {
-      if (key.length > 1 && key !== 'Shift') digits = 0;
-      if (/^(\d|ArrowUp|ArrowDown)$/.test(key)) isZero = key === '0';
-      if (key === 'Enter' || ctrlKey || metaKey) {
-        finishIfWhole();
-      } else if (/^(\d|Backspace|Delete)$/.test(key)) {
-        isTyping = true;
-        if (key.length === 1) digits++;
-        wait();
-      }
+      if (key === 'Enter' && isTyping && typed() === '') finish('');
+      else if (key === 'Enter' || ctrlKey || metaKey) finishIfWhole();
     },
-    onpointerdown: () => {
-      isTyping = false;
-      digits = 0;
-    },
-    onfocus: () => departures.forEach((type) => addEventListener(type, finishIfWhole, true)),
+    onfocus: () => DEPARTURES.forEach((type) => addEventListener(type, finishIfWhole, true)),
     onblur: () => {
-      departures.forEach((type) => removeEventListener(type, finishIfWhole, true));
-      const isRefused = input.validity.badInput || (hasChanged && !isWhole());
-      finish();
-      if (isRefused) refuse();
+      DEPARTURES.forEach((type) => removeEventListener(type, finishIfWhole, true));
+      if (isTyping) leave();
     },
   });
+
+  // It lies unseen over the icon. A page in another's frame may not open a calendar by script.
+  const picker = h('input', {
+    type: 'date',
+    min: '1000-01-01',
+    max: '9999-12-31',
+    'aria-label': `Calendar for ${label}`,
+    onkeydown: (event) => /^(\d|Arrow|Backspace|Delete)/.test(event.key) && event.preventDefault(),
+    onmousedown: () => {
+      isTurningToCalendar = true;
+      afterTap(() => (isTurningToCalendar = false));
+    },
+    onchange: () => {
+      if (picker.isConnected && editor.mayGoOn()) finish(picker.value && dateOf(picker.value));
+    },
+  });
+
   const draw = () => {
     const date = asText(entry.follow());
     input.name = place();
-    if (input.value !== date && !hasChanged && !isTyping) input.value = date;
+    if (input.value !== date && !isTyping) input.value = date;
+    if (!picker.matches(':is(:open)')) picker.value = dateOf(date) ?? '';
   };
   const entry = new Entry(editor, place, input, { draw });
-  return { input, notice: entry.notice, draw };
+  return { parts: [input, h('div.calendar', {}, icon('calendar'), picker), entry.notice], draw };
 }

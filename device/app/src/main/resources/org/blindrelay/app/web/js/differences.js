@@ -4,6 +4,7 @@ import { captionOf, fieldAt, hasRows, isSharedText, labelOf, rowLabel, wordsOf }
 import { childOf, isObject } from './patch.js';
 import { clip, differingWords } from './text.js';
 
+const NO_ID = 'no id';
 const DISPUTED = ' (disputed, and may be a mix that nobody wrote)';
 
 /** A line for each difference. A version has a `value`, `attachments`, `deleted` and any `disputed`. */
@@ -83,10 +84,14 @@ function rows([from, pointer], before, after, versions) {
 function pair(before, after) {
   const origins = after.map(() => undefined);
   const taken = new Set();
-  for (const keyOf of [(item) => JSON.stringify(item), (item) => JSON.stringify(item?.id)]) {
+  const idOf = (item) => (isObject(item) ? (JSON.stringify(item.id) ?? NO_ID) : undefined);
+  for (const keyOf of [(item) => JSON.stringify(item), idOf]) {
     const free = Map.groupBy([...before.keys()].filter((i) => !taken.has(i)).reverse(), (i) =>
       keyOf(before[i]),
     );
+    // Rows with no id are paired in order, which tells which is which only if none came or went.
+    const unpaired = after.filter((item, i) => origins[i] === undefined && keyOf(item) === NO_ID);
+    if (unpaired.length !== free.get(NO_ID)?.length) free.delete(NO_ID);
     after.forEach((item, i) => taken.add((origins[i] ??= free.get(keyOf(item))?.pop())));
   }
   return origins;

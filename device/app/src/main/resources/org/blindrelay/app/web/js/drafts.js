@@ -3,7 +3,7 @@
 // Each write is in a draft from the moment that it is made. Sending a draft that is out of date
 // does no harm, since its writes go as repeats. The page that holds the lock of its id owns it.
 
-import { parse } from './api.js';
+import { call, parse, path } from './api.js';
 import { within } from './messages.js';
 import { askKeeper } from './storage.js';
 
@@ -37,6 +37,15 @@ export async function resumeDrafts(newEditor, onChange) {
   }
 }
 
+/** Of those of {@link othersDrafts} that pass the test, forgets what erased reports said. */
+export async function forgetErased(test) {
+  for (const draft of [...othersDrafts.values()].filter(test)) {
+    const target = path('spaces', draft.space, 'documents', draft.name, 'state');
+    const state = await call('GET', target).catch(() => undefined);
+    if (state?.erased) draft.value = {};
+  }
+}
+
 /** The stored copy of one editor's outbox. */
 export class Draft {
   /** Whether the browser's storage has every unsent photo, and keeps up with the edits. */
@@ -64,6 +73,8 @@ export class Draft {
   async resume(newEditor, onChange) {
     const early = await this.#read();
     if (early) othersDrafts.set(this.#id, early);
+    // Its owner may not have heard of an erasure.
+    forgetErased((draft) => draft === early).then(onChange);
     onChange();
     await this.#lock;
     const unsent = await this.#read();

@@ -1,7 +1,7 @@
 // A report, laid out by its form, for the present version or a past one.
 import { cardsSection } from './cards.js';
 import { fill, h } from './dom.js';
-import { control } from './fields.js';
+import { control, guidanceOf, problemNote } from './fields.js';
 import { formOf } from './forms.js';
 import { hasRows } from './layout.js';
 import { isObject } from './patch.js';
@@ -57,15 +57,18 @@ function part(editor, field, pointer, classes) {
   if (field.kind === 'table') return tableSection(editor, field, pointer);
   if (field.kind !== 'section') return control(editor, () => pointer, field, { classes });
   const parts = field.fields.map((each) => part(editor, each, `${pointer}/${each.key}`, ''));
-  return group('section.card.checklist', parts, field.title);
+  const note = problemNote(editor, () => pointer);
+  const heading = [h('h2', {}, field.title, note.element), guidanceOf(field)];
+  const section = group('section.card.checklist', parts, heading);
+  return { ...section, update: () => [section, note].forEach((each) => each.update()) };
 }
 
-function group(selector, parts, title) {
+function group(selector, parts, heading) {
   return {
     element: h(
       selector,
       {},
-      title && h('h2', {}, title),
+      heading,
       parts.map((each) => each.element),
     ),
     update: () => parts.forEach((each) => each.update()),
@@ -99,7 +102,6 @@ function unshown(object, fields, ignoredKey) {
 
 function leftOutOf({ kind, fields }, value) {
   if (kind === 'section') return isObject(value) ? unshown(value, fields) : value;
-  if (kind === 'date') return value === '' || isDate(value) ? undefined : value;
   if (!['cards', 'table', 'photos'].includes(kind)) return undefined;
   if (!Array.isArray(value)) return value;
   if (kind !== 'table' || tidyTables.has(value)) return undefined;
@@ -109,8 +111,4 @@ function leftOutOf({ kind, fields }, value) {
   });
   if (rows.length === 0) tidyTables.add(value);
   return rows.length > 0 ? Object.fromEntries(rows) : undefined;
-}
-
-function isDate(value) {
-  return typeof value === 'string' && new Date(value).toJSON()?.slice(0, 10) === value;
 }

@@ -1,7 +1,9 @@
 // The forms that the page knows. A form's id names its content, so one map serves all spaces.
 import { call, path } from './api.js';
-import { button, h, sheet } from './dom.js';
+import { button, h, redraw, sentence, sheet } from './dom.js';
+import { within } from './messages.js';
 
+const PATIENCE_MS = 300;
 /** What a report shows in until its form has arrived: all of it is under "Other fields". */
 const MISSING = { fields: [], isMissing: true };
 
@@ -36,13 +38,36 @@ export function formsOnOffer(space) {
   return own.some(({ name }) => name === builtIn.name) ? own : [...own, builtIn];
 }
 
-/** Calls back with the form for a new report. It asks only if the space has forms of its own. */
-export function chooseForm(space, onChoice) {
-  if (latestForms(space).length === 0) return onChoice(builtIn);
-  const option = (form) =>
-    button('plain', form.title, () => {
-      dialog.close();
-      onChoice(form);
-    });
-  const dialog = sheet('Choose a form', h('div', {}, formsOnOffer(space).map(option)));
+/**
+ * Calls back with the form for a new report. It asks unless the space is known to have none of its
+ * own: by the device's answer, or while the app is down by its last one.
+ */
+export async function chooseForm(space, onChoice) {
+  const loading = loadForms(space).then(
+    () => null,
+    (error) => error,
+  );
+  const hasNone = () => latestBySpace.get(space)?.length === 0;
+  const isAnswered = await within(PATIENCE_MS, loading).then(
+    () => true,
+    () => false,
+  );
+  if (isAnswered && hasNone()) return onChoice(builtIn);
+
+  const choose = (form) => {
+    dialog.close();
+    onChoice(form);
+  };
+  const [options, note] = [h('div'), h('p.muted', { role: 'status' }, 'Reading the forms…')];
+  const draw = () => {
+    const forms = latestBySpace.has(space) ? formsOnOffer(space) : [];
+    const option = (form) => button('plain', form.title, () => choose(form));
+    redraw(options, forms.map(({ id }) => id), () => forms.map(option));
+  };
+  const dialog = sheet('Choose a form', options, note);
+  draw();
+  const error = await loading;
+  if (dialog.open && hasNone()) return choose(builtIn);
+  note.textContent = error && !latestBySpace.has(space) ? sentence(error.message) : '';
+  return draw();
 }

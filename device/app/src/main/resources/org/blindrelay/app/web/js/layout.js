@@ -39,12 +39,20 @@ export function isTyped(pointer, report) {
 
 /** Lists and texts are there from the start, so that shipmates add to the same ones. */
 function blankOf(fields) {
-  const start = (field) =>
-    field.initial ?? (field.kind === 'section' ? blankOf(field.fields) : BLANKS[field.kind]);
-  return Object.fromEntries(fields.map((field) => [field.key, start(field)]));
+  return Object.fromEntries(fields.map((field) => [field.key, startOf(field, field.initial)]));
 }
 
-export function today() {
+/** A default's rows get ids like any others, by which a later version's are told apart. */
+function startOf(field, given) {
+  if (hasRows(field) && Array.isArray(given)) {
+    return given.map((row) => (isObject(row) ? { ...blankRow(field), ...row } : row));
+  }
+  if (field.kind !== 'section' || !isObject(given ?? {})) return given ?? BLANKS[field.kind];
+  const member = (each) => [each.key, startOf(each, given?.[each.key] ?? each.initial)];
+  return { ...given, ...Object.fromEntries(field.fields.map(member)) };
+}
+
+function today() {
   const now = new Date();
   return new Date(now - now.getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
 }

@@ -24,7 +24,7 @@ const FILTERS = {
 };
 const DELETED_TOO = { 'Not saved': { unsaved: true }, 'To decide': { undecided: true } };
 
-export function reportList({ onOpen, onNew, statusOf, unsent }) {
+export function reportList({ onOpen, onNew, onImported, statusOf, unsent }) {
   let [space, current, filter, limit] = [null, null, 'All', PAGE];
   let spaces = [];
   let [rows, answered, stale, loading] = [[], null, false, false];
@@ -71,7 +71,10 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   );
   more.hidden = exporter.hidden = true;
   const adder = button('primary', 'New report', onNew, 'plus');
-  const importer = reportImporter(() => space, refresh);
+  const importer = reportImporter(
+    () => space,
+    () => [onImported, refresh].forEach((then) => then()),
+  );
   const manager = button('link', 'Forms and approvers', () => openManagement(space));
   adder.hidden = importer.hidden = manager.hidden = true; // Until a space is selected.
   const element = h(
@@ -168,10 +171,13 @@ export function reportList({ onOpen, onNew, statusOf, unsent }) {
   function select(newSpace, name, { canWrite, isAdmin, allSpaces }) {
     scope.hidden = allSpaces.length <= 1;
     const moved = newSpace !== space || (everywhere.checked && String(allSpaces) !== String(spaces));
+    // A search of all spaces finds the same from each, so opening a hit must not lose the place.
+    const keepsRows = searchesEverywhere() && String(allSpaces) === String(spaces);
     [space, current, spaces] = [newSpace, name, allSpaces];
     adder.hidden = importer.hidden = !canWrite;
     manager.hidden = !isAdmin;
-    if (moved) {
+    if (moved && keepsRows) refresh();
+    else if (moved) {
       rows = [];
       footer.textContent = 'Loading reports…';
       restart();

@@ -3,11 +3,11 @@
 
 import { SILENCE_MS, call, listen } from './api.js';
 import { fill, h, icon, redraw } from './dom.js';
-import { resumeDrafts } from './drafts.js';
+import { forgetErased, resumeDrafts } from './drafts.js';
 import { Editor } from './editor.js';
 import { chooseForm, loadBuiltInForm, loadForms } from './forms.js';
 import { indexingNotice } from './indexing.js';
-import { blankReport, today } from './layout.js';
+import { blankReport } from './layout.js';
 import { reportList } from './list.js';
 import { blockedPorts, watchFormerPorts } from './ports.js';
 import { printReportsAsText } from './print.js';
@@ -41,7 +41,11 @@ const list = reportList({
     spaces.value = space = itsSpace;
     open(name);
   },
-  onNew: () => chooseForm(space, create),
+  onNew: () => {
+    const asked = space;
+    chooseForm(asked, (form) => asked === space && create(form));
+  },
+  onImported: () => editors.filter((each) => each.space === space).forEach((each) => each.forgetSteps()),
   statusOf,
   unsent: () => unsentReports(editors),
 });
@@ -117,10 +121,10 @@ function newEditor(itsSpace, name) {
 
 function create(form) {
   const report = blankReport(form, status.device);
-  const name = newName(today());
+  const name = newName();
   editorOf(name).create(report);
   open(name);
-  pane.querySelector('input, textarea').focus();
+  pane.querySelector(':is(input, textarea):enabled')?.focus();
 }
 
 function placeholder(text) {
@@ -184,10 +188,18 @@ function recheck() {
   if (list.showsAny(isDoubtful)) list.refresh();
 }
 
-function refresh(documents) {
-  list.refresh();
-  if (view && (!documents || documents.some(({ name }) => name === view.editor.name)))
-    view.editor.refresh();
+/** With no event, anything may have changed. A report that is not open may still show its title. */
+function refresh(event) {
+  const concerns = (report) =>
+    !event ||
+    (event.space === report.space &&
+      (event.restarted || event.documents.some(({ name }) => name === report.name)));
+  if (!event || event.space === space || list.searchesEverywhere()) list.refresh();
+  const isShown = (editor) => editor === view?.editor || editor.remarks.length > 0;
+  editors.filter((each) => isShown(each) && concerns(each)).forEach((each) => each.refresh());
+  // What the device refused may have lacked only this news, as after the space was downloaded again.
+  editors.filter((each) => each.outbox.isRefused && event && concerns(each)).forEach((each) => each.outbox.flush());
+  forgetErased(concerns).then(update);
 }
 
 function showSilence(isSo) {
@@ -259,8 +271,7 @@ async function follow() {
       if (event === 'status') showStatus(data);
       if (connecting) takeUpDrafts();
       if (connecting) refresh();
-      else if (event === 'changes' && data.space === space) refresh(!data.restarted && data.documents);
-      else if (event === 'changes' && list.searchesEverywhere()) list.refresh();
+      else if (event === 'changes') refresh(data);
       sync.element.hidden = connecting = false;
       document.body.classList.add('following');
     };

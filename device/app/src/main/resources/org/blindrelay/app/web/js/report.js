@@ -53,7 +53,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const onbeforeinput = (event) => {
     if (event.inputType.startsWith('history')) reverse(event, event.inputType === 'historyRedo');
   };
-  const page = [held.element, notes, signOff.element, form.element, signOff.button, printer, remove];
+  const page = [...held.elements, notes, signOff.element, form.element, signOff.button, printer, remove];
   const element = h(
     'article.report',
     { onbeforeinput },
@@ -65,7 +65,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
   const isTyping = () =>
     !form.element.disabled &&
     form.element.contains(document.activeElement) &&
-    document.activeElement.matches('textarea, input:not([type]), [type=date]');
+    document.activeElement.matches('textarea, input:not([type])');
   form.element.addEventListener('focusout', () => editor.isSigned && queueMicrotask(update));
 
   function update() {

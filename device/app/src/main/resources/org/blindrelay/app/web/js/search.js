@@ -13,8 +13,10 @@ const MADE_UP_NAME = { index: '$name', starts_with: 'report-20' };
 
 const declared = new Set();
 
-export function newName(date) {
-  return `report-${date}-${crypto.randomUUID().slice(0, 13)}`;
+/** Reports of one date are listed by name, so a name begins with when it was made. */
+export function newName() {
+  const [date, time] = new Date().toISOString().split('T');
+  return `report-${date}-${time.replace(/\D/g, '')}-${crypto.randomUUID().slice(0, 13)}`;
 }
 
 /** Up to `limit` rows that have these words and pass the filter, newest first. Null is all spaces. */

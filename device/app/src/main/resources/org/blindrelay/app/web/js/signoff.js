@@ -95,7 +95,8 @@ async function issue(editor, { id, signer }) {
     const hasOthers = keys.length > 0;
     if (hasOthers && !confirm(`${OTHER_KEYS} ${keys.join(', ')}. Issue it with them?`)) return;
     const bytes = await download(`${editor.path('sign-offs', id, 'issue')}?with_other_keys=${hasOthers}`);
-    saveAs(`${titleOf(editor.name, editor.value)}${whose}.html`, bytes);
+    const signed = await call('GET', editor.path('sign-offs', id));
+    saveAs(`${titleOf(editor.name, signed.value)}${whose}.html`, bytes);
   } catch (error) {
     editor.remark(`Nothing was issued: ${error.message}`);
   }
@@ -170,6 +171,14 @@ async function showSigning(editor, unread) {
     editor.refresh();
     dialog.close();
   };
+  const refuse = async (error) => {
+    fill(outcome, failure(error));
+    const state = await call('GET', editor.path('state')).catch(() => undefined);
+    if (!state || String(state.heads) === String(seen)) return;
+    // No further try could sign the version that was read.
+    signer.replaceWith(button('primary', 'Read it again', () => dialog.close()));
+  };
+  const signer = button('primary', 'Sign this version', () => sign().catch(refuse));
   const label = standing.length > 0 ? 'Why it was amended' : 'Remark, if any';
   return fill(
     body,
@@ -177,6 +186,6 @@ async function showSigning(editor, unread) {
     amendments,
     h('label.field', {}, h('span', {}, label), reason),
     outcome,
-    button('primary', 'Sign this version', () => sign().catch((e) => fill(outcome, failure(e)))),
+    signer,
   );
 }

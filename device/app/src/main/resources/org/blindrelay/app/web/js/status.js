@@ -112,17 +112,21 @@ function summarize(status, unsent, mayLack) {
   const waiting = status.unacked_changes;
   const photos = photosToSend(status.attachments);
   const onlyPhotos = !unsent && waiting === 0 && photos && `text saved, ${photos}`;
+  // Such as an admission or a change of rights, which is neither an edit nor a photo.
+  const others = waiting === 0 && !photos ? status.unacked_items : 0;
   const facts = [
-    unsent ? 'storing…' : waiting > 0 && `${waiting.toLocaleString()} to send`,
-    onlyPhotos,
+    unsent ? 'storing…' : waiting + others > 0 && `${(waiting + others).toLocaleString()} to send`,
+    onlyPhotos || photos,
     mayLack && 'edits may be missing',
     status.metered && 'metered',
     noticesOf(status).length > 0 && 'see notice',
   ];
   const titled = (title) => [title, ...facts.filter(Boolean)].join(' · ');
-  const unsaved = [waiting > 0 && count(waiting, 'change'), photos].filter(Boolean).join(', and ');
+  const unsaved = [waiting > 0 && count(waiting, 'change'), photos, others > 0 && count(others, 'item')]
+    .filter(Boolean)
+    .join(', and ');
   const stored = unsaved
-    ? `On this device only: ${unsaved}. The next sync saves everything.`
+    ? `Not known to be saved: ${unsaved}. The next sync saves everything.`
     : 'Nothing is waiting to be sent.';
   const detail = unsent ? unstored : stored;
   const { phase } = status.sync;
@@ -134,11 +138,13 @@ function summarize(status, unsent, mayLack) {
     const time = new Date(status.sync.current_as_of).toLocaleTimeString();
     return { tone: 'idle', title: titled(`Current as of ${time}`), detail };
   }
+  const due = status.metered ? 0 : status.attachments.to_fetch;
+  const toFetch = due > 0 && `${count(due, 'photo')} to fetch`;
   if (phase !== 'up_to_date' || unsaved || unsent) {
-    const due = status.metered ? 0 : status.attachments.to_fetch;
-    const doing = onlyPhotos || (due > 0 && `${count(due, 'photo')} to fetch`);
+    const doing = onlyPhotos || photos || toFetch;
     return { tone: 'busy', title: doing ? `Syncing · ${doing}` : 'Syncing…', detail };
   }
+  facts.push(toFetch);
   // Only the last leased read proves it. Pushes since then may have been lost.
   const proved = new Date(status.sync.up_to_date_as_of).toLocaleString([], DAY_AND_MINUTE);
   const title = `${titled('Up to date')} · as of ${proved}`;

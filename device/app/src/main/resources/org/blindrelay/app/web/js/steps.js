@@ -43,6 +43,11 @@ export class Steps {
     return step;
   }
 
+  /** Makes a step one that cannot be taken back. An undo says why, and then passes over it. */
+  bar(step, why) {
+    step.barredBy = why;
+  }
+
   /** Forgets a step that the device would not take back. */
   drop(step) {
     step.changes = [];

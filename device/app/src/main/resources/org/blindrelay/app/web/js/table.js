@@ -1,7 +1,7 @@
 // A list whose rows are lines of a grid. Only those in sight are in the page, however many there are.
 import { csvButtons } from './csv.js';
 import { button, count, h, iconButton, link, redraw } from './dom.js';
-import { control, problemNote } from './fields.js';
+import { control, guidanceOf, problemNote } from './fields.js';
 import { asText, headingOf, labelOf, rowsAt, wordsOf } from './layout.js';
 import { isObject } from './patch.js';
 import { rowViews } from './rows.js';
@@ -19,8 +19,8 @@ export function tableSection(editor, list, pointer) {
   const noun = list.row_title.toLowerCase();
   const all = () => rowsAt(editor.value, pointer);
   const body = h('div.grid-body', { role: 'rowgroup' });
-  const headings = ['No.', ...list.fields.map(headingOf)].map((text) =>
-    h('span', { role: 'columnheader' }, text),
+  const headings = [{ title: 'No.' }, ...list.fields].map((field) =>
+    h('span', { role: 'columnheader' }, headingOf(field), guidanceOf(field)),
   );
   const grid = h(
     'div.grid',
@@ -29,6 +29,7 @@ export function tableSection(editor, list, pointer) {
     body,
   );
   grid.style.setProperty('--columns', list.fields.length);
+  grid.classList.toggle('dated', list.fields.some(({ kind }) => kind === 'date'));
   grid.forPaper = () => plainTable(list, all());
   const rows = rowViews(editor, list, pointer, body, line);
 
@@ -56,7 +57,7 @@ export function tableSection(editor, list, pointer) {
       { role: 'row' },
       number,
       cells.map((each) => h('div', { role: 'cell' }, each.element)),
-      iconButton(`Remove ${noun}`, 'trash', () => rows.remove(view)),
+      !list.read_only && iconButton(`Remove ${noun}`, 'trash', () => rows.remove(view)),
     );
     const update = (index) => {
       number.textContent = index + 1;
@@ -112,12 +113,13 @@ export function tableSection(editor, list, pointer) {
     ]);
   }
   const actions = [
-    button('add', `Add ${noun}`, add, 'plus'),
+    !list.read_only && button('add', `Add ${noun}`, add, 'plus'),
     ...csvButtons(editor, list, pointer),
     link('Find a row', find),
   ];
   const heading = h('h2', {}, list.title, ' ', tally, note.element);
-  const element = h('section.card', {}, heading, grid, h('div.actions', {}, actions), problems);
+  const below = [h('div.actions', {}, actions), problems];
+  const element = h('section.card', {}, heading, guidanceOf(list), grid, below);
   return { element, update };
 }
 

@@ -80,8 +80,8 @@ function warning(editors) {
       : button('plain', 'Try again', () => editors.forEach((each) => each.outbox.flush()));
   return banner(
     `Your latest edits to “${titleOf(editor.name, editor.value)}” are not stored. `,
-    aboutReport(editor.name, outbox.problem.message) + advice,
-    outbox.isRefused && retry,
+    (editor.isErased ? 'The report was erased for good.' : aboutReport(editor.name, outbox.problem.message)) + advice,
+    outbox.isRefused && !editor.isErased && retry,
     button('plain', 'Save a copy', () => editors.forEach(saveCopy)),
     outbox.isRefused && button('danger', 'Discard', discard),
   );

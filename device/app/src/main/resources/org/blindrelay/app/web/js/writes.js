@@ -62,7 +62,7 @@ async function sendGoingBack(editor, write) {
     await sendEdit(editor, write);
   } catch (error) {
     if (error.code !== 'unconfirmed') throw error;
-    if (!confirm(GO_BACK_ANYWAY)) return;
+    if (!confirm(GO_BACK_ANYWAY)) return editor.steps.drop(write.step);
     write.edit = { ...write.edit, confirmed: true };
     await editor.redraft();
     await sendEdit(editor, write);
@@ -123,7 +123,8 @@ async function sendCommand(editor, command, write) {
       await editor.redraft();
     }
     const { change } = await call(method, editor.path(...target), command.body);
-    write.step.changes = change ? [change] : [];
+    // An undo's change takes the place of those that it took back.
+    write.step.changes = [...(write.undo ? [] : write.step.changes), ...(change ? [change] : [])];
   } catch (error) {
     const isDone = write.doubtful && ifDone && error.code === ifDone;
     if (!isDone && (!isChoice || mayBeMade(error))) throw error;

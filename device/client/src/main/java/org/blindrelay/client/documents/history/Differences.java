@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.blindrelay.client.Difference;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Pointer;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares two versions for people to read, in time that follows their size. */
 public final class Differences {
+  private static final String NO_ID = "no id";
+
   private final List<Difference> found = new ArrayList<>();
 
   /** Each value's pointer in the earlier version, where its row may have had another index. */
@@ -107,7 +110,10 @@ public final class Differences {
     }
   }
 
-  /** For each later row, the index of an equal earlier one, or of one with its id, or -1. */
+  /**
+   * For each later row, the index of an equal earlier one, or of one with its id, or -1. Objects
+   * with no id are paired in order, which tells which is which only if none came or went.
+   */
   private static int[] origins(List<JsonElement> before, List<JsonElement> after) {
     int[] origins = new int[after.size()];
     Arrays.fill(origins, -1);
@@ -120,6 +126,11 @@ public final class Differences {
           row = taken.nextClearBit(row + 1)) {
         free.computeIfAbsent(key.apply(before.get(row)), unused -> new ArrayDeque<>(1)).add(row);
       }
+      long unpaired =
+          IntStream.range(0, origins.length)
+              .filter(row -> origins[row] < 0 && key.apply(after.get(row)).equals(NO_ID))
+              .count();
+      free.computeIfPresent(NO_ID, (unused, rows) -> rows.size() == unpaired ? rows : null);
       for (int row = 0; row < origins.length; row++) {
         Deque<Integer> like = origins[row] < 0 ? free.get(key.apply(after.get(row))) : null;
         if (like != null && !like.isEmpty()) {
@@ -132,7 +143,10 @@ public final class Differences {
   }
 
   private static String idOf(JsonElement row) {
-    return row instanceof JsonObject object && object.has("id") ? Json.print(object.get("id")) : "";
+    if (row instanceof JsonObject object) {
+      return object.has("id") ? Json.print(object.get("id")) : NO_ID;
+    }
+    return "";
   }
 
   private static Set<String> union(Set<String> some, Set<String> others) {

@@ -52,7 +52,16 @@ public final class PastVersions {
   }
 
   public static Version one(History history, List<Hash> heads, Predicate<String> isName) {
-    List<Change> changes = history.upTo(heads);
+    return merge(history.upTo(heads), isName);
+  }
+
+  public static Version withAllAdmitted(History history, Predicate<String> isName) {
+    List<Change> changes = history.all();
+    changes.replaceAll(change -> change.withHeld(false));
+    return merge(History.of(changes).inOrder(), isName);
+  }
+
+  private static Version merge(List<Change> changes, Predicate<String> isName) {
     Document merged = new Document(isName);
     changes.forEach(merged::apply);
     return versionOf(merged, changes::forEach);
