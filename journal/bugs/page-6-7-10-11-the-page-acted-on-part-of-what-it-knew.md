@@ -12,6 +12,6 @@ Status: fixed. They come from studies that the project was given, not our own.
 | `readOnly` was ignored, and guidance was lost | The layout had no place for the one, and the other was only a placeholder. | Both are drawn. `readOnly` stays an annotation, as in JSON Schema: no check can tell who wrote a value. |
 | load-2: An unsent admission was not counted | The status left out `unackedItems`. | It has them, and the page counts them when no edit or photo waits. |
 
-The tests are in `FormRulesTest`, `ErasedPageTest`, `AppStatusTest` and `FindingYourWayTest`, which also has the smaller faults.
+The tests are in `FormsPageTest`, `ErasedPageTest`, `AppStatusTest` and `FindingYourWayTest`, which also has the smaller faults.
 
 **Left.** Search matches the ids of a form's rows, since an index can leave out a pointer but not every key called `id`. It does not match the names of a report's own photos, which no index takes.

@@ -5,6 +5,7 @@ import static org.blindrelay.app.Browser.eventually;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import org.blindrelay.app.App;
 import org.blindrelay.app.Browser;
@@ -69,7 +70,7 @@ class BesidePhotosTest {
   @ParameterizedTest
   @EnumSource
   void nothingWaitsBehindThem(Transfer transfer, @TempDir Path dir) {
-    String ship = "ship-" + transfer.ordinal();
+    String ship = transfer.name().toLowerCase(Locale.ROOT).replace('_', '-');
     Device mate = port.writer(ship);
     Device tablet = onSlowLink(port.writer(ship));
     Space theirs = mate.space(ship);

@@ -69,7 +69,8 @@ class DateFieldTest extends OpenSurvey {
   private static String afterKeys(String before, String keys) {
     StringBuilder text = new StringBuilder(before);
     int caret = text.length();
-    for (char key : keys.toCharArray()) {
+    for (int i = 0; i < keys.length(); i++) {
+      char key = keys.charAt(i);
       Keys special = Keys.getKeyFromUnicode(key);
       if (special == null) {
         text.insert(caret++, key);
@@ -220,10 +221,6 @@ class DateFieldTest extends OpenSurvey {
     new Actions(browser.driver).keyDown(Keys.CONTROL).sendKeys("z").keyUp(Keys.CONTROL).perform();
     eventually(() -> assertThat(stored("/date")).isEqualTo("2027-01-05"));
     eventually(() -> assertThat(value(browser.field("/date"))).isEqualTo("2027-01-05"));
-  }
-
-  private static void type(String keys) {
-    new Actions(browser.driver).sendKeys(keys).perform();
   }
 
   /** However slowly keys and presses go, no pause after one ends before {@link #rest}. */

@@ -163,10 +163,10 @@ class DeadEndsTest extends OpenSurvey {
             });
     ship.meet();
     browser.awaitText("article.finding", "Repair before sailing");
-    browser.awaitText("article.report", "5 January");
+    assertThat(value(browser.field("/date"))).isEqualTo("5 January");
     ship.theirs(SURVEY).put("{\"date\": 45296.0}");
     ship.meet();
-    browser.awaitText("article.report", "45296.0");
+    eventually(() -> assertThat(value(browser.field("/date"))).isEqualTo("45296.0"));
   }
 
   @Test

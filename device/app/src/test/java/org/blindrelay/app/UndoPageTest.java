@@ -193,7 +193,6 @@ class UndoPageTest extends OpenSurvey {
     assertThat(ship.ours(SURVEY).history()).hasSize(changes);
     browser.press("Undo");
     browser.awaitText(".unsent-list", "conflict"); // It has reached the choice.
-    browser.press("OK");
     goBackToRow(2);
     eventually(() -> browser.driver.switchTo().alert().accept());
     awaitNotes(mixed);

@@ -99,7 +99,10 @@ class SpreadsheetsTest {
         .extracting(ImportResult.Problem::line)
         .containsExactly(3L, 4L, 5L, 6L);
 
-    assertThat(load(file, BY_POINT)).isEqualTo(check);
+    CsvResult made = load(file, BY_POINT);
+    assertThat(made).usingRecursiveComparison().ignoringFields("changes").isEqualTo(check);
+    assertThat(check.changes()).isEmpty();
+    assertThat(made.changes()).isEqualTo(survey.heads());
     assertThat(exported().replace("\"", ""))
         .contains("\na,12,7.9,", "\nb,12,10,", "\nc,12,9,", "\ne,1,2,")
         .hasLineCount(5);

@@ -18,7 +18,7 @@ import org.openqa.selenium.By;
 
 /** What the page makes of a form's defaults, guidance, locks, tables and photos. */
 @Tag("slow")
-class FormRulesTest extends OpenSurvey {
+class FormsPageTest extends OpenSurvey {
   private static final Form GEAR =
       Form.parse(
           """
