@@ -137,21 +137,37 @@ public final class SpaceAccess {
   /** Adds an admissible record after its needs. Adding one again does nothing. */
   public void add(Statement statement) {
     if (graph.find(statement.id()) == null) {
-      AccessRecord record = erasures.add(new AccessRecord(statement));
-      graph.add(record);
-      rights.add(record);
-      stamp = new Object();
-      if (record.action() instanceof Action.StartsEpoch) {
-        epochs.add(record);
-      } else if (record.action() instanceof Action.Upgrade upgrade) {
-        upgrades.add(upgrade.version());
-      } else if (record.action() instanceof Action.Testifies word) {
-        testimony.computeIfAbsent(word.device(), device -> new ArrayList<>()).add(record);
-      } else if (record.action() instanceof Action.Note note
-          && note.sealedEntries().length >= NOTE_START_BYTES) {
-        ByteBuffer start = ByteBuffer.wrap(Arrays.copyOf(note.sealedEntries(), NOTE_START_BYTES));
-        notes.computeIfAbsent(start, key -> new ArrayList<>(1)).add(record);
+      add(erasures.add(new AccessRecord(statement)));
+    }
+  }
+
+  /**
+   * A copy as it would be before these records had come, or any that need them. It erases nothing.
+   */
+  public SpaceAccess without(Set<Hash> records) {
+    SpaceAccess rest = new SpaceAccess(organization, space);
+    for (AccessRecord record : records()) {
+      if (!records.contains(record.id()) && record.needs().stream().allMatch(rest::has)) {
+        rest.add(record);
       }
+    }
+    return rest;
+  }
+
+  private void add(AccessRecord record) {
+    graph.add(record);
+    rights.add(record);
+    stamp = new Object();
+    if (record.action() instanceof Action.StartsEpoch) {
+      epochs.add(record);
+    } else if (record.action() instanceof Action.Upgrade upgrade) {
+      upgrades.add(upgrade.version());
+    } else if (record.action() instanceof Action.Testifies word) {
+      testimony.computeIfAbsent(word.device(), device -> new ArrayList<>()).add(record);
+    } else if (record.action() instanceof Action.Note note
+        && note.sealedEntries().length >= NOTE_START_BYTES) {
+      ByteBuffer start = ByteBuffer.wrap(Arrays.copyOf(note.sealedEntries(), NOTE_START_BYTES));
+      notes.computeIfAbsent(start, key -> new ArrayList<>(1)).add(record);
     }
   }
 

@@ -24,6 +24,7 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.Topic;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
+import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.sqlite.SqliteEngine;
 import org.blindrelay.sync.Relaying;
 import org.junit.jupiter.api.AfterEach;
@@ -265,6 +266,76 @@ class RandomSalvageTest {
     assertThat(namedIn(told)).as("%s", told).containsAll(lost);
     assertThat(namedIn(tablet.status().notices())).isEqualTo(lost);
     assertThat(tablet.status().hasLostAttachments()).isEqualTo(!lost.isEmpty());
+  }
+
+  /** Files are replaced, detached, brought back and signed for, before and after chunks rot. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theDeviceNamesALostFileJustWhileItKeepsItsReportFromBeingSaved(long seed) {
+    random = new Random(seed);
+    tablet.close();
+    tablet = office;
+    home = home.resolveSibling("office");
+    report(tablet).put("{}");
+    for (int round = 0; round < 3; round++) {
+      Set<ByteString> rotten = new HashSet<>();
+      for (int edits = random.nextInt(EDITS); edits > 0; edits--) {
+        attachUndoOrSign(rotten);
+      }
+      rot(rotten);
+      salvage();
+      office = tablet;
+      for (int edits = 0; edits < 3; edits++) {
+        saveWhatIsWhole();
+        assertThat(tablet.status().hasLostAttachments())
+            .as("%s", tablet.status().notices())
+            .isEqualTo(report(tablet).status() != DocumentStatus.SAVED);
+        attachUndoOrSign(new HashSet<>());
+      }
+    }
+  }
+
+  /** Adds the chunks of some new files to a set. */
+  private void attachUndoOrSign(Set<ByteString> chunks) {
+    Document report = report(tablet);
+    String name = "x" + random.nextInt(4) / 3;
+    int kind = random.nextInt(8);
+    if (kind < 3) {
+      Set<ByteString> earlier = bodies();
+      attempt(() -> attach(name, 100));
+      bodies().stream().filter(key -> kind > 0 && !earlier.contains(key)).forEach(chunks::add);
+    } else if (kind < 5) {
+      attempt(() -> report.signOffs().sign(report.heads(), ""));
+    } else if (kind == 5) {
+      attempt(() -> report.edit(edit -> edit.detach(name)));
+    } else {
+      attempt(report::undo);
+    }
+    if (random.nextInt(3) == 0) {
+      tablet.core().seal();
+    }
+  }
+
+  private static void attempt(Runnable edit) {
+    try {
+      edit.run();
+    } catch (BlindrelayException refused) {
+      assertThat(refused.getMessage())
+          .containsAnyOf("is not attached", "undo", "sign", "deleted", "not on this device");
+    }
+  }
+
+  private void saveWhatIsWhole() {
+    Core core = tablet.core();
+    PositionSet sent = new PositionSet();
+    for (Item item : Office.items(core, space)) {
+      if (core.transact(() -> core.verifiedStore().missingParts(item).isEmpty())) {
+        sent.add(
+            core.transact(() -> core.verifiedStore().store().space(space).position(item.id())));
+      }
+    }
+    core.run(() -> core.outbox().erase(space));
+    core.run(() -> core.outbox().saved().vouch(space, sent));
   }
 
   private Set<String> namedIn(List<String> lines) {

@@ -143,7 +143,7 @@ public enum PrivateRow {
   SPACE_NAME(tag("n"), DEVICE, NEVER, DELETE),
   /** A removal and a bundle that it keeps. */
   KEPT(tag("w"), SPACE, SPACE_FREED, BLANK),
-  /** The held bundles as of the last search. */
+  /** The held bundles as of the last search, and those that the saved records alone hold. */
   HELD(tag("h"), SPACE, LOG_REORDERED, DELETE),
   /** An open case, to what is known of its late bundles. */
   LATE(tag("L"), SPACE, SPACE_ERASED, DELETE),

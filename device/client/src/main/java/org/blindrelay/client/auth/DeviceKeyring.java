@@ -1,6 +1,7 @@
 package org.blindrelay.client.auth;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -264,8 +265,8 @@ public final class DeviceKeyring implements Keyring {
   }
 
   @Override
-  public Map<Hash, List<Hash>> admissions(Hash space) {
-    return quarantine.admissions(space);
+  public List<Hash> heldWithout(Hash space, BitSet positions) {
+    return quarantine.heldWithout(space, positions);
   }
 
   @Nullable PublicKey findDevice(Hash space, String reference, Predicate<PublicKey> isCandidate) {

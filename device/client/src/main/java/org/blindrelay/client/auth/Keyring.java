@@ -1,7 +1,7 @@
 package org.blindrelay.client.auth;
 
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.blindrelay.access.Role;
 import org.blindrelay.format.BundleHeader;
@@ -56,8 +56,11 @@ public interface Keyring {
   /** The stored bundles that are {@linkplain #isHeld held}, in order of arrival. */
   List<Hash> heldBundles(Hash space);
 
-  /** The admissions that count, each with what it admits. */
-  Map<Hash, List<Hash>> admissions(Hash space);
+  /**
+   * Includes the bundles that have effect only by access records at these positions of the log. Any
+   * others among them are held.
+   */
+  List<Hash> heldWithout(Hash space, BitSet positions);
 
   /**
    * Changes whenever {@link #isHeld} may have changed for a stored bundle. It is empty in a space

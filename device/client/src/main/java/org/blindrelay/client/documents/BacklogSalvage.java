@@ -374,6 +374,7 @@ public final class BacklogSalvage {
    */
   public void reportLostAttachments(Set<Topic> topics, Set<Hash> givenUp) {
     for (Topic topic : topics) {
+      lostFiles.noteAmong(new Address(space, topic), givenUp);
       forEachFileAndPreview(
           topic,
           (name, file) -> {

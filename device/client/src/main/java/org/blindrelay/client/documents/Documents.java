@@ -198,9 +198,10 @@ public final class Documents {
   public List<String> describe(Bundle bundle) {
     Map<Topic, String> names = new HashMap<>();
     List<String> lines = new ArrayList<>();
-    Set<Hash> inEffect = sealedTwice(bundle.space()).in(bundle.id()).changes();
+    SealedTwice twice = sealedTwice(bundle.space());
+    boolean isHeld = shared.keyring().heldBundles(bundle.space()).contains(bundle.id());
     for (Change change : bundle.changes()) {
-      if (inEffect.contains(change.id())) {
+      if (isHeld && twice.includes(change)) {
         continue;
       }
       Address address = new Address(bundle.space(), change.document());

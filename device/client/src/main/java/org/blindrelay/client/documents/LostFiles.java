@@ -8,10 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.StoredPast;
 import org.blindrelay.client.documents.changes.UnsealedAttachment;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.AttachmentHeader;
@@ -35,6 +37,10 @@ import org.blindrelay.sync.PrivateRow;
 public final class LostFiles {
   /** Naming one means merging its document, and a restore of the cluster may lose thousands. */
   private static final int MAX_NAMED = 10;
+
+  private static final String IS_LOST =
+      " is not saved, and is not whole here. Sync a device that has it";
+  private static final String OR_MEND = ", attach it again, or detach it.";
 
   private final Documents documents;
   private final DocumentSource.Shared shared;
@@ -97,13 +103,30 @@ public final class LostFiles {
 
   /** Has {@link #stillListed} look at it. Only a header can show whether a file is saved. */
   void note(Address address, Attachment file) {
-    if (file.hasHeader() || headers(address, file.contentId()).findAny().isPresent()) {
-      byte[] key = LOST_FILE.key(space, address.topic(), file.contentId());
-      engine.write(new Batch().put(PRIVATE, key, new byte[0]));
+    if (file.hasHeader()) {
+      note(address, file.contentId());
+    } else {
+      noteAmong(address, Set.of(file.contentId()));
     }
   }
 
-  /** Names the first few that a salvage or a sync found lost, and that their documents list. */
+  /** The same for those of these contents that the document has ever had under a header. */
+  void noteAmong(Address address, Set<Hash> contents) {
+    shared.outbox().attachments().rows(space, address.topic()).stream()
+        .map(AttachmentIndex.Row::content)
+        .filter(contents::contains)
+        .forEach(content -> note(address, content));
+  }
+
+  private void note(Address address, Hash content) {
+    byte[] key = LOST_FILE.key(space, address.topic(), content);
+    engine.write(new Batch().put(PRIVATE, key, new byte[0]));
+  }
+
+  /**
+   * Says what to do about the first few that a salvage or a sync found lost, and that a present or
+   * signed version lists.
+   */
   public List<String> stillListed() {
     Set<String> named = new TreeSet<>();
     for (byte[] key : BacklogSalvage.keys(engine, LOST_FILE.key(space))) {
@@ -131,27 +154,41 @@ public final class LostFiles {
       if (named.size() < MAX_NAMED
           && !isSaved(address, content)
           && !new DocumentSource(shared, address).isErased()) {
-        named.addAll(documents.cache.with(address, loaded -> namesOf(content, loaded.merged())));
+        named.addAll(
+            documents.cache.with(address, loaded -> namesOf(address, content, loaded.merged())));
       }
     } catch (BlindrelayException unreadable) {
-      named.add("an attachment of document " + address.topic().brief());
+      named.add("an attachment of document " + address.topic().brief() + IS_LOST + OR_MEND);
     }
   }
 
-  private List<String> namesOf(Hash content, Document document) {
+  private List<String> namesOf(Address address, Hash content, Document document) {
+    Predicate<byte[]> isLost =
+        reference ->
+            withPreview(reference).stream()
+                .anyMatch(
+                    each ->
+                        each.contentId().equals(content) && lacksAChunk(each.content().roots()));
+    String title = Names.shown(document.name().orElse("a document"));
     List<String> names = new ArrayList<>();
-    String of = "' of " + Names.shown(document.name().orElse("a document"));
     document
         .attachments()
         .forEach(
             (name, reference) -> {
-              for (Attachment each : withPreview(reference)) {
-                if (each.contentId().equals(content) && lacksAChunk(each.content().roots())) {
-                  names.add("attachment '" + Names.shown(name) + of);
-                }
+              if (!document.isDeleted() && isLost.test(reference)) {
+                names.add(describe(name, title) + OR_MEND);
               }
             });
-    return document.isDeleted() ? List.of() : names;
+    if (names.isEmpty() && document.mayBeSigned()) {
+      StoredPast past = new StoredPast(new DocumentSource(shared, address), false);
+      SignedFiles.firstName(past, past::seals, isLost)
+          .ifPresent(name -> names.add(describe(name, "a signed version of " + title) + "."));
+    }
+    return names;
+  }
+
+  private static String describe(String name, String document) {
+    return "attachment '" + Names.shown(name) + "' of " + document + IS_LOST;
   }
 
   private static List<Attachment> withPreview(byte[] reference) {

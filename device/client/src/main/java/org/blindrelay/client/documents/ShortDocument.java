@@ -3,9 +3,11 @@ package org.blindrelay.client.documents;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,6 +53,8 @@ final class ShortDocument {
 
   private final List<Change> changes = new ArrayList<>();
 
+  private final Set<Hash> parts = new HashSet<>();
+
   private ShortDocument(DocumentSource source) {
     topic = source.address.topic();
     space = source.address.space();
@@ -82,6 +86,7 @@ final class ShortDocument {
       }
       document.epochKeys.put(slice.epoch(), key);
       document.changes.addAll(slice.changes());
+      document.parts.addAll(slice.header().parts());
       Map<Hash, Approvals.Standing> rights =
           source.shared.keyring().approvals().rightsOf(slice.header().context(), slice.bundle());
       document.rights.addAll(Collections.nCopies(slice.changes().size(), rights));
@@ -90,6 +95,11 @@ final class ShortDocument {
       }
     }
     return document;
+  }
+
+  /** Those that its bundles name. */
+  Set<Hash> parts() {
+    return parts;
   }
 
   int bytes() {

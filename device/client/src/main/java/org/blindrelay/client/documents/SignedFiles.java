@@ -2,6 +2,8 @@ package org.blindrelay.client.documents;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.auth.Approvals.Standing;
@@ -16,26 +18,31 @@ import org.blindrelay.store.StoreException;
 final class SignedFiles {
   private SignedFiles() {}
 
-  /**
-   * False too if the history does not tell. Signed versions are merged only if the document has
-   * ever had a file that is not saved.
-   */
+  /** False too if the history does not tell. */
   static boolean areSaved(Past past, Supplier<Seals> seals, Predicate<byte[]> isSaved) {
     try {
-      List<byte[]> attached = new ArrayList<>();
-      past.forEach(change -> ChangeSummary.attached(change.plaintext()).ifPresent(attached::add));
-      if (attached.stream().allMatch(isSaved)) {
-        return true;
-      }
-      History history = History.of(past);
-      return seals.get().all().stream()
-          .filter(entry -> entry.standing() != Standing.WITHDRAWN)
-          .map(entry -> HeldThen.merge(entry.seal(), history.upTo(entry.seal().heads())))
-          .allMatch(signed -> signed.attachments().values().stream().allMatch(isSaved));
+      return firstName(past, seals, isSaved.negate()).isEmpty();
     } catch (StoreException e) {
       throw e;
     } catch (BlindrelayException e) {
       return false;
     }
+  }
+
+  /** Of one that passes a test. Versions are merged only if the document ever had such a file. */
+  static Optional<String> firstName(Past past, Supplier<Seals> seals, Predicate<byte[]> test) {
+    List<byte[]> attached = new ArrayList<>();
+    past.forEach(change -> ChangeSummary.attached(change.plaintext()).ifPresent(attached::add));
+    if (attached.stream().noneMatch(test)) {
+      return Optional.empty();
+    }
+    History history = History.of(past);
+    return seals.get().all().stream()
+        .filter(entry -> entry.standing() != Standing.WITHDRAWN)
+        .map(entry -> HeldThen.merge(entry.seal(), history.upTo(entry.seal().heads())))
+        .flatMap(signed -> signed.attachments().entrySet().stream())
+        .filter(file -> test.test(file.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 }

@@ -183,16 +183,11 @@ public final class SpaceReader {
     return new LogView(end, unsaved, held, damaged(), lacked, last, previews(), standing());
   }
 
-  /** What is admitted has no effect elsewhere until its admission is saved too. */
+  /** A bundle that the saved records alone would hold has no effect elsewhere yet. */
   private BitSet unsaved() {
     BitSet unsaved = shared.outbox().saved().unsavedPositions(space);
-    if (!unsaved.isEmpty()) {
-      shared.keyring().admissions(space).entrySet().stream()
-          .filter(admission -> unsaved.get(position(admission.getKey())))
-          .flatMap(admission -> admission.getValue().stream())
-          .forEach(admitted -> unsaved.set(position(admitted)));
-      unsaved.clear(0);
-    }
+    shared.keyring().heldWithout(space, unsaved).forEach(bundle -> unsaved.set(position(bundle)));
+    unsaved.clear(0);
     return unsaved;
   }
 
@@ -320,20 +315,20 @@ public final class SpaceReader {
 
   private Reading readValue(Topic document, LogView view) {
     Address address = new Address(space, document);
-    AttachmentStatuses status = statuses(document, view);
     boolean isPreview = view.previews().containsKey(document);
     ShortDocument brief =
         isPreview || documents.cache.has(address)
             ? null
             : ShortDocument.read(new DocumentSource(shared, address));
     if (brief != null) {
+      AttachmentStatuses status = statuses(document, view, brief::parts);
       return new Reading(
           brief.bytes(),
           () ->
               brief.merge(
                   (merged, past, seals) -> show(merged, past, seals, status, false, false)));
     }
-    Shown shown = show(address, status, isPreview, view);
+    Shown shown = show(address, statuses(document, view), isPreview, view);
     return new Reading(shown.json().length(), () -> shown);
   }
 
@@ -538,7 +533,21 @@ public final class SpaceReader {
     return names;
   }
 
+  /** The result may read the store, so use it under the lock. */
   AttachmentStatuses statuses(Topic document, LogView view) {
+    return statuses(
+        document,
+        view,
+        () -> {
+          Set<Hash> parts = new HashSet<>();
+          new DocumentSource(shared, new Address(space, document))
+              .forEachSlice(slice -> parts.addAll(slice.header().parts()));
+          return parts;
+        });
+  }
+
+  private AttachmentStatuses statuses(
+      Topic document, LogView view, Supplier<Set<Hash>> partsOfBundles) {
     AttachmentIndex index = shared.outbox().attachments();
     if (!view.equals(searchedIn)) {
       searchedIn = view;
@@ -555,6 +564,7 @@ public final class SpaceReader {
         view.previews().containsKey(document) || isBehind,
         hasBareBundles
             && !Coverage.bareIn(shared.verifiedStore().store(), space, document).isEmpty(),
+        partsOfBundles,
         withWaitingFiles.contains(document));
   }
 
@@ -579,7 +589,7 @@ public final class SpaceReader {
       sealedTwice = documents.sealedTwice(space);
       sealedTwiceIn = view;
     }
-    return !sealedTwice.in(store().entry(position).id()).documents().contains(document);
+    return !sealedTwice.includesAll(store().entry(position).id(), document);
   }
 
   /** Leaps between the set and the document's positions, so it costs the smaller of the two. */

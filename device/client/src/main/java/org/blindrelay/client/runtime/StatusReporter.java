@@ -173,11 +173,7 @@ public final class StatusReporter {
 
   private boolean reportLostFiles(SpaceState space, List<String> notices) {
     List<String> files = new LostFiles(workspace.documents, space.id()).stillListed();
-    for (String file : files) {
-      notices.add(
-          ("In " + space.label() + ", " + file + " is not saved, and is not whole here.")
-              + " Sync a device that has it, attach it again, or detach it.");
-    }
+    files.forEach(file -> notices.add("In " + space.label() + ", " + file));
     return !files.isEmpty();
   }
 

@@ -114,7 +114,7 @@ public final class Workspace extends AuthContext {
     SealedTwice twice = documents.sealedTwice(space);
     List<HeldEdits> held = new ArrayList<>();
     for (HeldEdits each : bundles) {
-      int changes = each.changes() - twice.in(each.bundle()).changes().size();
+      int changes = each.changes() - twice.countIn(each.bundle());
       if (changes > 0) {
         held.add(new HeldEdits(each.bundle(), each.author(), each.authorId(), changes));
       }

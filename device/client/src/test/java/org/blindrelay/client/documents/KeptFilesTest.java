@@ -18,11 +18,13 @@ import org.blindrelay.access.Role;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.DocumentStatus;
+import org.blindrelay.client.Query;
 import org.blindrelay.client.SalvageReport;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.salvage.Salvage;
 import org.blindrelay.format.AttachmentHeader;
@@ -30,6 +32,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Part;
 import org.blindrelay.merge.Change;
 import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.ChangeSummary;
@@ -222,9 +225,21 @@ class KeptFilesTest {
     saveWhatIsWhole();
     assertThat(report().status()).isEqualTo(DocumentStatus.TEXT_SAVED);
     assertThat(tablet.status().notices()).anyMatch(note -> note.contains("'bow' of report"));
+    assertThat(statusesAtTheOffice()).containsOnly(DocumentStatus.TEXT_SAVED);
     report().edit(edit -> edit.detach("bow"));
     saveWhatIsWhole();
     assertThat(report().status()).isEqualTo(DocumentStatus.SAVED);
+  }
+
+  @Test
+  void aFileFromBeforeHeadersIsSavedWithTheBundleThatNamesIt() {
+    document("draft").attach("bow", new byte[FILE_BYTES]);
+    byte[] reference = ChangeSummary.attached(fileEditsOfDraft().get(0).plaintext()).orElseThrow();
+    report().put("{}");
+    tablet.seal();
+    sealWithoutAHeader(reference);
+
+    assertThat(statusesAtTheOffice()).containsOnly(DocumentStatus.SAVED);
   }
 
   // gimbal-1
@@ -273,6 +288,30 @@ class KeptFilesTest {
         .forEach(item -> sent.add(tablet.verifiedStore().store().space(space).position(item.id())));
     tablet.run(() -> tablet.outbox().erase(space));
     tablet.run(() -> tablet.outbox().saved().vouch(space, sent));
+  }
+
+  /** Of the report, by a query and by itself, once the office has all that could be saved. */
+  private List<DocumentStatus> statusesAtTheOffice() {
+    Core admin = office.admin;
+    List<Item> whole = Office.items(tablet, space).stream().filter(this::isWhole).toList();
+    for (Item item : whole) {
+      for (Hash id : tablet.verifiedStore().reachableParts(item)) {
+        byte[] part = requireNonNull(tablet.verifiedStore().store().space(space).part(id));
+        admin.verifiedStore().store().space(space).addPart(Part.decode(part));
+      }
+    }
+    Office.deliver(tablet, whole, admin);
+    admin.run(() -> admin.outbox().erase(space));
+    admin.run(() -> admin.outbox().saved().vouchForAll(space));
+    try (Queries queries = new Queries(admin)) {
+      return List.of(
+          queries.query(space, Query.all()).rows().stream()
+              .filter(row -> row.name().equals("report"))
+              .findAny()
+              .orElseThrow()
+              .status(),
+          office.report(admin).status());
+    }
   }
 
   /** Attaches a file to the report as 0.3.0 did: its reference and head were a byte shorter. */

@@ -17,6 +17,7 @@ import org.blindrelay.client.Conflict;
 import org.blindrelay.client.Difference;
 import org.blindrelay.client.Document;
 import org.blindrelay.client.Revision;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.RevisionValues;
 import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.runtime.Core;
@@ -29,6 +30,7 @@ import org.blindrelay.merge.UndoRefusedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An edit is told, and merged, by what its author really had. */
 class OwnPastTest {
@@ -499,6 +501,48 @@ class OwnPastTest {
     assertThat(edits).hasSize(late).allMatch(line -> line.contains("/late"));
     assertThat(office.report(cy).held()).hasSize(late).allMatch(held -> held.changes() == 1);
     assertThat(office.report(cy).warnings()).filteredOn(one -> one.contains("held")).hasSize(late);
+  }
+
+  /** A removed tablet's folder is restored now and then, and some of its bundles are admitted. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void anEditIsReportedAsHeldJustIfItDoesNotShow(int seed) {
+    Random random = new Random(seed);
+    Core admin = office.admin;
+    admin.remove(office.space, "rita");
+    List<Tablet> copies = new ArrayList<>(List.of(tablet));
+    for (int step = 0; step < 30; step++) {
+      Tablet copy = copies.get(random.nextInt(copies.size()));
+      String field = "/f" + step + "x";
+      copy.core.documents().document(copy.core, office.space, "log" + step).put("{}");
+      copy.core
+          .documents()
+          .document(copy.core, office.space, "log" + step)
+          .edit(edit -> edit.set(field, 1));
+      switch (random.nextInt(3)) {
+        case 0 -> copies.add(copy.backup());
+        case 1 -> office.carry(copy.core, admin);
+        default -> {}
+      }
+    }
+    copies.forEach(copy -> office.carry(copy.core, admin));
+    List<Hash> held = admin.with(parts -> parts.keyring.heldBundles(office.space));
+    held.removeIf(bundle -> random.nextInt(3) > 0);
+    admin.run(() -> admin.workspace().membership(office.space).admit(held));
+
+    String listed =
+        admin.with(
+            parts ->
+                parts.keyring.heldBundles(office.space).stream()
+                    .map(bundle -> parts.describe(office.space, bundle))
+                    .toList()
+                    .toString());
+    for (int step = 0; step < 30; step++) {
+      Document log = admin.documents().document(admin, office.space, "log" + step);
+      assertThat(listed.contains("/f" + step + "x")).as("log%s", step).isEqualTo(!log.exists());
+      assertThat(log.held().isEmpty()).as("log%s", step).isEqualTo(log.exists());
+      assertThat(log.exists() && log.status() == DocumentStatus.HELD).isFalse();
+    }
   }
 
   // ledger-11

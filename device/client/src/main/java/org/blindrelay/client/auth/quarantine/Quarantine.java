@@ -5,6 +5,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -75,7 +77,6 @@ public final class Quarantine {
       byte[] version,
       byte[] settled,
       Set<Hash> admitted,
-      Map<Hash, List<Hash>> admissions,
       Map<Hash, Long> untraced,
       Map<Hash, KeptDigest> digests,
       OpenCases<V> cases) {}
@@ -87,6 +88,8 @@ public final class Quarantine {
   private final VerifiedStore verifiedStore;
   private final Engine engine;
   private final Map<Hash, View<Attestation>> views = new LruMap<>(MAX_CACHED_SPACES);
+  private final SavedRecords savedRecords = new SavedRecords();
+  private final Map<Hash, View<Attestation>> savedViews = new LruMap<>(MAX_CACHED_SPACES);
 
   public Quarantine(
       VerifiedStore verifiedStore,
@@ -112,6 +115,7 @@ public final class Quarantine {
       OpenCase.possible(access.rights(), author).forEach(open -> late.arrived(open, item));
     }
     views.computeIfPresent(item.space(), (id, view) -> view.awaits ? null : view);
+    savedViews.computeIfPresent(item.space(), (id, view) -> view.awaits ? null : view);
   }
 
   /** Whether nothing has ever been taken from anyone in the space, as is usual. */
@@ -137,12 +141,6 @@ public final class Quarantine {
             id ->
                 !cases(access).mayBeLate(access.record(id))
                     && KeptRequests.stands(access, cases(access).rights(), id));
-  }
-
-  /** The admissions that count, each with what it admits. */
-  public Map<Hash, List<Hash>> admissions(Hash space) {
-    SpaceAccess access = verifiedStore.access(space);
-    return isPlain(access) ? Map.of() : view(access).admissions;
   }
 
   public boolean isHeld(Hash bundle, BundleHeader header) {
@@ -350,17 +348,43 @@ public final class Quarantine {
                 .allMatch(open -> cases(access).verdict(open).ids().isEmpty()));
   }
 
-  /**
-   * The held bundles, in order of arrival. Searches what has not been searched under this version.
-   */
+  /** The held bundles, in order of arrival. */
   public List<Hash> held(Hash space) {
     byte[] version = version(space);
-    if (version.length == 0) {
+    return version.length == 0
+        ? List.of()
+        : search(space, PrivateRow.HELD.key(space), version, this::isHeld);
+  }
+
+  /**
+   * What would be held without the records at these positions of the log. It is empty if they make
+   * no difference.
+   */
+  public List<Hash> heldWithout(Hash space, BitSet positions) {
+    SpaceAccess access = verifiedStore.access(space);
+    if (positions.isEmpty() || holdsNone(access)) {
       return List.of();
     }
+    SpaceAccess rest = savedRecords.of(access, verifiedStore.store().space(space), positions);
+    if (rest.equals(access) || isPlain(rest) || !rest.has(space)) {
+      return List.of();
+    }
+    View<?> view = view(rest);
+    return Arrays.equals(view.version, view(access).version)
+        ? List.of()
+        : search(
+            space,
+            PrivateRow.HELD.begin(space).u8('s').toBytes(),
+            view.version,
+            (id, header) -> isHeld(rest, view, id, header));
+  }
+
+  /** Searches what the row with that key has not searched under this version. */
+  private List<Hash> search(
+      Hash space, byte[] key, byte[] version, BiPredicate<Hash, BundleHeader> isHeld) {
     List<Hash> held = new ArrayList<>();
     long searched = 0;
-    byte[] row = engine.get(PRIVATE, PrivateRow.HELD.key(space));
+    byte[] row = engine.get(PRIVATE, key);
     if (row != null) {
       Decoder in = new Decoder(row);
       if (Arrays.equals(in.bytes(), version)) {
@@ -374,13 +398,13 @@ public final class Quarantine {
           store,
           searched,
           (id, header) -> {
-            if (isHeld(id, header)) {
+            if (isHeld.test(id, header)) {
               held.add(id);
             }
           });
       if (verifiedStore.store().damage(1).isEmpty()) {
         row = new Encoder().bytes(version).varint(store.end().position()).ids(held).toBytes();
-        engine.write(Batch.recomputable().put(PRIVATE, PrivateRow.HELD.key(space), row));
+        engine.write(Batch.recomputable().put(PRIVATE, key, row));
       }
     }
     return held;
@@ -388,20 +412,27 @@ public final class Quarantine {
 
   public void reload() {
     attestations.forget();
+    forgetViews();
+  }
+
+  private void forgetViews() {
     views.clear();
+    savedViews.clear();
   }
 
   private View<Attestation> view(SpaceAccess access) {
+    Map<Hash, View<Attestation>> cache =
+        access.equals(verifiedStore.access(access.space())) ? views : savedViews;
     if (attestations.forgetIfStale()) {
-      views.clear();
+      forgetViews();
     }
-    View<Attestation> view = views.get(access.space());
+    View<Attestation> view = cache.get(access.space());
     if (view == null || !view.stamp.equals(access.stamp()) || !view.list.equals(trust.list())) {
       OpenCases<Attestation> cases =
           new OpenCases<>(
               access, trust, open -> attestations.of(access, open), Attestation::doubtsGrant);
       view = compute(access, cases, Attestation::ids, Attestation::missing);
-      views.put(access.space(), view);
+      cache.put(access.space(), view);
     }
     return view;
   }
@@ -418,7 +449,6 @@ public final class Quarantine {
     Set<Hash> inEffect = new TreeSet<>(cases.discounted());
     Set<Hash> awaited = new TreeSet<>();
     Set<Hash> admitted = new HashSet<>();
-    Map<Hash, List<Hash>> admissions = new HashMap<>();
     Map<Hash, Long> untraced = new HashMap<>();
     for (AccessRecord record : access.records()) {
       if (record.action() instanceof Action.Remove remove && rights.takesEffect(record.id())) {
@@ -437,7 +467,6 @@ public final class Quarantine {
       } else if (record.action() instanceof Action.Admit admit && cases.counts(record)) {
         inEffect.add(record.id());
         admitted.addAll(admit.bundles());
-        admissions.put(record.id(), admit.bundles());
       }
     }
     for (PublicKey device : rights.regranted()) {
@@ -468,7 +497,6 @@ public final class Quarantine {
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),
         admitted,
-        admissions,
         untraced,
         digests,
         cases);

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.blindrelay.client.AttachmentInfo;
 import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.documents.changes.LogView;
@@ -13,7 +14,8 @@ import org.blindrelay.sync.AttachmentIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of one document's attachments are saved. It is made under the lock, and then needs none.
+ * Which of one document's attachments are saved. It is made under the lock, and then needs that
+ * only if its supplier does.
  */
 public final class AttachmentStatuses {
   private final Set<Hash> saved = new HashSet<>();
@@ -24,6 +26,10 @@ public final class AttachmentStatuses {
   /** A bundle from before 0.4.0 may have been saved without the files that are not here. */
   private final boolean hasBareBundle;
 
+  /** Asked only about a file from before 0.4.0, and once at most. */
+  private final Supplier<Set<Hash>> partsOfBundles;
+
+  private @Nullable Set<Hash> parts;
   private boolean holdsUnsaved;
 
   public AttachmentStatuses(
@@ -33,7 +39,9 @@ public final class AttachmentStatuses {
       DocumentStatus ofText,
       boolean mayLackHeaders,
       boolean hasBareBundle,
+      Supplier<Set<Hash>> partsOfBundles,
       boolean hasWaitingFile) {
+    this.partsOfBundles = partsOfBundles;
     this.holdsUnsaved = hasWaitingFile;
     this.hasBareBundle = hasBareBundle;
     this.mayLackHeaders = mayLackHeaders;
@@ -84,12 +92,23 @@ public final class AttachmentStatuses {
     return mayLackHeaders ? AttachmentInfo.Status.UNKNOWN : AttachmentInfo.Status.NOT_SENT;
   }
 
-  /** A salvage gives a file from before 0.4.0 a header, if it seals the file's edit anew. */
+  /**
+   * A file from before 0.4.0 goes up with the bundle that names its parts, or with the header that
+   * a salvage gives it if it seals the file's edit anew.
+   */
   private boolean mayBeLost(@Nullable Attachment file) {
     return file != null
         && !file.hasHeader()
         && (hasBareBundle
-            || (unsaved.contains(file.contentId()) && !saved.contains(file.contentId())));
+            || (!saved.contains(file.contentId())
+                && (unsaved.contains(file.contentId()) || !isInABundle(file))));
+  }
+
+  private boolean isInABundle(Attachment file) {
+    if (parts == null) {
+      parts = partsOfBundles.get();
+    }
+    return parts.containsAll(file.content().roots());
   }
 
   private boolean isSaved(@Nullable Attachment file) {

@@ -224,7 +224,7 @@ public final class DocumentSource {
     return found;
   }
 
-  private void forEachSlice(Consumer<Slice> action) {
+  public void forEachSlice(Consumer<Slice> action) {
     visit(
         0,
         (bundle, slice) -> {

@@ -17,7 +17,6 @@ public final class HeldWork {
   private HeldWork() {}
 
   public static List<HeldEdits> of(DocumentSource source) {
-
     List<HeldEdits> held = new ArrayList<>();
     SealedTwice twice = new SealedTwice(source.shared, source.address.space());
     for (Hash bundle : candidates(source)) {
@@ -28,9 +27,7 @@ public final class HeldWork {
       if (slice == null) {
         continue;
       }
-      Set<Hash> inEffect = twice.in(bundle).changes();
-      int changes =
-          (int) slice.changes().stream().filter(one -> !inEffect.contains(one.id())).count();
+      int changes = (int) slice.changes().stream().filter(one -> !twice.includes(one)).count();
       if (changes > 0) {
         PublicKey author = slice.header().context().author();
         held.add(new HeldEdits(bundle, source.nameOf(author), author, changes));

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * the same under two views unless they differ in something that concerns it. Sets are of positions
  * in the log.
  *
- * @param unsaved the items in effect that, or whose admissions, are not known to be on two replicas
+ * @param unsaved the items in effect that are not saved, or that the saved records alone hold
  * @param lackedKeys the epochs whose keys have not arrived
  * @param lastUnsealed the newest unsealed change
  * @param previews a digest of each preview

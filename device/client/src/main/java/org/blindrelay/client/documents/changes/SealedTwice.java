@@ -1,12 +1,12 @@
 package org.blindrelay.client.documents.changes;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.blindrelay.format.Bundle;
-import org.blindrelay.format.BundleHeader;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -16,85 +16,72 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the changes of held bundles that have effect all the same, since a restored device sealed
- * them a second time. Both bundles then start with the same change, so it reads one document's
- * history, and only for the first of a run of held bundles. Make another once the log or the rights
- * have changed.
+ * them a second time. It reads each document's bundles once. Make another once the log or the
+ * rights have changed.
  */
 public final class SealedTwice {
-  /** Some changes of a held bundle, and the documents to which it has no others. */
-  public record InEffect(Set<Hash> changes, Set<Topic> documents) {}
-
-  private static final InEffect NONE = new InEffect(Set.of(), Set.of());
-
   private final DocumentSource.Shared shared;
   private final Hash space;
-  private final Map<Hash, InEffect> found = new HashMap<>();
+  private final Map<Topic, Set<Hash>> found = new HashMap<>();
+  private @Nullable Set<Hash> heldBundles;
 
   public SealedTwice(DocumentSource.Shared shared, Hash space) {
     this.shared = shared;
     this.space = space;
   }
 
-  /** Nothing, unless the bundle is held. */
-  public InEffect in(Hash bundle) {
-    return found.computeIfAbsent(bundle, this::search);
+  /** Whether a change lies both in a held bundle and in one that has effect. */
+  public boolean includes(Change change) {
+    return found.computeIfAbsent(change.document(), this::search).contains(change.id());
   }
 
-  private InEffect search(Hash id) {
-    BundleHeader header = headerIfHeld(id);
-    if (header == null || headerIfHeld(header.previous()) != null) {
-      return NONE;
+  /** How many such changes a held bundle has. */
+  public int countIn(Hash bundle) {
+    byte[] body = store().body(bundle);
+    return body != null && Item.parseStored(space, body) instanceof Bundle held
+        ? (int) held.changes().stream().filter(this::includes).count()
+        : 0;
+  }
+
+  /** Whether all that a held bundle does to a document is such changes. */
+  public boolean includesAll(Hash bundle, Topic document) {
+    Slice slice = source(document).slice(bundle);
+    return slice != null && slice.changes().stream().allMatch(this::includes);
+  }
+
+  private Set<Hash> search(Topic document) {
+    if (heldBundles == null) {
+      heldBundles = new HashSet<>(shared.keyring().heldBundles(space));
     }
-    List<Change> held = changesOf(id);
-    Set<Hash> copies = held.isEmpty() ? Set.of() : inEffectWith(held.get(0));
-    if (copies.isEmpty()) {
-      return NONE;
+    List<Hash> held = new ArrayList<>();
+    List<Hash> others = new ArrayList<>();
+    for (long position : store().positions(document, 0, Integer.MAX_VALUE)) {
+      Hash bundle = store().entry(position).id();
+      (heldBundles.contains(bundle) ? held : others).add(bundle);
     }
-    InEffect result = new InEffect(new HashSet<>(), new HashSet<>());
-    held.forEach(change -> result.documents.add(change.document()));
-    for (Change change : held) {
-      if (copies.contains(change.id()) && !source(change).isErased()) {
-        result.changes.add(change.id());
-      } else {
-        result.documents.remove(change.document());
-      }
+    if (held.isEmpty() || others.isEmpty()) {
+      return Set.of();
     }
-    return result;
-  }
-
-  /** All the changes of the bundles that have this one, and are not held. */
-  private Set<Hash> inEffectWith(Change first) {
-    DocumentSource source = source(first);
-    Set<Hash> ids = new HashSet<>();
-    source.visit(
-        0,
-        (bundle, slice) -> {
-          if (slice != null && slice.indexOf(first.id()) >= 0 && !source.isHeld(slice)) {
-            changesOf(bundle).forEach(change -> ids.add(change.id()));
-          }
-          return true;
-        });
-    return ids;
-  }
-
-  private @Nullable BundleHeader headerIfHeld(@Nullable Hash bundle) {
-    byte[] body = bundle == null ? null : store().body(bundle);
-    if (bundle == null || body == null || !Bundle.isBundle(body)) {
-      return null;
+    DocumentSource source = source(document);
+    Set<Hash> heldChanges = new HashSet<>();
+    held.forEach(bundle -> changesIn(source, bundle).forEach(one -> heldChanges.add(one.id())));
+    Set<Hash> twice = new HashSet<>();
+    for (Hash bundle : others) {
+      changesIn(source, bundle).stream()
+          .map(Change::id)
+          .filter(heldChanges::contains)
+          .forEach(twice::add);
     }
-    BundleHeader header = BundleHeader.ofStored(space, body);
-    return shared.keyring().isHeld(bundle, header) ? header : null;
+    return twice;
   }
 
-  private List<Change> changesOf(Hash id) {
-    byte[] body = store().body(id);
-    return body != null && Item.parseStored(space, body) instanceof Bundle bundle
-        ? bundle.changes()
-        : List.of();
+  private static List<Change> changesIn(DocumentSource source, Hash bundle) {
+    Slice slice = source.slice(bundle);
+    return slice == null ? List.of() : slice.changes();
   }
 
-  private DocumentSource source(Change change) {
-    return new DocumentSource(shared, new Address(space, change.document()));
+  private DocumentSource source(Topic document) {
+    return new DocumentSource(shared, new Address(space, document));
   }
 
   private SpaceStore store() {
