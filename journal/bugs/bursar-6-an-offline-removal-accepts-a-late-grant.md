@@ -1,6 +1,6 @@
 # bursar-6: An offline removal accepts a revoked admin's late grant
 
-Status: open, and no fix was tried. `known-bugs/run bursar-6` shows it, and 0.4.0 has it too.
+Status: [fixed](removals-at-the-wrong-moment.md). 0.4.0 and 0.5.0 have it.
 
 **Found by** the tester of the purser fixes, as a lead.
 

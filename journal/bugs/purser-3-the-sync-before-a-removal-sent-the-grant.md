@@ -1,6 +1,6 @@
 # purser-3: The sync before a removal sends the grant
 
-Status: open, after a fix that failed. `known-bugs/run purser-3` shows it.
+Status: [fixed](removals-at-the-wrong-moment.md), after a fix that failed.
 
 **Found by** the tester of the fixes of rights, with the cause.
 

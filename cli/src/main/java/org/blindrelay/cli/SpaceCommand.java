@@ -1,6 +1,5 @@
 package org.blindrelay.cli;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -9,6 +8,7 @@ import org.blindrelay.client.Device;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.names.Names;
+import org.blindrelay.client.runtime.MemberRemoval;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
 import org.jspecify.annotations.Nullable;
@@ -92,18 +92,11 @@ final class SpaceCommand {
               description = "Ignore removals of theirs that have yet to arrive.")
           boolean hostile) {
     try (Device device = home.open()) {
-      Space space = device.space(name.space);
-      List<String> meant = new ArrayList<>(members);
-      meant.replaceAll(
-          member ->
-              Internals.core(device)
-                  .with(parts -> parts.membership(space.id()).pinned(member, removal.erase)));
-      removal.syncFirst(device);
-      if (hostile) {
-        space.withoutSync().removeHostile(meant, removal.erase);
-      } else {
-        space.withoutSync().remove(meant, removal.erase);
-      }
+      Hash space = device.space(name.space).id();
+      removal.run(
+          new MemberRemoval(Internals.core(device), space, removal.erase, hostile),
+          members,
+          device);
     }
     Output.note("Removed " + String.join(", ", members) + " from " + name.space + "." + SYNC_NEXT);
   }

@@ -116,6 +116,23 @@ class SavedWorkTest extends WithPort {
     assertThat(port.admin.space(space).members()).noneMatch(one -> leavers.contains(one.name()));
   }
 
+  // purser-3
+  @Test
+  void theSyncOfARemovalLetsNobodyInAndKeepsAColleaguesSavedWork() {
+    String space = "mistaken";
+    Device colleague = port.writer(space);
+    Device guest = port.newcomer("elsewhere", Role.READER);
+    save(colleague, space, CRACKED);
+    Space office = port.admin.space(space);
+    office.add(guest.name(), Role.READER);
+
+    assertThat(office.remove(List.of(guest.name(), colleague.name()), false)).isTrue();
+
+    sync(guest);
+    assertThat(guest.hasSpace(space) && report(guest, space).exists()).isFalse();
+    assertThat(report(port.admin, space).json()).isEqualTo(CRACKED);
+  }
+
   @Test
   void aRemovalIsRefusedWhereNoSyncCanRun() {
     String space = "locked";

@@ -27,6 +27,7 @@ import org.blindrelay.client.lines.Importer;
 import org.blindrelay.client.query.NameList;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.client.runtime.MemberRemoval;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * through syncs. Thread-safe.
  */
 public final class Space implements Searchable {
+  private static final BooleanSupplier NO_SYNC = () -> true;
+
   private final Core core;
   private final Queries queries;
   private final Hash id;
@@ -236,18 +239,18 @@ public final class Space implements Searchable {
   /**
    * Removes a device and starts a key epoch that it cannot read. Those of its edits that this
    * device has not seen become {@linkplain #held held}, so it first tries to sync, for up to 10 s.
-   * That sends any grant that waits, so take back an unsent one {@link #withoutSync}. Where no sync
-   * can run, as in a sync listener, it throws.
+   * A device whose grant that sync would send is removed before it. It throws where no sync can
+   * run, as in a sync listener, and for a revoked device that no sync has removed yet.
    *
-   * @return false if that sync failed. The device is removed all the same, so look for held edits
-   *     after the next sync.
+   * @return false if saved edits may be held, as when that sync failed. The device is removed all
+   *     the same, so look for held edits after the next sync.
    */
   public boolean remove(String deviceName) {
     return remove(List.of(deviceName), false);
   }
 
   /**
-   * Removes several devices under one new epoch.
+   * Removes several devices at once.
    *
    * @param erase whether to ask them to erase the space when they learn of it
    */
@@ -262,15 +265,16 @@ public final class Space implements Searchable {
 
   /** The same space, whose removals and withdrawals do not sync first. */
   public Space withoutSync() {
-    return new Space(core, queries, id, name, () -> true);
+    return new Space(core, queries, id, name, NO_SYNC);
   }
 
   private boolean syncAndRemove(Collection<String> deviceNames, boolean erase, boolean areHostile) {
-    List<String> meant = new ArrayList<>(deviceNames);
-    core.run(() -> meant.replaceAll(each -> membership().pinned(each, erase)));
-    boolean synced = syncFirst.getAsBoolean();
-    core.run(() -> membership().remove(meant, erase, areHostile));
-    return synced;
+    MemberRemoval removal = new MemberRemoval(core, id, erase, areHostile);
+    if (syncFirst.equals(NO_SYNC)) {
+      removal.runWithoutSync(deviceNames);
+      return true;
+    }
+    return removal.run(deviceNames, syncFirst);
   }
 
   /** Lets a writer {@linkplain SignOffs sign reports off}, as admins may. The host is not told. */

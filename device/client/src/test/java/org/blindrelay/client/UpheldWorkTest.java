@@ -129,7 +129,7 @@ class UpheldWorkTest {
     IssuedReport earlier = issue(rita, "earlier");
     office.carry(rita, admin);
     Office.revoke(admin, "rita");
-    admin.remove(office.space, "rita");
+    Office.finishSync(admin);
     IssuedReport forged = issue(rita, "forged");
     reinstate("rita");
     admin.grant(office.space, Map.of("rita", Role.WRITER));

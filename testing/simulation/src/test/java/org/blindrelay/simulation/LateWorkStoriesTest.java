@@ -1,6 +1,7 @@
 package org.blindrelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.blindrelay.simulation.Quay.core;
 import static org.blindrelay.simulation.Scenario.Host.HONEST;
 import static org.blindrelay.simulation.machine.Scheduler.MILLI;
@@ -199,6 +200,33 @@ class LateWorkStoriesTest {
     core(admin).with(parts -> parts.revoker().revoke(thief.name, Erase.NO));
     quay.meet(admin, mate);
     quay.meet(mate, admin);
+
+    assertThatThrownBy(() -> core(admin).remove(space, thief.name))
+        .hasMessageContaining("the next sync removes it");
+    List.of(admin, mate).forEach(quay::upToDate);
+
+    assertThat(roleOf(mate, thief)).isNull();
+    assertThat(List.of(held(admin), held(mate))).containsOnly(List.of());
+  }
+
+  @Test
+  void norOutOfOneThatConfirmsASuspensionAtSea() {
+    quay.edit(thief, space, 1);
+    quay.upToDate(thief);
+    quay.upToDate(admin);
+    core(chief).remove(space, thief.name);
+    core(admin).remove(space, chief.name);
+    quay.meet(chief, mate);
+    Quay.inOrder(admin, space).stream()
+        .filter(
+            item ->
+                !item.isContent()
+                    && !core(mate).verifiedStore().store().space(space).knows(item.id()))
+        .forEach(item -> core(mate).run(() -> core(mate).outbox().publish(item, new Batch())));
+    core(mate).run(() -> core(mate).removals().bearWitness());
+    quay.meet(mate, admin);
+    assertThat(core(admin).verifiedStore().access(space).testimonyOn(thief.id))
+        .anyMatch(record -> record.author().equals(mate.id));
 
     core(admin).remove(space, thief.name);
     List.of(admin, mate).forEach(quay::upToDate);

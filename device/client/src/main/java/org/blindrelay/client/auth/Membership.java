@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -35,6 +36,7 @@ import org.blindrelay.client.auth.quarantine.DemotionNotes;
 import org.blindrelay.client.auth.quarantine.KeptDigest;
 import org.blindrelay.client.auth.quarantine.OpenCase;
 import org.blindrelay.client.auth.quarantine.Quarantine;
+import org.blindrelay.client.auth.quarantine.StoredBundles;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.BundleHeader;
@@ -43,6 +45,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.SpaceStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -291,6 +294,15 @@ public final class Membership {
 
   /** The same. If they are hostile, no removal of theirs that is not here yet suspends anyone. */
   public void remove(Collection<String> names, boolean erase, boolean areHostile) {
+    Set<PublicKey> devices = requireRemovable(names, erase);
+    Set<PublicKey> again = new HashSet<>(devices);
+    again.removeIf(
+        device -> !areHostile && (isMemberOrSuspended(device) || !hasMadeTrouble(device)));
+    removeDevices(devices, again, erase);
+  }
+
+  /** The devices that a removal of these names means. */
+  public Set<PublicKey> requireRemovable(Collection<String> names, boolean erase) {
     auth.recorder.authority(access(), Role.ADMIN);
     Set<PublicKey> devices = new TreeSet<>();
     for (String name : names) {
@@ -301,10 +313,45 @@ public final class Membership {
       }
       devices.add(device);
     }
-    Set<PublicKey> again = new HashSet<>(devices);
-    again.removeIf(
-        device -> !areHostile && (isMemberOrSuspended(device) || !hasMadeTrouble(device)));
-    removeDevices(devices, again, erase);
+    requireRemovable(devices);
+    requireNotLeftToSync(devices);
+    return devices;
+  }
+
+  /** A removal accepts the records that it has seen, and only the replicas can date these. */
+  private void requireNotLeftToSync(Collection<PublicKey> devices) {
+    for (PublicKey device : auth.trust.unremoved(access())) {
+      if (devices.contains(device)) {
+        throw new BlindrelayException(
+            (nameOf(device) + " is revoked and gets no new keys, and the next sync removes it.")
+                + " Only that sync can tell which of its edits and grants came in time. Nothing"
+                + " was changed; remove any others without it.");
+      }
+    }
+  }
+
+  /**
+   * Whether a device is a member only by grants of this one's that are not saved, and has written
+   * nothing under them as far as is known here. A revoked one is let in by no sync.
+   */
+  public boolean awaitsOwnGrant(String reference) {
+    PublicKey device = toRemove(reference, false);
+    if (device == null || auth.trust.list().isRevoked(device)) {
+      return false;
+    }
+    SpaceStore store = auth.verifiedStore.store().space(space);
+    BitSet unsaved = auth.outbox.saved().unsavedPositions(space);
+    long first = store.end().position();
+    for (AccessRecord grant : access().rights().liveGrants(device)) {
+      long position = store.position(grant.id());
+      if (!grant.author().equals(auth.identity.id()) || !unsaved.get(Math.toIntExact(position))) {
+        return false;
+      }
+      first = Math.min(first, position);
+    }
+    Set<PublicKey> authors = new HashSet<>();
+    StoredBundles.forEach(store, first, (id, header) -> authors.add(header.context().author()));
+    return access().isMember(device) && !authors.contains(device);
   }
 
   /**
@@ -370,6 +417,7 @@ public final class Membership {
     if (!devices.isEmpty()) {
       auth.recorder.epochsToHandOn(access());
       requireRemovable(devices);
+      requireNotLeftToSync(devices);
       close(devices, Role.WRITER, KeptBundles::of);
       recordRemovals(
           devices,
