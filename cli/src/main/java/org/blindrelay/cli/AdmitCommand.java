@@ -1,6 +1,7 @@
 package org.blindrelay.cli;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,19 +44,24 @@ final class AdmitCommand implements Runnable {
   }
 
   private void admit(Space space) {
+    Collection<HeldEdits> admitted = all ? space.admitAll() : admitChosen(space);
+    String changes = Output.count(admitted.stream().mapToLong(HeldEdits::changes).sum(), "change");
+    Output.note("Admitted " + changes + "." + SpaceCommand.SYNC_NEXT);
+  }
+
+  private Set<HeldEdits> admitChosen(Space space) {
     List<HeldEdits> held = space.held();
-    Set<HeldEdits> chosen = new LinkedHashSet<>(all ? held : List.of());
+    Set<HeldEdits> chosen = new LinkedHashSet<>();
     String by = author;
     if (by != null) {
       chosen.addAll(space.heldBy(by));
     }
     ids.forEach(id -> chosen.add(only(held, id)));
-    if (chosen.isEmpty() && !all) {
+    if (chosen.isEmpty()) {
       throw new BlindrelayException("nothing by " + author + " is held. See 'space held'.");
     }
     space.admit(chosen.stream().map(HeldEdits::bundle).toList());
-    String changes = Output.count(chosen.stream().mapToLong(HeldEdits::changes).sum(), "change");
-    Output.note("Admitted " + changes + "." + SpaceCommand.SYNC_NEXT);
+    return chosen;
   }
 
   private static HeldEdits only(List<HeldEdits> held, String id) {

@@ -382,6 +382,21 @@ public final class Space implements Searchable {
     core.run(() -> core.workspace().admit(id, bundles));
   }
 
+  /**
+   * Admits all that is held, and returns it. That includes the bundles which only repeat edits in
+   * effect: {@link #held} leaves them out, but their removed author may lack the other copy.
+   */
+  public List<HeldEdits> admitAll() {
+    core.seal();
+    return core.with(
+        parts -> {
+          List<HeldEdits> all = membership().held();
+          List<HeldEdits> shown = parts.withoutEffect(id, all);
+          parts.admit(id, all.stream().map(HeldEdits::bundle).collect(toList()));
+          return shown;
+        });
+  }
+
   /** These held bundles, and those with the earlier parts of their imports. */
   public Set<Hash> neededToAdmit(Collection<Hash> bundles) {
     return core.transact(() -> core.workspace().withEarlierPieces(id, bundles));
