@@ -8,7 +8,6 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,6 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Part;
 import org.blindrelay.merge.Change;
-import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -314,23 +312,8 @@ class KeptFilesTest {
     }
   }
 
-  /** Attaches a file to the report as 0.3.0 did: its reference and head were a byte shorter. */
   private void sealWithoutAHeader(byte[] reference) {
-    byte[] old = Arrays.copyOf(reference, reference.length - 1);
-    Address report = new Address(space, tablet.keyring().topic(space, "report"));
-    List<Hash> parts = Attachment.decode(old).parts();
-    Documents documents = tablet.workspace().documents;
-    tablet.run(
-        () -> {
-          documents.committer.commit(
-              new Committer.Request(
-                  report, edit -> Attachments.attach(edit, "bow", old), parts, true, null));
-          byte[] key = PrivateRow.OPEN_BUNDLE.key(space);
-          byte[] head = requireNonNull(engine.get(PRIVATE, key));
-          engine.write(new Batch().put(PRIVATE, key, Arrays.copyOf(head, head.length - 1)));
-          documents.reload();
-        });
-    tablet.seal();
+    OldAttachmentTest.sealWithoutAHeader(tablet, space, "report", reference);
   }
 
   private void sealALog(Document document) {

@@ -2,6 +2,7 @@ package org.blindrelay.client.documents;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -13,12 +14,16 @@ import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.Query;
 import org.blindrelay.client.Space;
 import org.blindrelay.client.Unlock;
+import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.tooling.Internals;
+import org.blindrelay.format.Hash;
 import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
 import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.PrivateRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,10 +46,10 @@ class OldAttachmentTest {
               () ->
                   core.documents()
                       .show(address, true, merged -> merged.attachments().get("crack")));
-      byte[] asBefore04 = Arrays.copyOf(reference, reference.length - 1);
       Space aurora = device.createSpace("aurora");
-      aurora.document("hull").edit(edit -> Attachments.attach(edit, "crack", asBefore04));
+      aurora.document("hull").put("{}");
       core.seal();
+      sealWithoutAHeader(core, aurora.id(), "hull", reference);
       core.run(() -> core.outbox().erase(aurora.id()));
       core.run(() -> core.outbox().saved().vouchForAll(aurora.id()));
       Coverage.Bare bare =
@@ -61,6 +66,26 @@ class OldAttachmentTest {
       core.run(() -> core.following().coverage().dropBare(bare));
       assertThat(rowStatus(aurora)).isEqualTo(DocumentStatus.SAVED);
     }
+  }
+
+  /** Attaches a file as 0.3.0 did: its reference and head were a byte shorter. */
+  static void sealWithoutAHeader(Core device, Hash space, String name, byte[] reference) {
+    byte[] old = Arrays.copyOf(reference, reference.length - 1);
+    List<Hash> parts = Attachment.decode(old).parts();
+    device.run(
+        () -> {
+          Address address = new Address(space, device.keyring().topic(space, name));
+          Documents documents = device.workspace().documents;
+          Engine engine = device.verifiedStore().store().engine();
+          documents.committer.commit(
+              new Committer.Request(
+                  address, edit -> Attachments.attach(edit, "bow", old), parts, true, null));
+          byte[] key = PrivateRow.OPEN_BUNDLE.key(space);
+          byte[] head = requireNonNull(engine.get(PRIVATE, key));
+          engine.write(new Batch().put(PRIVATE, key, Arrays.copyOf(head, head.length - 1)));
+          documents.reload();
+        });
+    device.seal();
   }
 
   private static DocumentStatus rowStatus(Space space) {
