@@ -4,8 +4,6 @@ import static org.blindrelay.format.FormatException.check;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.blindrelay.access.Action.Add;
 import org.blindrelay.access.Action.Admit;
 import org.blindrelay.access.Action.Dating;
@@ -29,7 +27,6 @@ import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.NewerFormatException;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.format.Topic;
 
 /** An action's one encoding: a tag, then its fields in order. */
 final class ActionCodec {
@@ -130,8 +127,8 @@ final class ActionCodec {
       case WITNESS ->
           new Witness(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.varint(1) == 1);
       case PROOF -> new Proof(in.publicKey(), in.hash(), in.hashes(), in.hashes(), in.bytes());
-      case REQUEST_ERASURE -> new RequestErasure(documents(in), in.hashes());
-      case ERASE -> new Erase(documents(in), in.hashes(), new ErasedItems(in));
+      case REQUEST_ERASURE -> new RequestErasure(PackedTopics.decode(in), in.hashes());
+      case ERASE -> new Erase(PackedTopics.decode(in), in.hashes(), new ErasedItems(in));
       default -> throw new NewerFormatException("an access record");
     };
   }
@@ -142,18 +139,6 @@ final class ActionCodec {
     }
     check(number > FormatLevel.OLDEST.number(), "nothing is raised to the oldest level");
     return new Level(FormatLevel.upTo(number));
-  }
-
-  private static SortedSet<Topic> documents(Decoder in) {
-    SortedSet<Topic> documents = new TreeSet<>();
-    Topic last = Topic.ACCESS;
-    for (int left = in.count(); left > 0; left--) {
-      Topic next = in.topic();
-      check(last.compareTo(next) < 0, "documents are not in order");
-      documents.add(next);
-      last = next;
-    }
-    return documents;
   }
 
   private static int foundingTag(FormatVersion version) {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ErasureIndex {
   private final List<Hash> records = new ArrayList<>();
-  private final Set<Topic> erased = new HashSet<>();
+  private final TopicUnion erased = new TopicUnion();
   private final Listings listings;
 
   /** The many records of one erasure share one set. */
@@ -41,7 +41,7 @@ public final class ErasureIndex {
   private final Map<Hash, Action.RequestErasure> requests = new HashMap<>();
 
   /** By request, the documents that were erased. The request may not be here. */
-  private final Map<Hash, Set<Topic>> answered = new HashMap<>();
+  private final Map<Hash, List<Set<Topic>>> answered = new HashMap<>();
 
   ErasureIndex(ListingRows rows) {
     listings = new Listings(rows);
@@ -50,9 +50,8 @@ public final class ErasureIndex {
   /** Returns as much of the record as need stay in memory. */
   AccessRecord add(AccessRecord record) {
     if (record.action() instanceof Action.Erase erase) {
-      SortedSet<Topic> documents = documentSets.computeIfAbsent(erase.documents(), same -> same);
+      SortedSet<Topic> documents = documentSets.computeIfAbsent(erase.documents(), this::include);
       records.add(record.id());
-      erased.addAll(documents);
       answer(answered, erase.requests(), documents);
       if (listings.hasRows(record.id())) {
         listings.addInRows(record.id(), documents);
@@ -75,8 +74,15 @@ public final class ErasureIndex {
     return listings.hasRows(erasure);
   }
 
-  private static void answer(Map<Hash, Set<Topic>> answers, List<Hash> ids, Set<Topic> documents) {
-    ids.forEach(id -> answers.computeIfAbsent(id, unused -> new HashSet<>()).addAll(documents));
+  private SortedSet<Topic> include(SortedSet<Topic> documents) {
+    PackedTopics packed = PackedTopics.of(documents);
+    erased.include(packed);
+    return packed;
+  }
+
+  private static void answer(
+      Map<Hash, List<Set<Topic>>> answers, List<Hash> ids, Set<Topic> documents) {
+    ids.forEach(id -> answers.computeIfAbsent(id, unused -> new ArrayList<>(1)).add(documents));
   }
 
   public boolean isEmpty() {
@@ -100,15 +106,16 @@ public final class ErasureIndex {
   public SortedMap<Topic, SortedSet<Hash>> requested(Predicate<Hash> stands) {
     Map<Hash, Action.RequestErasure> standing = new HashMap<>(requests);
     standing.keySet().removeIf(stands.negate());
-    Map<Hash, Set<Topic>> withdrawn = new HashMap<>();
+    Map<Hash, List<Set<Topic>>> withdrawn = new HashMap<>();
     standing.values().forEach(each -> answer(withdrawn, each.withdraws(), each.documents()));
     standing.values().removeIf(each -> !each.withdraws().isEmpty());
     SortedMap<Topic, SortedSet<Hash>> open = new TreeMap<>();
     standing.forEach(
         (id, request) -> {
+          List<Set<Topic>> ended = new ArrayList<>(answered.getOrDefault(id, List.of()));
+          ended.addAll(withdrawn.getOrDefault(id, List.of()));
           for (Topic document : request.documents()) {
-            if (!answered.getOrDefault(id, Set.of()).contains(document)
-                && !withdrawn.getOrDefault(id, Set.of()).contains(document)) {
+            if (ended.stream().noneMatch(each -> each.contains(document))) {
               open.computeIfAbsent(document, unused -> new TreeSet<>()).add(id);
             }
           }

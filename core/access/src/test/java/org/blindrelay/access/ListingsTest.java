@@ -26,10 +26,10 @@ class ListingsTest {
     assertThat(inSmallHeap("bundles")).endsWith("exit 0");
   }
 
-  /** Expected to fail, by the open bug purge-14. */
+  // purge-14
   @Test
-  void aMillionErasedDocumentsDoNotFitYet() throws Exception {
-    assertThat(inSmallHeap("documents")).contains("OutOfMemoryError");
+  void soDoAMillionErasedDocumentsBesideThem() throws Exception {
+    assertThat(inSmallHeap("documents")).endsWith("exit 0");
   }
 
   private String inSmallHeap(String what) throws Exception {
@@ -70,6 +70,10 @@ class ListingsTest {
       index.add(
           new AccessRecord(
               AccessRecord.sign(space, signer, space, List.of(), erase, Wraps.of(Map.of()))));
+    }
+    for (int n = 0; args[0].equals("documents") && n < 1_001_000; n++) {
+      Topic topic = Topic.fromBytes(Arrays.copyOf(item(n).toBytes(), Topic.BYTES));
+      assertThat(index.isErased(topic)).isEqualTo(n < 1_000_000);
     }
     for (int n = 0; n < (ERASURES + 1) * ITEMS; n++) {
       assertThat(index.lists(item(n), document)).isEqualTo(n < ERASURES * ITEMS);
