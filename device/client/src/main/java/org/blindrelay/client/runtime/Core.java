@@ -453,7 +453,12 @@ public final class Core implements LoopHost, DocumentHost {
           boolean upgraded = Upgrades.publishIfDue(parts, space);
           boolean mended = LostWork.mend(parts, space);
           boolean renewed = Approvals.renewNames(parts, space);
-          return parts.membership(space).closeDemotions() || upgraded || mended || renewed;
+          boolean admitted = HeldSignOffs.admitIfDue(parts, space);
+          return parts.membership(space).closeDemotions()
+              || upgraded
+              || mended
+              || renewed
+              || admitted;
         });
   }
 
