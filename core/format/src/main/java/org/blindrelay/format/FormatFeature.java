@@ -8,6 +8,7 @@ import static org.blindrelay.format.FormatLevel.V0_6;
  * where it is written.
  */
 public enum FormatFeature {
+  SEAL_WITH_OTHER_GRANTS(V0_6, "A sign-off that rests on several grants"),
   LEVEL_RECORD(V0_6, "The record that asks earlier releases to upgrade"),
   UNKNOWN_TIME(V0_6, "A change whose time is unknown"),
   ;

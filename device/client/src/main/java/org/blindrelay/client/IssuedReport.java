@@ -26,6 +26,8 @@ import org.blindrelay.format.PublicKey;
  * @param seal names the sign-off, as the file prints it
  * @param grantors the records on which the signer's right rests, in order from the founding, each
  *     with its author
+ * @param otherGrantors the same for each other grant that made the signer an admin. Any one will
+ *     do.
  * @param certifiers the certificates that made the space's founder an administrator, each with its
  *     issuer
  */
@@ -37,6 +39,7 @@ public record IssuedReport(
     String signer,
     PublicKey device,
     Map<Hash, PublicKey> grantors,
+    List<Map<Hash, PublicKey>> otherGrantors,
     Map<Hash, PublicKey> certifiers,
     Instant signedAt,
     String reason,
@@ -73,8 +76,14 @@ public record IssuedReport(
    * upholding their part in this report. With any, a thief could have made it.
    */
   public List<PublicKey> disownedBy(PublicFile file) {
+    return otherGrantors.stream().anyMatch(line -> disownedAmong(line, file).isEmpty())
+        ? List.of()
+        : disownedAmong(grantors, file);
+  }
+
+  private List<PublicKey> disownedAmong(Map<Hash, PublicKey> line, PublicFile file) {
     Set<PublicKey> disowned = new TreeSet<>();
-    Map<Hash, PublicKey> chain = new LinkedHashMap<>(grantors);
+    Map<Hash, PublicKey> chain = new LinkedHashMap<>(line);
     chain.put(seal, device);
     Hash authority = Hash.ZERO;
     for (Map.Entry<Hash, PublicKey> signed : chain.entrySet()) {

@@ -16,10 +16,12 @@ import org.blindrelay.client.auth.Office;
 import org.blindrelay.client.issue.IssuedReader;
 import org.blindrelay.client.query.Queries;
 import org.blindrelay.client.runtime.Core;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.MemoryEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UpheldWorkTest {
@@ -79,6 +81,60 @@ class UpheldWorkTest {
     office.carry(ben, admin);
     assertThat(admin.documents().document(admin, office.space, "true").signOffs().state())
         .isEqualTo(SignOff.State.SIGNED);
+  }
+
+  /** The bits: the order of the two grants, whether one follows the other, and both are late. */
+  // bursar-4
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aReportVerifiesJustIfAnyAdminWhoIsNotRevokedGaveItsSignerTheRole(int bits) {
+    Core master = office.administrator("master");
+    boolean bothAreLate = (bits & 4) != 0;
+    Office.revoke(admin, "chief");
+    if (bothAreLate) {
+      Office.revoke(admin, "master");
+    }
+    Office.finishSync(admin);
+    PublicFile file = publicFile();
+    for (Core each : (bits & 1) == 0 ? List.of(chief, master) : List.of(master, chief)) {
+      if ((bits & 2) != 0) {
+        office.carry(ben, each);
+      }
+      each.grant(office.space, Map.of("ben", Role.ADMIN));
+      office.carry(each, ben);
+    }
+
+    assertThat(issue(ben, "true").disownedBy(file)).hasSize(bothAreLate ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(FormatLevel.class)
+  void otherGrantsComeOnlyFromTheLevelOnAndNoneOfTheirBytesCanBeChanged(FormatLevel level) {
+    Office firm = new Office(2, level);
+    Core signer = firm.member("signer", Role.ADMIN);
+    Core mate = firm.member("mate", Role.ADMIN);
+    mate.grant(firm.space, Map.of("signer", Role.ADMIN));
+    firm.carry(mate, signer);
+    firm.report(signer).put("{}");
+    Hash signOff = firm.report(signer).signOffs().sign(firm.report(signer).heads(), "").id();
+    firm.carry(signer, firm.admin);
+    List<byte[]> files = new ArrayList<>();
+    for (Core issuer : List.of(signer, firm.admin)) {
+      ByteArrayOutputStream out = new ByteArrayOutputStream();
+      firm.report(issuer).signOffs().issue(signOff, out);
+      files.add(out.toByteArray());
+    }
+    byte[] file = files.get(0);
+
+    assertThat(files.get(1)).isEqualTo(file);
+    assertThat(new IssuedReader(new ByteArrayInputStream(file)).read().otherGrantors())
+        .hasSize(level == FormatLevel.V0_5 ? 0 : 1);
+    for (int at = 0; at < file.length; at += 7) {
+      byte[] changed = file.clone();
+      changed[at] ^= 1;
+      assertThatThrownBy(() -> new IssuedReader(new ByteArrayInputStream(changed)).read())
+          .hasMessageContaining("does not verify");
+    }
   }
 
   @Test

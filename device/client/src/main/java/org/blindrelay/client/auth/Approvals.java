@@ -292,6 +292,23 @@ public final class Approvals {
     return all.remove(cited) ? Chunks.last(all, MAX_LISTED) : List.of();
   }
 
+  /** If a new seal cites an admin's grant, the signer's other such grants, by other admins. */
+  public List<Hash> otherAdminGrants(Hash space, PublicKey device, Hash cited) {
+    SpaceAccess access = verifiedStore.access(space);
+    AccessRecord first = access.record(cited);
+    if (first.founds() || !first.gives(device, Role.ADMIN)) {
+      return List.of();
+    }
+    Set<PublicKey> authors = new TreeSet<>(List.of(first.author(), device));
+    List<Hash> others = new ArrayList<>();
+    for (AccessRecord grant : access.rights().currentGrants(device)) {
+      if (grant.gives(device, Role.ADMIN) && authors.add(grant.author())) {
+        others.add(grant.id());
+      }
+    }
+    return Chunks.last(others, MAX_LISTED);
+  }
+
   /** Every grant and appointment by right of which a device may sign now. */
   public List<Hash> authorities(SpaceAccess access, PublicKey device) {
     List<Hash> records = new ArrayList<>();

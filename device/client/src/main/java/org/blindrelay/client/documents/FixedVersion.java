@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.blindrelay.access.AccessRecord;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.NoSuchAttachmentException;
 import org.blindrelay.client.SignOffs;
@@ -70,19 +72,31 @@ record FixedVersion(
 
   private Evidence evidence(Seals.Entry signOff, Content content) {
     Hash authority = signOff.seal().authority();
+    return new Evidence(
+        lineOf(authority),
+        documents.shared.keyring().approvals().appointmentIn(space, authority),
+        signOff.signed(),
+        content,
+        signOff.others().stream()
+            .map(other -> new Evidence.Other(other, lineOf(other.grant())))
+            .collect(Collectors.toList()));
+  }
+
+  /** From the founding record on. */
+  private List<byte[]> lineOf(Hash grant) {
+    SpaceAccess access = host.verifiedStore().access(space);
+    if (!access.has(grant)) {
+      throw new BlindrelayException("a grant of the signer's has not arrived; sync to get it");
+    }
     List<byte[]> line = new ArrayList<>();
-    for (AccessRecord record : host.verifiedStore().access(space).lineOf(authority)) {
+    for (AccessRecord record : access.lineOf(grant)) {
       byte[] body = host.verifiedStore().store().space(space).body(record.id());
       if (body == null) {
         throw new BlindrelayException("an access record is damaged here; sync to repair it");
       }
       line.add(0, body);
     }
-    return new Evidence(
-        line,
-        documents.shared.keyring().approvals().appointmentIn(space, authority),
-        signOff.signed(),
-        content);
+    return line;
   }
 
   void issue(Seals.Entry signOff, SignOffs.Layout layout, OutputStream target) throws IOException {

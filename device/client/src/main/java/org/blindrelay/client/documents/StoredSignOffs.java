@@ -28,10 +28,12 @@ import org.blindrelay.client.documents.changes.Seals;
 import org.blindrelay.client.documents.history.Differences;
 import org.blindrelay.client.documents.history.VersionNames;
 import org.blindrelay.client.issue.Appointment;
+import org.blindrelay.client.issue.OtherGrant;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ChangeContext;
+import org.blindrelay.format.FormatFeature;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
@@ -295,9 +297,17 @@ final class StoredSignOffs implements SignOffs {
             version,
             content,
             replaces);
+    List<OtherGrant> others = new ArrayList<>();
+    if (host.level().allows(FormatFeature.SEAL_WITH_OTHER_GRANTS)) {
+      approvals
+          .otherAdminGrants(space, self, seal.authority())
+          .forEach(grant -> others.add(OtherGrant.sign(seal, grant, host.signer())));
+    }
     String text =
         Seals.text(
-            seal.sign(host.signer()), approvals.otherAppointments(space, self, seal.authority()));
+            seal.sign(host.signer()),
+            approvals.otherAppointments(space, self, seal.authority()),
+            others);
     return documents.committer.commitAs(
         signingRole(), address, edit -> TextMark.SIGN_OFF.add(edit, text));
   }

@@ -29,15 +29,38 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record Evidence(
-    List<byte[]> grants, @Nullable Appointment appointment, byte[] signedSeal, Content content) {
+    List<byte[]> grants,
+    @Nullable Appointment appointment,
+    byte[] signedSeal,
+    Content content,
+    List<Other> others) {
+  /** Another grant of the signer's, with those on the way to it. */
+  public record Other(OtherGrant word, List<byte[]> grants) {}
 
   /** Throws {@link FormatException} unless an approver of the organization signed the content. */
   Seal verify() {
     Seal seal = Seal.verify(signedSeal);
     check(seal.content().equals(content.digest()), "it is not what was signed");
+    AccessRecord cited = lastOf(grants, seal);
+    check(
+        cited.id().equals(seal.authority()) && entitles(cited, seal), "its signer was no approver");
+    for (Other other : others) {
+      other.word.verify(seal);
+      AccessRecord last = lastOf(other.grants, seal);
+      check(
+          appointment == null
+              && last.id().equals(other.word.grant())
+              && last.gives(seal.device(), Role.ADMIN),
+          "its signer was no admin");
+    }
+    return seal;
+  }
+
+  /** Throws unless each of these was made by right of the one before it. */
+  private AccessRecord lastOf(List<byte[]> line, Seal seal) {
     Verifier verifier = new Verifier();
     AccessRecord last = null;
-    for (byte[] encoded : grants) {
+    for (byte[] encoded : line) {
       if (!(verifier.verify(seal.space(), encoded).item() instanceof Statement statement)) {
         throw new FormatException("a grant is none");
       }
@@ -52,16 +75,22 @@ public record Evidence(
       }
       last = grant;
     }
-    check(
-        last != null && last.id().equals(seal.authority()) && entitles(last, seal),
-        "its signer was no approver");
-    return seal;
+    if (last == null) {
+      throw new FormatException("the founding record is missing");
+    }
+    return last;
   }
 
-  /** Call it once it is verified. */
-  Map<Hash, PublicKey> grantors(Hash space) {
+  /** Those of the cited grant, and then of each other. Call it once it is verified. */
+  List<Map<Hash, PublicKey>> grantors(Hash space) {
+    List<Map<Hash, PublicKey>> all = new ArrayList<>(List.of(authorsOf(grants, space)));
+    others.forEach(other -> all.add(authorsOf(other.grants, space)));
+    return all;
+  }
+
+  private static Map<Hash, PublicKey> authorsOf(List<byte[]> line, Hash space) {
     Map<Hash, PublicKey> authors = new LinkedHashMap<>();
-    for (byte[] encoded : grants) {
+    for (byte[] encoded : line) {
       Statement grant = (Statement) Item.parseStored(space, encoded);
       authors.put(grant.id(), grant.author());
     }
@@ -85,23 +114,38 @@ public record Evidence(
   }
 
   byte[] encode() {
-    Encoder out = new Encoder().varint(grants.size());
-    grants.forEach(out::bytes);
+    Encoder out = writeLine(grants, new Encoder());
     out.u8(appointment == null ? 0 : 1)
         .raw(appointment == null ? new byte[0] : appointment.encode());
-    return content.write(out.bytes(signedSeal)).toBytes();
+    content.write(out.bytes(signedSeal));
+    others.forEach(other -> writeLine(other.grants, other.word.write(out)));
+    return out.toBytes();
   }
 
   static Evidence decode(byte[] encoded) {
     Decoder in = new Decoder(encoded);
-
-    List<byte[]> grants = new ArrayList<>();
-    for (int left = in.count(); left > 0; left--) {
-      grants.add(in.bytes());
-    }
+    List<byte[]> grants = readLine(in);
     Appointment appointment = in.varint(1) == 0 ? null : Appointment.decode(in);
-    Evidence evidence = new Evidence(grants, appointment, in.bytes(), Content.read(in));
-    in.finish();
-    return evidence;
+    byte[] seal = in.bytes();
+    Content content = Content.read(in);
+    List<Other> others = new ArrayList<>();
+    while (in.remaining() > 0) {
+      others.add(new Other(OtherGrant.read(in), readLine(in)));
+    }
+    return new Evidence(grants, appointment, seal, content, others);
+  }
+
+  private static Encoder writeLine(List<byte[]> line, Encoder out) {
+    out.varint(line.size());
+    line.forEach(out::bytes);
+    return out;
+  }
+
+  private static List<byte[]> readLine(Decoder in) {
+    List<byte[]> line = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      line.add(in.bytes());
+    }
+    return line;
   }
 }

@@ -38,6 +38,10 @@ public final class IssuedPage {
   static final String START =
       "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\">"
           + "<meta name=\"blindrelay-report-";
+
+  /** Before the version, so that earlier releases say that the file is of a later one. */
+  static final String WITH_OTHER_GRANTS = "g";
+
   static final String AFTER_VERSION = "\" content=\"";
 
   private static final Pattern MADE_ID = Pattern.compile("[0-9a-f]{8}-?[0-9a-f]{4}");
@@ -134,7 +138,8 @@ public final class IssuedPage {
       version--;
     }
     IssuedPage page = new IssuedPage(out, embedder, version);
-    page.put(START + page.version + AFTER_VERSION);
+    String kind = evidence.others().isEmpty() ? "" : WITH_OTHER_GRANTS;
+    page.put(START + kind + page.version + AFTER_VERSION);
     page.put(Base64.getEncoder().encodeToString(evidence.encode()) + '"');
     page.drawAfterEvidence(seal, evidence.content());
   }

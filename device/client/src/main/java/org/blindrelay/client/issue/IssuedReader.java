@@ -12,9 +12,12 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
 import org.blindrelay.client.IssuedReport;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.Json;
 import org.bouncycastle.crypto.digests.SHA256Digest;
@@ -49,7 +52,9 @@ public final class IssuedReader {
   private IssuedReport verify() throws IOException {
     ByteArrayOutputStream start = new ByteArrayOutputStream();
     expect(IssuedPage.START);
-    int version = in.readUnsignedByte() - '0';
+    int first = in.readUnsignedByte();
+    boolean hasOthers = first == IssuedPage.WITH_OTHER_GRANTS.charAt(0);
+    int version = (hasOthers ? in.readUnsignedByte() : first) - '0';
     check(version >= 1 && version <= 3, "it was changed, or is of a later release");
     expect(IssuedPage.AFTER_VERSION);
     for (int next = in.readUnsignedByte(); next != '"'; next = in.readUnsignedByte()) {
@@ -57,11 +62,13 @@ public final class IssuedReader {
       start.write(next);
     }
     Evidence evidence = Evidence.decode(decode(start.toByteArray()));
+    check(hasOthers != evidence.others().isEmpty(), ALTERED);
     Seal seal = evidence.verify();
     IssuedPage page = new IssuedPage(new Comparison(), this::checkAttachment, version);
     page.drawAfterEvidence(seal, evidence.content());
     check(in.read() < 0 && page.needs(version), ALTERED);
     Content content = evidence.content();
+    List<Map<Hash, PublicKey>> grantors = evidence.grantors(seal.space());
     return new IssuedReport(
         content.organization(),
         seal.space(),
@@ -69,7 +76,8 @@ public final class IssuedReader {
         seal.id(),
         seal.signer(),
         seal.device(),
-        evidence.grantors(seal.space()),
+        grantors.get(0),
+        List.copyOf(grantors.subList(1, grantors.size())),
         evidence.certifiers(seal.space()),
         seal.signedAt(),
         seal.reason(),

@@ -3,6 +3,7 @@ package org.blindrelay.client.documents.changes;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.blindrelay.client.SignOff;
 import org.blindrelay.client.auth.Approvals.Standing;
+import org.blindrelay.client.issue.OtherGrant;
 import org.blindrelay.client.issue.Seal;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
@@ -28,7 +30,13 @@ import org.blindrelay.merge.edit.Document;
 public final class Seals {
   /** {@code depth} is one more than that of any that it replaces. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Entry(Hash change, Seal seal, byte[] signed, int depth, Standing standing) {
+  public record Entry(
+      Hash change,
+      Seal seal,
+      byte[] signed,
+      List<OtherGrant> others,
+      int depth,
+      Standing standing) {
     public boolean counts() {
       return standing == Standing.COUNTS;
     }
@@ -51,11 +59,25 @@ public final class Seals {
     }
   }
 
-  /** A seal as its change carries it, with the signer's appointments that it does not cite. */
-  public static String text(byte[] signed, List<Hash> otherAppointments) {
+  /** A seal as its change carries it, with the signer's rights that it does not cite. */
+  public static String text(byte[] signed, List<Hash> otherAppointments, List<OtherGrant> others) {
     StringBuilder text = new StringBuilder(Base64.getEncoder().encodeToString(signed));
     otherAppointments.forEach(id -> text.append(' ').append(id));
+    others.forEach(other -> text.append(' ').append(other.toWord()));
     return text.toString();
+  }
+
+  /** They bear on no standing, so a malformed one is passed over, as earlier releases do all. */
+  private static List<OtherGrant> otherGrantsIn(String listed) {
+    List<OtherGrant> others = new ArrayList<>();
+    try {
+      Arrays.stream(listed.split(" ", -1))
+          .filter(word -> word.startsWith(OtherGrant.PREFIX))
+          .forEach(word -> others.add(OtherGrant.ofWord(word)));
+      return others;
+    } catch (FormatException e) {
+      return List.of();
+    }
   }
 
   /** The best that the cited record or a listed one gives. An issued file proves the cited one. */
@@ -90,9 +112,9 @@ public final class Seals {
         depth = Math.max(depth, known == null ? 0 : known.depth + 1);
       }
       // A restored device can bundle a change again. It counts if any copy does.
-      Entry entry =
-          new Entry(
-              change.id(), seal, signed, depth, standingOf(seal, text.substring(end), rights));
+      String listed = text.substring(end);
+      Standing standing = standingOf(seal, listed, rights);
+      Entry entry = new Entry(change.id(), seal, signed, otherGrantsIn(listed), depth, standing);
       entries.merge(
           change.id(), entry, BinaryOperator.maxBy(Comparator.comparing(Entry::standing)));
       if (entry.counts()) {
