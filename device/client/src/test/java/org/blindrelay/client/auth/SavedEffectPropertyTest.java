@@ -94,7 +94,9 @@ class SavedEffectPropertyTest {
           return "removal";
         }
         case 4 -> {
-          device.grant(space, Map.of(other.identity().name(), Role.values()[random.nextInt(3)]));
+          device.grant(
+              space,
+              Map.of(other.identity().name(), List.of(Role.values()).get(random.nextInt(3))));
           return "grant";
         }
         case 5 -> {
