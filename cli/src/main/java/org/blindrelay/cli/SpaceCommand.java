@@ -93,10 +93,16 @@ final class SpaceCommand {
           boolean hostile) {
     try (Device device = home.open()) {
       Hash space = device.space(name.space).id();
-      removal.run(
-          new MemberRemoval(Internals.core(device), space, removal.erase, hostile),
-          members,
-          device);
+      MemberRemoval steps =
+          new MemberRemoval(Internals.core(device), space, removal.erase, hostile);
+      if (removal.offline) {
+        steps.runWithoutSync(members);
+      }
+      if (removal.offline || !steps.run(members, () -> removal.trySync(device))) {
+        Output.warn(
+            "this device has not just synced. Saved edits that it has not seen will be held until"
+                + " admitted; see 'space held'.");
+      }
     }
     Output.note("Removed " + String.join(", ", members) + " from " + name.space + "." + SYNC_NEXT);
   }

@@ -319,7 +319,7 @@ public final class Membership {
   }
 
   /** A removal accepts the records that it has seen, and only the replicas can date these. */
-  private void requireNotLeftToSync(Collection<PublicKey> devices) {
+  void requireNotLeftToSync(Collection<PublicKey> devices) {
     for (PublicKey device : auth.trust.unremoved(access())) {
       if (devices.contains(device)) {
         throw new BlindrelayException(
@@ -417,7 +417,6 @@ public final class Membership {
     if (!devices.isEmpty()) {
       auth.recorder.epochsToHandOn(access());
       requireRemovable(devices);
-      requireNotLeftToSync(devices);
       close(devices, Role.WRITER, KeptBundles::of);
       recordRemovals(
           devices,

@@ -217,6 +217,7 @@ public final class Staffing {
   private void carryOut(RosterDiff.SpaceWork work) {
     Hash space = work.space().id();
     try {
+      auth.membership(space).requireNotLeftToSync(work.removals());
       auth.membership(space).removeDevices(work.removals(), false);
       auth.membership(space).grant(work.grants());
       name(space, work.unnamed());

@@ -21,7 +21,7 @@ final class SignedFiles {
   /** False too if the history does not tell. */
   static boolean areSaved(Past past, Supplier<Seals> seals, Predicate<byte[]> isSaved) {
     try {
-      return firstName(past, seals, isSaved.negate()).isEmpty();
+      return !firstName(past, seals, isSaved.negate()).isPresent();
     } catch (StoreException e) {
       throw e;
     } catch (BlindrelayException e) {
