@@ -30,6 +30,7 @@ import org.blindrelay.client.documents.snapshots.PreviewFork;
 import org.blindrelay.client.documents.snapshots.Previews;
 import org.blindrelay.client.documents.snapshots.Upkeep;
 import org.blindrelay.client.issue.Seal;
+import org.blindrelay.client.legacy.UnmarkedEdits;
 import org.blindrelay.client.storage.FolderCopy;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -54,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One device's documents. But for {@link #document}, call its methods under the device's lock. */
 public final class Documents {
-  final DocumentSource.Shared shared;
+  public final DocumentSource.Shared shared;
   final DocumentCache cache;
   public final Committer committer;
   final AuthorClock clock;
@@ -96,7 +97,8 @@ public final class Documents {
             new ChangeCipher(random),
             new BundleReader(),
             backlog,
-            folder);
+            folder,
+            source -> new UnmarkedEdits(source)::missedBy);
     cache = new DocumentCache(shared);
     clock = new AuthorClock(time);
     lastReads = new LastReads(signer.publicKey());
@@ -355,6 +357,11 @@ public final class Documents {
     } catch (SnapshotException e) {
       throw new BlindrelayException("that needs the document's history; sync to get it", e);
     }
+  }
+
+  /** The encoded references of the attachments that a document shows. */
+  public List<byte[]> references(Address address) {
+    return show(address, false, merged -> List.copyOf(merged.attachments().values()));
   }
 
   public boolean hasOnlyAccessRecords(Hash space) {

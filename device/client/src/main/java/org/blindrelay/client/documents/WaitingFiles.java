@@ -15,6 +15,7 @@ import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.UnsealedAttachment;
+import org.blindrelay.client.legacy.StrandedFiles;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
@@ -118,7 +119,8 @@ public final class WaitingFiles {
       if (!(shared.verifiedStore().item(space, position) instanceof Bundle bundle)) {
         return false;
       } else if (bundle.changes().stream().anyMatch(each -> each.id().equals(change))) {
-        for (UnsealedAttachment file : StrandedFiles.in(documents, space, self.publicKey())) {
+        for (UnsealedAttachment file :
+            StrandedFiles.in(documents.shared, space, self.publicKey())) {
           shared.outbox().publish(file.sign(self, shared.verifiedStore()), new Batch());
           notes.add("A file that a salvage kept had lost its header, and has a new one.");
         }

@@ -17,7 +17,7 @@ import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.auth.quarantine.LateBundles;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.Documents;
-import org.blindrelay.client.documents.StrandedFiles;
+import org.blindrelay.client.legacy.StrandedFiles;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Encoder;
@@ -249,6 +249,6 @@ public final class Erasure {
   private long changesOutsideBundles(Hash space) {
     return documents.unsealedChanges(space)
         + (BacklogSalvage.keepsWork(engine, space) ? 1 : 0)
-        + StrandedFiles.in(documents, space, auth.identity.id()).size();
+        + StrandedFiles.in(documents.shared, space, auth.identity.id()).size();
   }
 }

@@ -12,7 +12,7 @@ import org.blindrelay.client.auth.AuthContext;
 import org.blindrelay.client.auth.SpaceState;
 import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.Documents;
-import org.blindrelay.client.documents.StrandedFiles;
+import org.blindrelay.client.legacy.StrandedFiles;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
@@ -73,7 +73,7 @@ public final class SpaceEviction {
               + " holds work that no complete sync has covered, so nothing was deleted. Sync with"
               + " the cluster first. To download no more of it, unfollow it before that.");
     } else if (BacklogSalvage.keepsFiles(engine, space)
-        || !StrandedFiles.in(documents, space, auth.identity.id()).isEmpty()) {
+        || !StrandedFiles.in(documents.shared, space, auth.identity.id()).isEmpty()) {
       throw new BlindrelayException(
           state.label() + " holds files that a salvage has kept. Salvage again to attach them.");
     }

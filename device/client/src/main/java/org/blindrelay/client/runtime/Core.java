@@ -31,8 +31,8 @@ import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.auth.keys.Founding;
 import org.blindrelay.client.documents.DocumentHost;
 import org.blindrelay.client.documents.Documents;
-import org.blindrelay.client.documents.EarlierDownloads;
 import org.blindrelay.client.documents.ReadObserver;
+import org.blindrelay.client.legacy.EarlierDownloads;
 import org.blindrelay.client.names.Names;
 import org.blindrelay.client.storage.DeviceLock;
 import org.blindrelay.client.storage.FolderCopy;
@@ -428,7 +428,9 @@ public final class Core implements LoopHost, DocumentHost {
     run(
         () -> {
           workspace().documents.seal(spaces);
-          EarlierDownloads.count(workspace().documents, workspace().coverage);
+          Documents documents = workspace().documents;
+          new EarlierDownloads(documents.shared, documents::references)
+              .count(documents.previews, workspace().coverage);
           workspace().directory.share();
           workspace().spaces.catchUp(); // A grant may need further records for its keys.
         });

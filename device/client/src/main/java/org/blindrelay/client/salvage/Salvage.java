@@ -16,8 +16,8 @@ import org.blindrelay.client.documents.BacklogSalvage;
 import org.blindrelay.client.documents.RescuedFiles;
 import org.blindrelay.client.documents.SpaceReader;
 import org.blindrelay.client.documents.SpelledOutEdits;
-import org.blindrelay.client.documents.StrandedFiles;
 import org.blindrelay.client.documents.changes.UnsealedAttachment;
+import org.blindrelay.client.legacy.StrandedFiles;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.runtime.Workspace;
 import org.blindrelay.format.BlindrelayException;
@@ -201,7 +201,7 @@ public final class Salvage {
           new RescuedFiles(parts.documents, space)
               .attach(core.identity().id(), notesOn(core, space));
       for (UnsealedAttachment file :
-          StrandedFiles.in(parts.documents, space, core.identity().id())) {
+          StrandedFiles.in(parts.documents.shared, space, core.identity().id())) {
         parts.outbox.publish(file.sign(core.signer(), parts.verifiedStore), new Batch());
         notesOn(core, space)
             .accept("an attachment had lost its header, and goes with the next sync");

@@ -27,7 +27,7 @@ public final class DocumentKeys {
     this(cipher, lookUp, context -> List.of());
   }
 
-  /** The last gives {@link UnmarkedEdits#missedBy}. */
+  /** The last gives the runs that an edit from before marks may have missed. */
   DocumentKeys(
       ChangeCipher cipher,
       Function<Hash, @Nullable DocumentKey> lookUp,

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.auth.Keyring;
@@ -38,7 +39,11 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentSource {
   private static final int POSITIONS_AT_ONCE = 4096;
 
-  /** What all of a device's documents are read from. */
+  /**
+   * What all of a device's documents are read from.
+   *
+   * @param unmarked tells, for a document, which runs an edit from before marks may have missed
+   */
   public record Shared(
       VerifiedStore verifiedStore,
       Outbox outbox,
@@ -46,7 +51,8 @@ public final class DocumentSource {
       ChangeCipher cipher,
       BundleReader bundles,
       UnsignedChanges backlog,
-      FolderCopy folder) {}
+      FolderCopy folder,
+      Function<DocumentSource, Function<ChangeContext, List<String>>> unmarked) {}
 
   public final Shared shared;
   public final Address address;
@@ -63,7 +69,7 @@ public final class DocumentSource {
               ContentKey key = shared.keyring().key(address.space(), epoch);
               return key == null ? null : DocumentKey.of(key, address.topic());
             },
-            new UnmarkedEdits(this)::missedBy);
+            shared.unmarked().apply(this));
   }
 
   public SpaceStore store() {

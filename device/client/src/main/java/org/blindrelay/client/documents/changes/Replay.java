@@ -27,7 +27,7 @@ import org.blindrelay.secrets.DocumentKey;
  */
 public final class Replay {
   /** An id in one of the sets and maps here. */
-  static final int ID_BYTES = 168;
+  public static final int ID_BYTES = 168;
 
   /** Reading a bundle costs about as much as replaying this many changes. */
   private static final int BUNDLE_WORK = 8;

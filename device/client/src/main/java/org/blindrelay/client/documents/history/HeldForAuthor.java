@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.blindrelay.client.documents.changes.UnrecordedHolds;
+import org.blindrelay.client.legacy.UnrecordedHolds;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.Change;

@@ -10,7 +10,7 @@ import org.blindrelay.client.Revision;
 import org.blindrelay.client.documents.changes.CausalOrder;
 import org.blindrelay.client.documents.changes.DocumentSource;
 import org.blindrelay.client.documents.changes.Slice;
-import org.blindrelay.client.documents.changes.UnrecordedHolds;
+import org.blindrelay.client.legacy.UnrecordedHolds;
 import org.blindrelay.client.storage.SizedCache;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatVersion;

@@ -1,11 +1,14 @@
-package org.blindrelay.client.documents;
+package org.blindrelay.client.legacy;
 
 import static java.util.stream.Collectors.groupingBy;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
 
 import java.util.List;
+import java.util.function.Function;
 import org.blindrelay.client.documents.attachments.Attachment;
 import org.blindrelay.client.documents.changes.Address;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.snapshots.Previews;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
@@ -18,12 +21,19 @@ import org.blindrelay.sync.PrivateRow;
  * Such a space takes no edits, so none of them is unsent.
  */
 public final class EarlierDownloads {
-  private EarlierDownloads() {}
+  private final DocumentSource.Shared shared;
+  private final Function<Address, List<byte[]>> shownReferences;
+
+  public EarlierDownloads(
+      DocumentSource.Shared shared, Function<Address, List<byte[]>> shownReferences) {
+    this.shared = shared;
+    this.shownReferences = shownReferences;
+  }
 
   /** It reads each space's fetched documents once. */
-  public static void count(Documents documents, Coverage coverage) {
-    Engine engine = documents.shared.verifiedStore().store().engine();
-    documents.previews.documents().stream()
+  public void count(Previews previews, Coverage coverage) {
+    Engine engine = shared.verifiedStore().store().engine();
+    previews.documents().stream()
         .collect(groupingBy(Address::space))
         .forEach(
             (space, fetched) -> {
@@ -32,19 +42,18 @@ public final class EarlierDownloads {
                   && engine.get(PRIVATE, done) == null
                   && !coverage.freedHeads(space).isEmpty()
                   && engine.hasRoom()) {
-                fetched.forEach(document -> count(documents, document));
+                fetched.forEach(this::count);
                 engine.write(new Batch().put(PRIVATE, done, new byte[0]));
               }
             });
   }
 
-  private static void count(Documents documents, Address document) {
-    for (byte[] reference : references(documents, document)) {
+  private void count(Address document) {
+    for (byte[] reference : references(document)) {
       for (Attachment file = Attachment.decodeOrNull(reference);
           file != null;
           file = file.preview()) {
-        documents
-            .shared
+        shared
             .outbox()
             .cache()
             .fetchedEarlier(document.space(), document.topic(), file.content().roots());
@@ -52,9 +61,9 @@ public final class EarlierDownloads {
     }
   }
 
-  private static List<byte[]> references(Documents documents, Address document) {
+  private List<byte[]> references(Address document) {
     try {
-      return documents.show(document, false, merged -> List.copyOf(merged.attachments().values()));
+      return shownReferences.apply(document);
     } catch (StoreException e) {
       throw e;
     } catch (BlindrelayException e) {

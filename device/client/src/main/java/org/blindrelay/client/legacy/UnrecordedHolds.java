@@ -1,4 +1,4 @@
-package org.blindrelay.client.documents.changes;
+package org.blindrelay.client.legacy;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,6 +8,8 @@ import java.util.Set;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
 

@@ -1,4 +1,4 @@
-package org.blindrelay.client.documents;
+package org.blindrelay.client.legacy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -22,17 +22,18 @@ public final class StrandedFiles {
   private StrandedFiles() {}
 
   /** It decrypts all of the device's own sealed changes in the space. */
-  public static List<UnsealedAttachment> in(Documents documents, Hash space, PublicKey self) {
-    VerifiedStore store = documents.shared.verifiedStore();
+  public static List<UnsealedAttachment> in(
+      DocumentSource.Shared shared, Hash space, PublicKey self) {
+    VerifiedStore store = shared.verifiedStore();
     List<UnsealedAttachment> files = new ArrayList<>();
     for (long position = store.store().space(space).end().position(); position > 0; position--) {
       if (store.item(space, position) instanceof Bundle bundle
           && bundle.context().author().equals(self)
           && bundle.parts().isEmpty()) {
-        bundle.changes().forEach(change -> files.addAll(attachedBy(change, documents.shared)));
+        bundle.changes().forEach(change -> files.addAll(attachedBy(change, shared)));
       }
     }
-    AttachmentIndex index = documents.shared.outbox().attachments();
+    AttachmentIndex index = shared.outbox().attachments();
     files.removeIf(
         file ->
             index.rows(space, file.change().document()).stream()

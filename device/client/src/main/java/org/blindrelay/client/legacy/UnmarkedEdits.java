@@ -1,4 +1,4 @@
-package org.blindrelay.client.documents.changes;
+package org.blindrelay.client.legacy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +8,10 @@ import java.util.Map;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.client.documents.changes.DocumentSource;
+import org.blindrelay.client.documents.changes.History;
+import org.blindrelay.client.documents.changes.Replay;
+import org.blindrelay.client.documents.changes.Slice;
 import org.blindrelay.format.Change;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.Hash;
@@ -18,7 +22,7 @@ import org.blindrelay.merge.crdt.SeenMark;
  * wrote no {@link SeenMark}s, so an edit counts as blind if its epoch follows the removal that held
  * them, and does not follow their admission.
  */
-final class UnmarkedEdits {
+public final class UnmarkedEdits {
   /** An admitted bundle's changes to the document. */
   private record Admitted(ChangeContext context, List<Hash> admissions, List<String> runs) {}
 
@@ -28,12 +32,12 @@ final class UnmarkedEdits {
   private byte[] accessVersion = {};
   private long position;
 
-  UnmarkedEdits(DocumentSource source) {
+  public UnmarkedEdits(DocumentSource source) {
     this.source = source;
   }
 
   /** The runs that an earlier release's edit may have missed. Nearly always there are none. */
-  List<String> missedBy(ChangeContext edit) {
+  public List<String> missedBy(ChangeContext edit) {
     SpaceAccess access = source.shared.verifiedStore().access(source.address.space());
     refresh(access);
     List<String> runs = new ArrayList<>();
