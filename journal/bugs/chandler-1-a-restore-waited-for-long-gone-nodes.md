@@ -1,6 +1,6 @@
 # chandler-1: a restore waits for nodes that had left before every backup
 
-Status: open. My fix lost data, and I took it out. `known-bugs/run chandler-1` shows the wait.
+Status: fixed, by [founding each restore under new keys](../founders.md). What follows is from before that.
 
 **Found** by the tester of the operator's tools. A node was replaced, and its folder deleted. Later the cluster was restored, and one node had no backup. No device is served until the long gone node is declared lost, as `cluster status` says. 0.4.0 served at once.
 

@@ -1,6 +1,6 @@
 # operator-1: an edit that is acked after a restore is erased
 
-Status: fixed, but for one case that has no fix.
+Status: narrowed, by [founding each restore under new keys](../founders.md). What follows is from before that.
 
 **Found by** the tester of the operator's tools; the steps and the cause are from that report.
 

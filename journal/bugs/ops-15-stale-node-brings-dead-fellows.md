@@ -1,6 +1,6 @@
 # ops-15: a forgotten node that starts late makes a restored cluster wait for its dead fellows
 
-Status: open. One fix was tried, and gave a wrong answer. It is a wait, and loses nothing.
+Status: fixed, by [founding each restore under new keys](../founders.md). What follows is from before that.
 
 **Found by** the tester of the operator's tools, from the code. I showed it on real nodes. Nodes 3 and 4 were added after the backups, and the restored cluster serves without them. Node 3 starts, and brings both into the map.
 All partitions then wait for node 4. The status named it and the command, and a tablet was up to date 3 s after `cluster lost --accept-data-loss`.

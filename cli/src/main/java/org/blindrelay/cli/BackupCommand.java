@@ -3,12 +3,11 @@ package org.blindrelay.cli;
 import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.format.PublicKey;
-import org.blindrelay.membership.Departed;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.server.Backups;
 import org.blindrelay.server.Backups.Backup;
-import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.NodeDirectory;
+import org.blindrelay.server.restore.Confirmation;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,17 +79,22 @@ final class BackupCommand {
 
   @Command(
       description = {
-        "Accept that acked changes may be lost, so that restored, empty or long idle nodes vote again.",
-        "Run it for any one of them, after the last restore, and only if every node that is left runs and is in reach."
+        "Accept that acked changes may be lost, and go on from the stores that the nodes have now, under new keys.",
+        "Run it for any one node, after the last restore, and once every node that is left runs."
       })
   void confirm(
       @Option(names = "--dir", required = true, paramLabel = "D", description = NODE_HELP) Path dir,
       @Option(
               names = "--operator-key",
               paramLabel = "FILE",
-              description =
-                  "Needed if keys were rotated since the backups. Default: D/../operator.key.")
+              description = "Endorses the new keys. Default: D/../operator.key.")
           @Nullable Path key,
+      @Option(
+              names = "--without",
+              paramLabel = "I",
+              split = ",",
+              description = "Give up these nodes for good, and whatever only they hold.")
+          @Nullable List<Integer> without,
       @Option(
               names = "--administrator",
               paramLabel = "ID",
@@ -98,28 +102,28 @@ final class BackupCommand {
               description =
                   "Needed if the nodes' folders were lost: the one device that may bring back the revocations. ID is the device_id in its 'status --json'.")
           @Nullable PublicKey administrator) {
-    String done = "The stores that are in reach now may vote, once every node runs.";
-    Confirmation confirmation = new Confirmation(new NodeDirectory(dir)).naming(administrator);
+    Confirmation confirmation =
+        new Confirmation(new NodeDirectory(dir))
+            .naming(administrator)
+            .without(without == null ? List.of() : without);
     Output.note(
         switch (confirmation.give(key)) {
           case NEEDLESS ->
               "No running node waits for that. Start any others, and see 'cluster status'.";
-          case SIGNED -> done;
-          case UNSIGNED ->
-              done + " If keys were rotated since the backups, run this with --operator-key too.";
+          case FOUNDED ->
+              "The nodes have new keys, and serve once they all run. Back them up again then.";
         });
-    Departed departed = confirmation.departed();
-    if (!departed.retired().isEmpty()) {
+    if (!confirmation.storeless().isEmpty()) {
       Output.warn(
-          "some stores are missing, or from before the removal of "
-              + Trouble.name(departed.retired())
-              + ", so the cluster waits for those too. Restore and start each that has a backup, and declare the others lost");
+          "no store of its own was in place at "
+              + Trouble.name(confirmation.storeless())
+              + ". A restored one is waited for; any other node goes on with what is there");
     }
-    if (!departed.lost().isEmpty()) {
+    if (!confirmation.forgotten().isEmpty()) {
       Output.warn(
-          "some stores are from before the loss of "
-              + Trouble.name(departed.lost())
-              + ", whose backups may hold more. For each, make a node with 'cluster add --host', and restore the backup into its folder before it first starts");
+          ("the cluster goes on without " + Trouble.name(confirmation.forgotten()))
+              + ". For each that has a backup, "
+              + Confirmation.HAND_OVER);
     }
     if (confirmation.lacksAdministrator()) {
       Output.warn(

@@ -23,9 +23,9 @@ import org.blindrelay.client.Space;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.merge.UndoRefusedException;
-import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.NodeDirectory;
+import org.blindrelay.server.restore.Confirmation;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,7 +66,7 @@ class StoredFormatsTest {
       // The archives have one store of three, which might have missed an acked change.
       assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
       assertThat(new Confirmation(new NodeDirectory(dir.resolve("c/node-1"))).give(null))
-          .isEqualTo(Confirmation.Outcome.SIGNED);
+          .isEqualTo(Confirmation.Outcome.FOUNDED);
       cluster.up();
       sync(newcomer, cluster);
       assertWhole.accept(newcomer);

@@ -27,9 +27,9 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Build;
 import org.blindrelay.format.Hash;
 import org.blindrelay.server.Backups;
-import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.Disk;
 import org.blindrelay.server.NodeDirectory;
+import org.blindrelay.server.restore.Confirmation;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.DialSockets;
 import org.junit.jupiter.api.AfterAll;
@@ -291,7 +291,7 @@ class OperationsTest {
     assertThatThrownBy(port.cluster::up).hasMessageContaining("backup confirm");
     IntStream.range(0, 3).forEach(port.cluster::start);
     assertThat(new Confirmation(node(1)).naming(port.admin.id()).give(null))
-        .isEqualTo(Confirmation.Outcome.SIGNED);
+        .isEqualTo(Confirmation.Outcome.FOUNDED);
     port.cluster.up();
 
     Device newcomer = port.writer("all");

@@ -19,9 +19,9 @@ import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.Unlock;
 import org.blindrelay.client.tooling.Internals;
-import org.blindrelay.server.Confirmation;
 import org.blindrelay.server.LocalCluster;
 import org.blindrelay.server.NodeDirectory;
+import org.blindrelay.server.restore.Confirmation;
 
 /** Three server processes, an administrator, and real devices in one directory. */
 public final class Port implements AutoCloseable {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
@@ -184,7 +183,7 @@ public final class Backups {
     try {
       Disk.createFolder(partial);
       stores.restore(backup.id, partial);
-      List<Integer> gone = goneIn(partial);
+      ClusterMap stored = mapIn(partial);
       long id = StoreTrust.newId(new SecureRandom());
       StoreFiles.label(partial, id);
       // The keys go last: with them, the folder is taken for a node's.
@@ -193,7 +192,10 @@ public final class Backups {
           .filter(name -> !Files.exists(node.path().resolve(name)))
           .forEach(name -> Disk.write(node.path().resolve(name), requireNonNull(saved.get(name))));
       int number = (heir ? node : savedNode()).number();
-      node.storeFiles().keep(new OwnStore(number, id, OwnStore.State.RESTORED, 0, gone));
+      OwnStore.Backup knew =
+          stored == null || heir ? OwnStore.Backup.NONE : OwnStore.Backup.of(number, stored);
+      node.storeFiles().keep(new OwnStore(number, id, OwnStore.State.RESTORED, 0, knew));
+      Disk.delete(node.stranded());
       store.moveIn();
     } finally {
       store.clearPartial();
@@ -201,13 +203,10 @@ public final class Backups {
     return backup;
   }
 
-  /** The nodes that a store knows to have left. The saved map may be that of a later backup. */
-  private static List<Integer> goneIn(Path store) {
+  /** The saved map may be that of a later backup. */
+  private static @Nullable ClusterMap mapIn(Path store) {
     try (RocksEngine engine = RocksEngine.open(store)) {
-      ClusterMap map = Maps.storedIn(engine);
-      return map == null
-          ? List.of()
-          : IntStream.range(0, map.nodes().size()).filter(map::isGone).boxed().toList();
+      return Maps.storedIn(engine);
     }
   }
 

@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * The newest decided charter in a node's or an operator's directory. There is no such file until
  * the first decision: the charter then follows from cluster.json.
  */
-final class CharterFile {
+public final class CharterFile {
   static final String NAME = "membership.json";
 
-  /** What 'backup confirm' leaves for a node, which may be writing the other file just then. */
+  /** What 'backup confirm' left for a node, up to 0.5.0. */
   private static final String CONFIRMED = "confirmed.json";
 
   private static final Gson GSON = JsonFiles.gson().create();
@@ -53,20 +53,10 @@ final class CharterFile {
 
   private CharterFile() {}
 
-  static ClusterConfig read(Path dir) {
-    ClusterConfig decided = readDecided(dir);
+  public static ClusterConfig read(Path dir) {
+    ClusterConfig decided = read(dir, NAME);
     ClusterConfig confirmed = Files.exists(dir.resolve(CONFIRMED)) ? read(dir, CONFIRMED) : decided;
     return confirmed.version() > decided.version() ? confirmed : decided;
-  }
-
-  /** Leaves out what the operator has confirmed, unless the node has gone on from that. */
-  static ClusterConfig readDecided(Path dir) {
-    return read(dir, NAME);
-  }
-
-  /** When the operator last confirmed a restore here, or zero. */
-  static long confirmedAt(Path dir) {
-    return dir.resolve(CONFIRMED).toFile().lastModified();
   }
 
   private static ClusterConfig read(Path dir, String name) {
@@ -112,15 +102,8 @@ final class CharterFile {
   }
 
   /** Returns after fsync. */
-  static void write(Path dir, ClusterConfig clusterConfig) {
-    write(dir, NAME, clusterConfig);
-  }
+  public static void write(Path dir, ClusterConfig clusterConfig) {
 
-  static void writeConfirmed(Path dir, ClusterConfig clusterConfig) {
-    write(dir, CONFIRMED, clusterConfig);
-  }
-
-  private static void write(Path dir, String name, ClusterConfig clusterConfig) {
     JsonElement map = JsonParser.parseString(ClusterMapJson.print(clusterConfig.map()));
     Map<Integer, String> stores = new TreeMap<>();
     clusterConfig
@@ -146,7 +129,7 @@ final class CharterFile {
                             one.getKey(), one.getValue().getNumber(), one.getValue().getProcess()))
                 .toList(),
             map);
-    Disk.write(dir.resolve(name), GSON.toJson(text) + "\n");
+    Disk.write(dir.resolve(NAME), GSON.toJson(text) + "\n");
   }
 
   /** Also writes the map for devices to pin. */

@@ -53,6 +53,10 @@ public final class ClusterLayout {
     return new NodeDirectory(dir.resolve("node-" + node));
   }
 
+  public static Path keyFile(Path dir) {
+    return dir.resolve(OPERATOR_KEY_FILE);
+  }
+
   /** Whether the directory holds a cluster. */
   public static boolean exists(Path dir) {
     return Files.exists(dir.resolve(MAP_FILE));

@@ -24,7 +24,6 @@ public final class Enquiries implements AutoCloseable {
   private static final long CALL_MILLIS = 3000;
   private static final int SCOUT_EVERY_MILLIS = 10;
 
-  private final int self;
   private final ConfigStore configStore;
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
   private final Loops loops = new Loops(failed::completeExceptionally);
@@ -33,7 +32,6 @@ public final class Enquiries implements AutoCloseable {
   private final Caller calls;
 
   public Enquiries(int self, Signer signer, ConfigStore configStore) {
-    this.self = self;
     this.configStore = configStore;
     this.calls = new Caller(loop, dialer, self, signer, configStore);
   }
@@ -97,12 +95,7 @@ public final class Enquiries implements AutoCloseable {
           @Override
           public void found(ClusterMap map, int node) {
             if (map.version() > configStore.clusterConfig().version()) {
-              // A node that is not in it must keep its own, for the two to meet.
-              if (self < map.nodes().size()) {
-                configStore.learn(map);
-              } else {
-                configStore.sight(map);
-              }
+              configStore.learn(map);
               found.complete(List.of(node));
             }
           }

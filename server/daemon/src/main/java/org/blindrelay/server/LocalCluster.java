@@ -3,9 +3,7 @@ package org.blindrelay.server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -210,6 +208,7 @@ public final class LocalCluster {
 
   /** Starts the nodes that are down, and returns once all have caught up. */
   public void up() {
+    refresh();
     List<Integer> nodes = present();
     nodes.forEach(this::requireNoTwin);
     boolean lacked = unvouched(nodes).isPresent();
@@ -257,7 +256,7 @@ public final class LocalCluster {
   private ClusterConfig newest(List<Integer> nodes) {
     return nodes.stream()
         .map(node -> CharterFile.read(directory(node).path()))
-        .max(Comparator.comparingLong(ClusterConfig::version))
+        .max(ClusterConfig.BY_AGE)
         .orElseThrow();
   }
 
@@ -266,15 +265,8 @@ public final class LocalCluster {
         && !new Founding(directory(node)).hasPermit(node);
   }
 
-  /** Whether a charter confirms the node's store, though the node may have yet to hear of it. */
   private boolean isConfirmed(int node, ClusterConfig clusterConfig) {
-    StoreTrust trust = directory(node).trust(node, clusterConfig);
-    Instant started = Instant.ofEpochMilli(directory(node).pid().toFile().lastModified());
-    // Only its process knows the id that it has offered. This merely chooses to wait for it.
-    return trust.isConfirmed()
-        || (trust.lacksStore()
-            && isRunning(node)
-            && clusterConfig.confirmed().at().isAfter(started));
+    return directory(node).trust(node, clusterConfig).isConfirmed();
   }
 
   /** A node that will make no store, since a fellow replica has none either or was restored. */
@@ -284,7 +276,7 @@ public final class LocalCluster {
     List<Integer> blank = new ArrayList<>();
     for (int node : nodes) {
       StoreTrust trust = directory(node).trust(node, newest);
-      if (trust.lacksStore() && !isConfirmed(node, newest)) {
+      if (trust.lacksStore()) {
         lacking.add(node);
         blank.add(node);
       } else if (trust.is(OwnStore.State.RESTORED)) {
@@ -504,6 +496,7 @@ public final class LocalCluster {
     try {
       return inspector.status(limit);
     } catch (BlindrelayException e) {
+      inspectors.remove(node, inspector); // The node may have new keys.
       return null;
     }
   }

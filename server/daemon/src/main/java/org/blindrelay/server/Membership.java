@@ -2,7 +2,6 @@ package org.blindrelay.server;
 
 import java.io.File;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +19,7 @@ import org.blindrelay.membership.ratis.DiskChamber;
 import org.blindrelay.membership.steward.MembershipAgent;
 import org.blindrelay.membership.steward.Watch;
 import org.blindrelay.membership.trust.OwnStore;
+import org.blindrelay.membership.trust.Restoration;
 import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.node.Node;
 import org.blindrelay.reconcile.Dialer;
@@ -48,8 +48,9 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   private final ChamberMark chamberMark;
   private final Hindrances hindrances = new Hindrances();
   private volatile boolean outdated;
+  private boolean warnedOfLeavingOut;
   private volatile @Nullable Run run;
-  private volatile long confirmedAt;
+
   private boolean closed;
 
   Membership(
@@ -66,7 +67,7 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
     this.config = config;
     this.dialer = dialer;
     this.supervisor = supervisor;
-    this.configStore = new ConfigStore(clusterConfig, this::keep, this::meet);
+    this.configStore = new ConfigStore(clusterConfig, this::keep);
     if (trust.is(OwnStore.State.RESTORED)) {
       Log.warn(
           "this node came from a backup, and votes only once others vouch for"
@@ -97,34 +98,16 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
         });
   }
 
-  private void takeConfirmed() {
-    long written = CharterFile.confirmedAt(directory.path());
-    if (written != confirmedAt) {
-      confirmedAt = written;
-      try {
-        configStore.learn(CharterFile.read(directory.path()));
-      } catch (FormatException e) {
-        Log.error("cannot take the confirmed map (" + e.getMessage() + "); confirm again");
-      }
-    }
-  }
-
-  private ClusterConfig meet(ClusterConfig newer) {
-    supervisor.node().map(Node::map).ifPresent(configStore::learn);
-    return configStore.meet(newer, config.self(), Instant.now());
-  }
-
   private void keep(ClusterConfig clusterConfig) {
-    noteIfStranded(configStore.clusterConfig(), clusterConfig);
+    FormatException.check(!isLeftOutBy(clusterConfig.map()), "the charter leaves this node out");
     CharterFile.write(directory.path(), clusterConfig);
     Log.line("learnt version " + clusterConfig.version() + " of the map");
     trust.learn(clusterConfig);
     supervisor.adopt(clusterConfig.map());
     ClusterMap.Node before = config.map().nodes().get(config.self());
     ClusterMap.Node after = clusterConfig.map().nodes().get(config.self());
-    if (!outdated && (after.state().isGone() || !after.isSameHostAs(before))) {
-      outdated = true;
-      new Thread(supervisor::stopGracefully, "stop").start();
+    if (after.state().isGone() != before.state().isGone() || !after.isSameHostAs(before)) {
+      stopNode();
     }
     Run now = run;
     if (now != null) {
@@ -133,17 +116,29 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   }
 
   /**
-   * If the later charter has the node as gone, and knows nothing of its confirmation, there were
-   * two clusters, and nobody has read what this one acked.
+   * Such a node keeps its own charter, under which it can be backed up, and stops. One that was
+   * restored and cannot vote runs on, so that another confirmation can find it.
    */
-  private void noteIfStranded(ClusterConfig own, ClusterConfig later) {
-    Long name = own.confirmed().stores().get(config.self());
-    if (name != null
-        && later.map().isGone(config.self())
-        && later.map().generation() > own.map().generation()
-        && !later.confirmed().names(name)) {
-      Disk.write(
-          directory.stranded(), "This store may have acked changes that the cluster lacks.\n");
+  private boolean isLeftOutBy(ClusterMap later) {
+    if (!Restoration.leavesOut(later, trust.charter().map(), config.self(), directory::hasKey)) {
+      return false;
+    }
+    if (!trust.is(OwnStore.State.RESTORED) || trust.isMapVouchedFor()) {
+      Disk.write(directory.stranded(), "The cluster was restored without this node.\n");
+      stopNode();
+    } else if (!warnedOfLeavingOut) {
+      warnedOfLeavingOut = true;
+      Log.warn(
+          "this node's backup is from before the cluster was last restored, and its keys no longer"
+              + " count. If the cluster serves, use 'cluster replace'. If not, 'backup confirm'");
+    }
+    return true;
+  }
+
+  private void stopNode() {
+    if (!outdated) {
+      outdated = true;
+      new Thread(supervisor::stopGracefully, "stop").start();
     }
   }
 
@@ -191,9 +186,12 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
 
   @Override
   public boolean isServing() {
-    takeConfirmed();
-    configStore.learn(supervisor.newestSeen());
-    supervisor.node().map(Node::scouted).ifPresent(configStore::sight);
+
+    ClusterMap seen = supervisor.newestSeen();
+    if (!isLeftOutBy(seen)) {
+      configStore.learn(seen);
+    }
+    supervisor.node().map(Node::scouted).ifPresent(this::isLeftOutBy);
     List<PartitionReport> reports = reports();
     boolean serving =
         !reports.isEmpty()
@@ -211,13 +209,18 @@ final class Membership implements MembershipAgent.Host, AutoCloseable {
   }
 
   @Override
+  public Keys makeUnusedKeys() {
+    return directory.prepareUnusedIdentity(configStore.map());
+  }
+
+  @Override
   public boolean isRestored() {
     return trust.needsVouchers();
   }
 
   @Override
   public boolean isConfirmed() {
-    takeConfirmed();
+
     return trust.isConfirmed();
   }
 

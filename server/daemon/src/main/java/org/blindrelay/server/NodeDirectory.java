@@ -11,12 +11,14 @@ import java.nio.file.attribute.UserPrincipal;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FixedBytes;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Signer;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.membership.trust.OwnStore;
 import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.server.store.StoreFiles;
@@ -54,8 +56,8 @@ public record NodeDirectory(Path path) {
     return path.resolve("lock");
   }
 
-  /** Says that the node has left, and may hold acked changes that its cluster lacks. */
-  Path stranded() {
+  /** Says that a generation was founded without the node. */
+  public Path stranded() {
     return path.resolve("stranded");
   }
 
@@ -68,35 +70,49 @@ public record NodeDirectory(Path path) {
     return new StoreFolder(data());
   }
 
-  StoreFiles storeFiles() {
+  public StoreFiles storeFiles() {
     return new StoreFiles(path, store());
   }
 
   /** Looks at the store, and writes nothing. */
-  StoreTrust trust(int self, ClusterConfig charter) {
+  public StoreTrust trust(int self, ClusterConfig charter) {
     return new StoreTrust(self, charter, storeFiles(), new SecureRandom());
   }
 
   /** The number of the entry that has this node's key, or -1. */
-  int numberIn(ClusterMap map) {
+  public int numberIn(ClusterMap map) {
     return map.nodes().stream().map(ClusterMap.Node::key).toList().indexOf(signer().publicKey());
   }
 
-  /** The same, by the folder's own map. */
-  int number() {
-    return numberIn(CharterFile.read(path).map());
+  /** The same, by the folder's own map, even once that has later keys for the node. */
+  public int number() {
+    ClusterMap map = CharterFile.read(path).map();
+    int number = numberIn(map);
+    OwnStore store = number < 0 ? storeFiles().ownStore() : null;
+    return store != null && store.node() < map.nodes().size() ? store.node() : number;
   }
 
-  /** The node's entry for a map in which it has this one, but for its keys. */
-  ClusterMap.Node withOwnKeys(ClusterMap.Node entry) {
-    return new ClusterMap.Node(entry.address(), entry.zone(), signer().publicKey(), tls().pin());
+  /** Whether it has been started or restored here, and is no mere copy for another host. */
+  public boolean hasRunHere() {
+    return Files.exists(path.resolve(IDENTITY_FILE)) && (Files.exists(lock()) || store().exists());
+  }
+
+  public boolean hasRevocations() {
+    return new RevocationFile(this).read() != null;
+  }
+
+  public BlindrelayException notInMap() {
+    return new BlindrelayException(
+        "the keys in "
+            + path
+            + " are not in its map; copy the right files. If it was restored from before a rotation, use 'cluster replace'. Only if the whole cluster was restored, run 'backup confirm' for it, with --operator-key");
   }
 
   NodeSettings settings() {
     return NodeSettings.read(path.resolve(NodeSettings.FILE));
   }
 
-  Signer signer() {
+  public Signer signer() {
     return signer(identity());
   }
 
@@ -143,8 +159,22 @@ public record NodeDirectory(Path path) {
         .build();
   }
 
+  /** The same, but never keys that were made earlier, which a backup may have brought back. */
+  public Keys prepareUnusedIdentity(ClusterMap map) {
+    takeUpNextIdentity(map);
+    Disk.delete(path.resolve(NEXT_IDENTITY_FILE));
+    return prepareNextIdentity();
+  }
+
+  /** Whether it is the node's key, or the one that is to replace that. */
+  boolean hasKey(PublicKey key) {
+    return Stream.of(IDENTITY_FILE, NEXT_IDENTITY_FILE)
+        .filter(name -> Files.exists(path.resolve(name)))
+        .anyMatch(name -> signer(read(name, Identity.class)).publicKey().equals(key));
+  }
+
   /** Replaces the node's keys with the prepared ones, if the map names those. Says if it did. */
-  boolean takeUpNextIdentity(ClusterMap map) {
+  public boolean takeUpNextIdentity(ClusterMap map) {
     Path next = path.resolve(NEXT_IDENTITY_FILE);
     if (Files.exists(next)) {
       PublicKey key = signer(read(NEXT_IDENTITY_FILE, Identity.class)).publicKey();
@@ -192,8 +222,12 @@ public record NodeDirectory(Path path) {
     }
   }
 
+  public void requireOwnUser() {
+    requireUser(Disk.user());
+  }
+
   /** Takes the lock that a running node holds, if it is free. Closing the result releases it. */
-  Optional<FileChannel> tryLock() {
+  public Optional<FileChannel> tryLock() {
     return Disk.tryLock(lock());
   }
 

@@ -41,7 +41,7 @@ public final class Operator implements AutoCloseable {
 
   /** Takes the key from the directory. */
   public Operator(Path dir) {
-    this(dir, dir.resolve(ClusterLayout.OPERATOR_KEY_FILE));
+    this(dir, ClusterLayout.keyFile(dir));
   }
 
   public Operator(Path dir, Path keyFile) {
@@ -57,14 +57,14 @@ public final class Operator implements AutoCloseable {
   }
 
   /** Another operator of the same directory may have got further. */
-  static synchronized void keep(Path dir, ClusterConfig clusterConfig) {
+  public static synchronized void keep(Path dir, ClusterConfig clusterConfig) {
     if (clusterConfig.map().isAfter(CharterFile.read(dir).map())) {
       ClusterLayout.complete(dir, clusterConfig);
       CharterFile.publish(dir, clusterConfig);
     }
   }
 
-  static Signer readKey(Path file) {
+  public static Signer readKey(Path file) {
     if (!Files.exists(file)) {
       throw new BlindrelayException(
           "this needs the operator's key, and there is no " + file + "; give --operator-key FILE");

@@ -13,7 +13,7 @@ public final class Polling {
   private Polling() {}
 
   /** Returns whether the condition came true in time. It is tried at least once. */
-  static boolean until(Duration limit, BooleanSupplier condition) {
+  public static boolean until(Duration limit, BooleanSupplier condition) {
     long start = System.nanoTime();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - start > limit.toNanos()) {

@@ -15,12 +15,12 @@ import org.blindrelay.format.Signer;
 import org.blindrelay.host.NodeConfig;
 import org.blindrelay.host.Popularity;
 import org.blindrelay.membership.ClusterConfig;
-import org.blindrelay.membership.link.ConfigStore;
 import org.blindrelay.membership.ratis.ChamberMark;
 import org.blindrelay.membership.trust.OwnStore;
 import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.replica.FsyncWatermark;
+import org.blindrelay.server.restore.Confirmation;
 import org.blindrelay.transport.Addresses;
 import org.blindrelay.transport.Daemons;
 import org.blindrelay.transport.TlsIdentity;
@@ -68,18 +68,23 @@ public final class ServerMain {
     Path path = directory.path();
     SupersededException.throwIfRecorded(directory);
     for (boolean again = true; again; ) {
+      if (Files.exists(directory.stranded())) {
+        throw leftOut(directory);
+      }
       ClusterConfig clusterConfig = CharterFile.read(path);
       directory.takeUpNextIdentity(clusterConfig.map());
       NodeConfig config = config(directory, clusterConfig.map());
-      if (!clusterConfig.map().isGone(config.self())) {
+      ClusterMap.State state = clusterConfig.map().nodes().get(config.self()).state();
+      if (!state.isGone()) {
         again = run(directory, clusterConfig, config);
       } else if (isRestoredUnread(directory.storeFiles().ownStore(), clusterConfig)) {
-        requireRecall(directory, clusterConfig, config);
-      } else if (Files.exists(directory.stranded())) {
-        throw new BlindrelayException(
-            ("node " + config.self() + " has left the cluster, but was confirmed apart from it,")
-                + " and may have acked changes that no other node has. Keep this folder: run 'backup"
-                + " create' on it, and restore that into a new node's folder before its first start");
+        if (state == ClusterMap.State.LOST) {
+          throw leftOut(directory);
+        }
+        Log.warn(
+            ("node " + config.self() + " has left the cluster, but was restored since. It serves")
+                + " nothing, and waits to be taken back by 'backup confirm'");
+        again = run(directory, clusterConfig, config);
       } else {
         new DepartureNote(directory, config.map(), config.self()).write();
         Log.line("node " + config.self() + " has left the cluster; its directory can be deleted");
@@ -88,32 +93,18 @@ public final class ServerMain {
     }
   }
 
-  /** A confirmation may have taken a restored node back. Any node that it calls then says so. */
-  private static void requireRecall(
-      NodeDirectory directory, ClusterConfig known, NodeConfig config) {
-    if (newest(directory, known, config).map().isGone(config.self())) {
-      throw new BlindrelayException(
-          ("node "
-                  + config.self()
-                  + " has left the cluster, but was restored since. If the other nodes were too,")
-              + " keep this folder, run 'backup confirm' on one of them, and do as it says");
-    }
+  private static BlindrelayException leftOut(NodeDirectory directory) {
+    return new BlindrelayException(
+        ("the cluster goes on without the node in " + directory.path() + ", which may hold acked")
+            + " changes that no other has. Keep this folder. Unless it came from a backup, run"
+            + " 'backup create' on it. Then "
+            + Confirmation.HAND_OVER);
   }
 
   private static boolean isRestoredUnread(@Nullable OwnStore store, ClusterConfig known) {
     return store != null
         && store.state() == OwnStore.State.RESTORED
         && !known.confirmed().names(store.id());
-  }
-
-  private static ClusterConfig newest(
-      NodeDirectory directory, ClusterConfig known, NodeConfig config) {
-    ConfigStore configStore =
-        new ConfigStore(known, next -> CharterFile.write(directory.path(), next));
-    try (Enquiries others = new Enquiries(config.self(), config.signer(), configStore)) {
-      others.survey();
-    }
-    return configStore.clusterConfig();
   }
 
   /** Returns whether the node stopped because its entry has changed, or its store has gone. */
@@ -160,7 +151,7 @@ public final class ServerMain {
       throws IOException {
     TlsIdentity tls = directory.tls();
     if (!tls.pin().equals(config.map().nodes().get(config.self()).tlsPin())) {
-      throw notInMap(directory);
+      throw directory.notInMap();
     }
     String listen = supervisor.settings().listen();
     String monitor = supervisor.settings().monitor();
@@ -193,7 +184,7 @@ public final class ServerMain {
     Path path = directory.path();
     int self = directory.numberIn(map);
     if (self < 0) {
-      throw notInMap(directory);
+      throw directory.notInMap();
     }
     String organization = Disk.read(path.resolve(NodeDirectory.ORGANIZATION_FILE));
     return new NodeConfig(
@@ -235,12 +226,5 @@ public final class ServerMain {
 
   private static BlindrelayException inUse(Path path) {
     return new BlindrelayException("a node already runs in " + path + "; stop it first");
-  }
-
-  static BlindrelayException notInMap(NodeDirectory directory) {
-    return new BlindrelayException(
-        "the keys in "
-            + directory.path()
-            + " are not in its map; copy the right files. If it was restored from before a rotation, use 'cluster replace'. Only if the whole cluster was restored, run 'backup confirm' for it, with --operator-key");
   }
 }

@@ -369,9 +369,14 @@ final class Supervisor implements Runnable, NodeEvents {
     }
   }
 
-  /** Returns false if the node was told to stop first. */
+  /** Returns false if the node was told to stop first. One that has left opens no store. */
   private boolean awaitStore() {
     directory.storeFiles().upgrade(config.self());
+    if (config.map().isGone(config.self())) {
+      firstAttempt.complete(null);
+      Polling.until(Duration.ofDays(365), () -> stopping);
+      return false;
+    }
     new Founding(directory).usePermit(config.self(), trust);
     if (!storeWait.isOver()) {
       if (hadStore) {

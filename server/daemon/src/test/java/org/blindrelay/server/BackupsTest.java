@@ -21,6 +21,7 @@ import org.blindrelay.membership.FailureDetector;
 import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.reconcile.Wire;
+import org.blindrelay.server.restore.Confirmation;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.rocksdb.RocksEngine;
@@ -36,8 +37,11 @@ import org.junit.jupiter.api.io.TempDirFactory;
 
 /** A restore gives exactly the backup that was asked for, or refuses. No node runs here. */
 class BackupsTest {
+  private static final int BASE_PORT = LocalCluster.freeBasePort(4);
   static final List<ClusterLayout.Host> HOSTS =
-      IntStream.range(1, 4).mapToObj(n -> ClusterLayout.Host.parse("127.0.0.1:" + n)).toList();
+      IntStream.range(1, 4)
+          .mapToObj(n -> ClusterLayout.Host.parse("127.0.0.1:" + (BASE_PORT + n)))
+          .toList();
 
   @TempDir Path dir;
   private NodeDirectory node;
@@ -60,9 +64,7 @@ class BackupsTest {
     node.storeFiles().upgrade(0);
     node.store().moveOut();
     StoreTrust trust = trust();
-    trust.takeUpForConfirmation();
-    assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
-    trust.vouchedFor(1);
+    Surveys.peersAreCurrent(trust);
     assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
     assertThat(backups.list()).map(Backups.Backup::id).containsExactly(1);
 
@@ -96,10 +98,10 @@ class BackupsTest {
 
   private void takeUpAndCatchUp() {
     StoreTrust trust = trust();
-    trust.takeUpForConfirmation();
+    Surveys.peersAreCurrent(trust);
     assertThat(new DiskAge(node, trust).trustDisk()).isFalse();
     assertThatThrownBy(() -> backUp(1)).hasMessageContaining("catch up first");
-    trust.vouchedFor(1);
+
     trust.caughtUp(trust.charter().map());
   }
 
@@ -119,7 +121,7 @@ class BackupsTest {
   }
 
   @Test
-  void aBackupFromTheMiddleOfARotationIsConfirmedUnderItsNewKeys() {
+  void aBackupFromTheMiddleOfARotationIsConfirmedUnderKeysThatItNeverHad() {
     Keys next = node.prepareNextIdentity();
     ClusterConfig founded = CharterFile.read(node.path());
     ClusterMap.Node old = founded.map().nodes().get(0);
@@ -131,7 +133,15 @@ class BackupsTest {
     backups.restore(target, null);
     CharterFile.write(target.path(), put(founded, 0, fresh, 2));
 
-    assertThat(new Confirmation(target).give(null)).isEqualTo(Confirmation.Outcome.UNSIGNED);
+    Path operatorKey = dir.resolve("c/operator.key");
+    assertThatThrownBy(() -> new Confirmation(target).give(null))
+        .hasMessageContaining("--operator-key");
+    assertThatThrownBy(() -> new Confirmation(target).give(operatorKey))
+        .hasMessageEndingWith("--without 1,2");
+    assertThat(CharterFile.read(target.path()).map().generation()).isZero();
+    new Confirmation(target).without(List.of(1, 2)).give(operatorKey);
+
+    assertThat(target.signer().publicKey()).isNotIn(key, old.key());
 
     assertThat(target.numberIn(CharterFile.read(target.path()).map())).isZero();
   }

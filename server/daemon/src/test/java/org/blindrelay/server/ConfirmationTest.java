@@ -1,9 +1,11 @@
 package org.blindrelay.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +14,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.MapEdit;
 import org.blindrelay.format.Signer;
 import org.blindrelay.membership.ClusterConfig;
-import org.blindrelay.membership.Generation;
+import org.blindrelay.server.restore.Confirmation;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,8 +48,68 @@ class ConfirmationTest extends WithRestorableCluster {
     confirm();
 
     await(dir, now -> now.serving() == 0 && hasTrouble(now, "start node 3, from its backup"));
+    cluster.refresh();
     cluster.start(3);
     await(dir, now -> now.serving() == 3 && now.node(3).standing() == ClusterMap.State.RETIRED);
+  }
+
+  @Test
+  void onAnotherHostItMustRunOrBeGivenUp() throws IOException {
+    restoreAllAfterRemovingNodeThree();
+    CharterFile.write(node(3).path(), CharterFile.read(dir));
+    Path host = Files.move(node(3).path(), elsewhere.resolve("host"));
+    assertThatThrownBy(this::confirm).hasMessageEndingWith("--without 3");
+
+    NodeProcess process = startElsewhere(host);
+    try {
+      confirm();
+      await(dir, now -> now.serving() == 3 && now.node(3).standing() == ClusterMap.State.RETIRED);
+      assertThat(Polling.until(PATIENCE, () -> process.running().isEmpty())).isTrue();
+      assertThat(new NodeDirectory(host).log()).content().contains("can be deleted");
+    } finally {
+      process.kill();
+    }
+  }
+
+  // chandler-1
+  @Test
+  void aNodeThatLeftBeforeTheBackupsIsNotAskedForThoughAnotherHasNoBackup() {
+    try (Operator operator = new Operator(dir)) {
+      Administration admin = new Administration(operator, line -> {}, PATIENCE);
+      admin.drain(admin.add(cluster.spareHosts(1), List.of()));
+      admin.retire(List.of(3));
+      awaitStoredMap(operator);
+    }
+    List.of(0, 1).forEach(node -> backups(node).create(node(node), 1, 0));
+    FOUNDERS.forEach(cluster::loseStore);
+    List.of(0, 1).forEach(node -> backups(node).restore(node(node), null));
+    FOUNDERS.forEach(cluster::start);
+
+    confirm();
+
+    await(dir, now -> now.serving() == 3);
+  }
+
+  /** A node that is stopped and started has its newest map in its store before it serves. */
+  private void awaitStoredMap(Operator operator) {
+    operator.status();
+    cluster.down();
+    cluster.up();
+  }
+
+  @Test
+  void theClusterServesWithoutANodeThatIsGivenUpWhichThenStaysDown() throws IOException {
+    List.of(0, 1).forEach(node -> backups(node).create(node(node), 1, 0));
+    cluster.down();
+    List.of(0, 1).forEach(this::restore);
+    Path host = Files.move(node(2).path(), elsewhere.resolve("host"));
+    assertThatThrownBy(this::confirm).hasMessageEndingWith("--without 2");
+
+    new Confirmation(node(0)).without(List.of(2)).give(null);
+
+    List.of(0, 1).forEach(cluster::start);
+    await(dir, now -> now.serving() == 2 && now.canChangeMap());
+    assertStaysDown(host);
   }
 
   @Test
@@ -55,9 +117,9 @@ class ConfirmationTest extends WithRestorableCluster {
     restoreAllAfterRemovingNodeThree();
     confirm();
     await(dir, now -> now.serving() == 0 && hasTrouble(now, "start node 3, from its backup"));
+    cluster.refresh();
     Files.move(node(3).data(), elsewhere.resolve("disk"));
 
-    // The first start has yet to hear of the recall. The second knows of it.
     for (int start = 0; start < 2; start++) {
       cluster.start(3);
       await(dir, now -> now.node(3).answers());
@@ -79,7 +141,7 @@ class ConfirmationTest extends WithRestorableCluster {
       admin.drain(List.of(3, 4));
       admin.retire(List.of(4));
       cluster.refresh();
-      cluster.start(3);
+      awaitStoredMap(operator);
       awaitWhole(3);
       List.of(3, 0, 1, 2).forEach(node -> backups(node).create(node(node), 1, 0));
       admin.retire(List.of(3));
@@ -94,39 +156,39 @@ class ConfirmationTest extends WithRestorableCluster {
     restore(3);
   }
 
+  // operator-1
   @Test
-  void removedNodesThatWereConfirmedFirstBecomeOneClusterWithTheirSuccessors() {
+  void removedNodesThatWereConfirmedFirstAreReadOrGivenUpWhenTheirSuccessorsAre() {
     NodeDirectory successor = successorOfTheFounders();
+    Path key = dir.resolve(ClusterLayout.OPERATOR_KEY_FILE);
     confirm();
+    assertThatThrownBy(() -> new Confirmation(successor).without(List.of(4, 5)).give(key))
+        .hasMessageEndingWith("--without 0,1,2,4,5");
     cluster.start(0);
     await(dir, now -> now.node(0).answers());
 
-    new Confirmation(successor).give(dir.resolve(ClusterLayout.OPERATOR_KEY_FILE));
+    new Confirmation(successor).without(List.of(1, 2, 4, 5)).give(key);
 
-    assertThat(CharterFile.read(successor.path()).map().nodes())
-        .hasSize(6)
-        .noneMatch(node -> node.state().isGone());
+    assertThat(CharterFile.read(successor.path()).confirmed().stores()).containsOnlyKeys(0, 3);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aRemovedNodeThatWasConfirmedApartIsNotCalledDeletable(boolean apart) {
+  void aRemovedNodeThatALaterGenerationLeavesOutIsNotCalledDeletable(boolean confirmedApart) {
     NodeDirectory successor = successorOfTheFounders();
-    if (apart) {
+    if (confirmedApart) {
       confirm();
     }
-    Generation later =
-        new Generation(CharterFile.read(successor.path()), 3, Instant.now().plusSeconds(60));
-    later.endorse(Operator.readKey(dir.resolve(ClusterLayout.OPERATOR_KEY_FILE)));
-    cluster.start(0);
-    await(dir, now -> now.node(0).answers());
+    new Confirmation(successor)
+        .without(List.of(0, 1, 2, 4, 5))
+        .give(dir.resolve(ClusterLayout.OPERATOR_KEY_FILE));
 
-    CharterFile.writeConfirmed(node(0).path(), later.build());
-
-    assertThat(Polling.until(PATIENCE, () -> new NodeProcess(node(0)).running().isEmpty()))
-        .isTrue();
-    assertThat(Disk.read(node(0).log()).contains("can be deleted")).isEqualTo(!apart);
-    assertThat(Disk.read(node(0).log()).contains("Keep this folder")).isEqualTo(apart);
+    NodeProcess later = startElsewhere(successor.path());
+    try {
+      assertStaysDown(node(0).path());
+    } finally {
+      later.kill();
+    }
   }
 
   private NodeDirectory successorOfTheFounders() {
@@ -154,6 +216,8 @@ class ConfirmationTest extends WithRestorableCluster {
                 founded.partitions().size(), new ClusterMap.Partition(9, successors)),
             List.of());
     NodeDirectory successor = ClusterLayout.node(elsewhere, 3);
+    Disk.write(
+        successor.path().resolve(NodeDirectory.ORGANIZATION_FILE), cluster.organizationJson());
     CharterFile.publish(successor.path(), new ClusterConfig(moved, successors, 9, 0, List.of()));
     return successor;
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.MapEdit;
 import org.blindrelay.membership.ClusterConfig;
+import org.blindrelay.server.restore.Confirmation;
 import org.junit.jupiter.api.Test;
 
 class DepartureNoteTest extends WithRestorableCluster {
@@ -19,7 +20,7 @@ class DepartureNoteTest extends WithRestorableCluster {
     FOUNDERS.forEach(cluster::start);
     await(dir, now -> now.serving() == 0 && hasTrouble(now, "backup confirm"));
 
-    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
+    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.FOUNDED);
     cluster.up();
     cluster.down();
     cluster.up();
@@ -37,7 +38,7 @@ class DepartureNoteTest extends WithRestorableCluster {
     FOUNDERS.forEach(cluster::start);
     await(dir, now -> now.serving() == 0 && hasTrouble(now, "put back a newer disk"));
 
-    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
+    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.FOUNDED);
     cluster.up();
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.membership.Trouble;
+import org.blindrelay.server.restore.Confirmation;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

@@ -13,6 +13,7 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.membership.Trouble;
 import org.blindrelay.server.ClusterLayout.Host;
 import org.blindrelay.server.ClusterStatus.Member;
+import org.blindrelay.server.restore.Confirmation;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class RestoredClusterTest extends WithRestorableCluster {
   @Test
-  void noMapOfTheLostClusterDisturbsTheRestoredOneAndALaterNodeStillJoinsIt() {
+  void noMapOfTheLostClusterDisturbsTheRestoredOneAndALaterNodeStillHandsOverItsBackup() {
     FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
     try (Operator operator = new Operator(dir)) {
       Administration admin = new Administration(operator, line -> {}, PATIENCE);
@@ -34,15 +35,25 @@ class RestoredClusterTest extends WithRestorableCluster {
     awaitWhole(3);
     backups(3).create(node(3), 1, 0);
     cluster.down();
-    List.of(0, 1, 2, 3).forEach(this::restore);
+    FOUNDERS.forEach(this::restore);
     Path laptop = copyOfFolder("laptop");
 
     FOUNDERS.forEach(cluster::start);
     await(laptop, status -> status.waiting() > 0 && status.node(0).answers());
-    assertThat(new Confirmation(node(1)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
-    await(laptop, status -> status.serving() == 3 && status.nodes().size() == 3);
+    Confirmation confirmation = new Confirmation(node(1));
+    assertThat(confirmation.give(null)).isEqualTo(Confirmation.Outcome.FOUNDED);
+    assertThat(confirmation.forgotten()).containsExactly(3);
+    await(laptop, status -> status.serving() == 3 && status.node(3).standing().isGone());
+    assertStaysDown(node(3).path());
+    await(laptop, status -> status.serving() == 3); // ops-15
 
-    cluster.start(3);
+    try (Operator operator = new Operator(dir)) {
+      Administration admin = new Administration(operator, line -> {}, PATIENCE);
+      admin.drain(admin.add(cluster.spareHosts(1), List.of()));
+    }
+    cluster.refresh();
+    backups(3).restore(node(4), null);
+    cluster.start(4);
     await(laptop, status -> status.serving() == 4);
     try (Operator operator = new Operator(laptop)) {
       operator.order(Order.newBuilder().setReplaceAfterSeconds(700));
@@ -69,7 +80,7 @@ class RestoredClusterTest extends WithRestorableCluster {
     await(
         dir,
         now -> now.nodes().stream().allMatch(Member::answers) && hasTrouble(now, "backup confirm"));
-    assertThat(new Confirmation(node(1)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
+    assertThat(new Confirmation(node(1)).give(null)).isEqualTo(Confirmation.Outcome.FOUNDED);
     await(dir, now -> now.serving() == 4 && now.canChangeMap());
   }
 
@@ -77,7 +88,8 @@ class RestoredClusterTest extends WithRestorableCluster {
   void twoRestoredNodesOfThreeWaitForTheOperatorEachTime() throws IOException {
 
     List.of(0, 1).forEach(node -> backups(node).create(node(node), 1, 0));
-    for (int time = 0; time < 2; time++) {
+    // The second time, the backups' keys no longer count.
+    for (String reason : List.of("nodes 0, 1 may lack", "another certificate")) {
       cluster.down();
       restoreOnNewMachine(0);
       restoreOnNewMachine(1);
@@ -87,12 +99,11 @@ class RestoredClusterTest extends WithRestorableCluster {
           await(
               dir,
               now ->
-                  now.troubles().size() == 1
-                      && now.troubles().get(0).reason().startsWith("nodes 0, 1 may lack"));
+                  now.troubles().size() == 1 && now.troubles().get(0).reason().startsWith(reason));
       assertThat(status.troubles().get(0).remedy()).contains("backup confirm");
       assertThat(status.canChangeMap()).isFalse();
 
-      assertThat(new Confirmation(node(1)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
+      assertThat(new Confirmation(node(1)).give(null)).isEqualTo(Confirmation.Outcome.FOUNDED);
       cluster.up();
     }
   }
@@ -107,7 +118,7 @@ class RestoredClusterTest extends WithRestorableCluster {
     assertThatThrownBy(cluster::up).hasMessageContaining("backup confirm");
     await(dir, now -> now.serving() == 0 && hasTrouble(now, "backup confirm"));
 
-    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.SIGNED);
+    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.FOUNDED);
     cluster.up();
   }
 

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Signer;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.Generation;
 import org.blindrelay.server.ClusterLayout.Host;
 import org.blindrelay.server.ClusterStatus.Member;
 import org.blindrelay.server.LocalCluster.State;
+import org.blindrelay.server.restore.Confirmation;
 import org.blindrelay.wire.control.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -20,7 +23,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class RestoredKeysAndFoldersTest extends WithRestorableCluster {
   @Test
-  void anyFolderFindsTheNodesAfterARotationAndOnceTheirEarlierKeysAreEndorsed() {
+  void anyFolderFindsTheNodesAfterARotationAndAfterARestoreFromBeforeIt() {
     FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
     Path laptop = copyOfFolder("laptop");
     rotate(FOUNDERS);
@@ -29,7 +32,8 @@ class RestoredKeysAndFoldersTest extends WithRestorableCluster {
     cluster.down();
     FOUNDERS.forEach(this::restore);
     Disk.deleteTree(dir.resolve("operator.key"));
-    assertThat(new Confirmation(node(0)).give(null)).isEqualTo(Confirmation.Outcome.UNSIGNED);
+    assertThatThrownBy(() -> new Confirmation(node(0)).give(null))
+        .hasMessageContaining("--operator-key");
     FOUNDERS.forEach(cluster::start);
     ClusterStatus strange = await(laptop, status -> status.node(2).state() == State.OTHER_KEYS);
     assertThat(strange.troubles()).allMatch(each -> each.remedy().contains("--operator-key"));
@@ -51,7 +55,7 @@ class RestoredKeysAndFoldersTest extends WithRestorableCluster {
   }
 
   @Test
-  void aLaterNodeJoinsThoughItKnowsTheOthersOnlyByKeysThatTheyNoLongerHave() {
+  void aLaterNodeIsAFounderThoughItKnowsTheOthersOnlyByKeysThatTheyNoLongerHave() {
     FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
     rotate(FOUNDERS);
     await(dir, status -> status.serving() == 3 && status.canChangeMap());
@@ -70,9 +74,35 @@ class RestoredKeysAndFoldersTest extends WithRestorableCluster {
     new Confirmation(node(0)).give(null);
     List.of(0, 1, 2, 3).forEach(cluster::start);
 
-    Polling.until(
-        PATIENCE.multipliedBy(2), () -> CharterFile.read(node(3).path()).map().generation() > 0);
     await(dir, status -> status.serving() == 4 && status.movesLeft() == 0);
+  }
+
+  @Test
+  void backupsFromBeforeAnEarlierRestoreAreConfirmedFromOneHostBesideASurvivor() {
+    List.of(0, 1).forEach(node -> backups(node).create(node(node), 1, 0));
+    Path key = dir.resolve("operator.key");
+    new Confirmation(node(0)).give(key);
+    cluster.up();
+    List<NodeProcess> hosts = new ArrayList<>();
+    try {
+      for (int number : List.of(0, 1)) {
+        cluster.stop(number);
+        Disk.deleteTree(node(number).path());
+        Path host = elsewhere.resolve("host-" + number);
+        backups(number).restore(new NodeDirectory(host), null);
+      }
+      NodeDirectory second = new NodeDirectory(elsewhere.resolve("host-1"));
+      hosts.add(startElsewhere(second.path()));
+      assertThat(Polling.until(PATIENCE, () -> Disk.read(second.log()).contains("last restored")))
+          .isTrue();
+      hosts.add(startElsewhere(elsewhere.resolve("host-0")));
+
+      new Confirmation(new NodeDirectory(elsewhere.resolve("host-0"))).give(key);
+
+      await(dir, status -> status.serving() == 3);
+    } finally {
+      hosts.forEach(NodeProcess::kill);
+    }
   }
 
   @Test
@@ -125,14 +155,18 @@ class RestoredKeysAndFoldersTest extends WithRestorableCluster {
   }
 
   @Test
-  void aFolderThatKnowsASignedRestoreFollowsALaterUnsignedOne() {
+  void aFolderFollowsAnUnsignedRestoreThatAnEarlierReleaseMadeAfterASignedOne() {
     Path laptop = copyOfFolder("laptop");
     Generation lost = new Generation(CharterFile.read(dir), 0, Instant.now().minusSeconds(600));
-    lost.endorse(Operator.readKey(laptop.resolve("operator.key")));
+    Signer key = Operator.readKey(laptop.resolve("operator.key"));
+    for (int number : FOUNDERS) {
+      ClusterMap.Node same = cluster.map().nodes().get(number);
+      lost.enter(number, same.endorsed(key, number, lost.version()), same.state());
+    }
     CharterFile.publish(laptop, lost.build());
     ClusterConfig second = new Generation(CharterFile.read(dir), 0, Instant.now()).build();
     cluster.down();
-    FOUNDERS.forEach(node -> CharterFile.writeConfirmed(node(node).path(), second));
+    FOUNDERS.forEach(node -> CharterFile.write(node(node).path(), second));
     FOUNDERS.forEach(cluster::start);
 
     await(laptop, status -> status.mapVersion() >= second.version());

@@ -119,8 +119,9 @@ class StoreTrustTest {
     backups.restore(node, null);
     mount("earlier", "restored");
 
-    start().takeUpForConfirmation();
-    confirm(start().origin().getName());
+    StoreTrust trust = start();
+    confirm(trust.origin().getName());
+    trust.learn(charter);
     assertThat(start().look()).isEqualTo(Holding.OTHER);
     assertThat(start().isConfirmed()).isFalse();
 
@@ -145,8 +146,7 @@ class StoreTrustTest {
       StoreTrust trust = start();
       assertThat(trust.look() == Holding.OWN).as("step " + step).isEqualTo(mounted == own);
       if (random.nextBoolean()) {
-        trust.vouchedFor(1);
-        trust.replaceIfUnneeded(charter.map(), current(1, 2));
+        Surveys.peersAreCurrent(trust);
         own = mounted;
         assertThat(storesByName.merge(trust.origin().getName(), own, (first, now) -> first))
             .isEqualTo(own);
@@ -166,7 +166,7 @@ class StoreTrustTest {
     }
 
     StoreTrust trust = new StoreTrust(0, charter, new Crashing(writes), new Random(1));
-    assertThatThrownBy(trust::takeUpForConfirmation).hasMessage("crash");
+    assertThatThrownBy(() -> Surveys.peersAreCurrent(trust)).hasMessage("crash");
 
     assertThat(start().needsVouchers()).isTrue();
     assertThat(start().origin().getBlank()).isTrue();

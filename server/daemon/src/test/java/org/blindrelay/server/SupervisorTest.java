@@ -33,7 +33,7 @@ class SupervisorTest {
     Backups backups = new Backups(dir.resolve("backups"));
     backups.create(node, 1, 0);
     Files.move(node.data(), dir.resolve("earlier"));
-    trust().takeUpForConfirmation();
+    Surveys.peersAreCurrent(trust());
     Files.move(node.data(), dir.resolve("stand-in"));
     backups.restore(node, null);
     Files.createDirectory(dir.resolve("empty"));
@@ -101,7 +101,7 @@ class SupervisorTest {
     Files.createFile(dir.resolve("empty/not-mounted"));
     mount("empty");
     node.storeFiles().forget();
-    trust().takeUpForConfirmation();
+    Surveys.peersAreCurrent(trust());
 
     assertThat(runs(trust())).isTrue();
   }

@@ -1,6 +1,7 @@
 package org.blindrelay.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,6 +69,37 @@ abstract class WithRestorableCluster {
 
   void loseMark(int number) throws IOException {
     Files.deleteIfExists(MarkFile.path(node(number), node(number).signer().publicKey()));
+  }
+
+  /** Starts a node whose folder is not in the cluster's. The caller ends it. */
+  static NodeProcess startElsewhere(Path folder) {
+    NodeProcess process = spawn(folder);
+    process.awaitListening();
+    return process;
+  }
+
+  private static NodeProcess spawn(Path folder) {
+    NodeDirectory node = new NodeDirectory(folder);
+    NodeProcess process = new NodeProcess(node);
+    List<String> owned = List.of("-D" + NodeCommand.OWNED_PROPERTY + "=true");
+    process.spawn(
+        () -> NodeCommand.of(node, 0, LocalCluster.Options.defaults().withOwned(true), owned));
+    return process;
+  }
+
+  /** The node finds that the cluster goes on without it, and says to keep its folder. */
+  static void assertStaysDown(Path folder) {
+    NodeProcess process = spawn(folder);
+    try {
+      assertThat(Polling.until(PATIENCE, () -> process.running().isEmpty())).isTrue();
+    } finally {
+      process.kill();
+    }
+    assertThat(new NodeDirectory(folder).log())
+        .content()
+        .contains("Keep this folder")
+        .doesNotContain("can be deleted");
+    assertThatThrownBy(() -> ServerMain.run(folder)).hasMessageContaining("Keep this folder");
   }
 
   /** A copy of the cluster's folder as it is now, without the nodes' folders. */

@@ -5,6 +5,7 @@ import static org.blindrelay.format.FormatException.check;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,11 @@ public record ClusterConfig(
 
   public static final long MAX_REPLACE_AFTER_SECONDS = 365 * 24 * 3600;
 
+  /** The oldest first, as {@link ClusterMap#isAfter} orders their maps. */
+  public static final Comparator<ClusterConfig> BY_AGE =
+      Comparator.comparingLong((ClusterConfig each) -> each.map.generation())
+          .thenComparingLong(ClusterConfig::version);
+
   public ClusterConfig {
     check(
         !voters.isEmpty() && new HashSet<>(voters).size() == voters.size(),
@@ -117,13 +123,6 @@ public record ClusterConfig(
     List<Integer> voters =
         VoterChoice.among(map, List.of(), node -> true, node -> false, node -> false);
     return new ClusterConfig(map, voters, 1, DEFAULT_REPLACE_AFTER_SECONDS, List.of());
-  }
-
-  /** Whether a generation has kept or taken back a node only so that its store is read. */
-  public boolean recalls(int node) {
-    return map.nodes().get(node).changed() == map.generation()
-        && departures.stream().anyMatch(each -> each.node == node)
-        && map.partitions().stream().noneMatch(each -> each.members().contains(node));
   }
 
   /** Throws {@code FormatException} if the update needs another base. */

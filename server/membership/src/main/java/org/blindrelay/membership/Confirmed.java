@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The operator's latest word that the cluster may go on from certain stores.
  *
- * @param at orders two words, and never decides what either covers
+ * @param at tells two words apart, and never decides what either covers
  * @param administrator the one device whose revocation list may stand in for the nodes' lost ones
  * @param stores their ids, by node
  */

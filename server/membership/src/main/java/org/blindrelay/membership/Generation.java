@@ -12,15 +12,14 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.ClusterMap.Node;
 import org.blindrelay.format.ClusterMap.Partition;
 import org.blindrelay.format.ClusterMap.State;
-import org.blindrelay.format.Signer;
 
 /**
  * The first charter of a cluster that comes back from backups. The lost cluster may have decided
  * any number of later versions, which live on in devices, operators' folders and other backups. So
  * this version is read off the clock, which runs faster than voters decide.
  *
- * <p>One node makes it, without the voters. That is safe for the data because no replica carries a
- * vote into it: each first takes in what every other node holds of its partition.
+ * <p>One command makes it, without the voters. That is safe for the data because no replica carries
+ * a vote into it: each first takes in what every other node holds of its partition.
  */
 public final class Generation {
   private static final Instant ORIGIN = Instant.parse("2025-01-01T00:00:00Z");
@@ -41,6 +40,11 @@ public final class Generation {
 
   /** Follows the newest charter that node {@code self} could find. */
   public Generation(ClusterConfig base, int self, Instant now) {
+    this(base, self, now, 0);
+  }
+
+  /** Its version is above that one too. */
+  public Generation(ClusterConfig base, int self, Instant now, long above) {
     long ticks = Duration.between(ORIGIN, now).dividedBy(TICK);
     check(ticks > 0 && ticks < ClusterMap.MAX_VERSION / 2, "this machine's clock is wrong; set it");
     this.base = base;
@@ -49,50 +53,8 @@ public final class Generation {
     this.nodes = new ArrayList<>(base.map().nodes());
     this.departures = new ArrayList<>(base.departures());
     int lanes = Math.max(MIN_LANES, 2 * Integer.highestOneBit(Math.max(self, nodes.size() - 1)));
-    this.version = (Math.max(ticks, base.version() + HEAD_START) / lanes + 1) * lanes + self;
-  }
-
-  /**
-   * What a node makes of a newer charter. If that began from an older backup than the node's own,
-   * it may lack nodes, which hold data, or their later keys. Another generation then brings them.
-   */
-  public static ClusterConfig meet(ClusterMap own, ClusterConfig newer, int self, Instant now) {
-    if (newer.map().generation() <= own.generation()) {
-      return newer;
-    }
-    boolean complete = merged(newer.map(), own).equals(newer.map().nodes());
-    return complete ? newer : join(newer, own, newer.confirmed(), self, now);
-  }
-
-  /**
-   * Begins one that follows a charter, and has the nodes and later keys of another map too. That
-   * also unites two that began together, once the earlier has overtaken the other's version.
-   */
-  public static ClusterConfig join(
-      ClusterConfig base, ClusterMap other, Confirmed confirmed, int self, Instant now) {
-    Generation next = new Generation(base, self, now);
-    next.confirm(confirmed);
-    next.nodes.clear();
-    next.nodes.addAll(merged(base.map(), other));
-    for (int number = 0; number < other.nodes().size(); number++) {
-      if (next.nodes.get(number).state() == State.RETIRED && !other.isGone(number)) {
-        next.recall(number);
-      }
-    }
-    return next.build();
-  }
-
-  private static List<Node> merged(ClusterMap base, ClusterMap other) {
-    List<Node> merged = new ArrayList<>(base.nodes());
-    for (int number = 0; number < other.nodes().size(); number++) {
-      Node known = other.nodes().get(number);
-      if (number == merged.size()) {
-        merged.add(known);
-      } else if (known.serial() > merged.get(number).serial()) {
-        merged.set(number, known.stamped(merged.get(number).state(), known.changed()));
-      }
-    }
-    return merged;
+    long least = Math.max(ticks, Math.max(base.version(), above) + HEAD_START);
+    this.version = (least / lanes + 1) * lanes + self;
   }
 
   /** Without this, it only carries on the operator's earlier word. */
@@ -110,27 +72,21 @@ public final class Generation {
             .toList();
   }
 
-  /** Takes a retired node back, until the replicas have read its store and it can leave again. */
-  public void recall(int number) {
-    nodes.set(number, nodes.get(number).stamped(State.DRAINING, version));
+  /** Sets a node's entry, or adds the next one. */
+  public void enter(int number, Node entry, State state) {
+    if (number == nodes.size()) {
+      nodes.add(entry);
+    }
+    nodes.set(number, entry.stamped(state, version));
+  }
+
+  /** Has a draining node retired once the replicas have read its store. */
+  public void depart(int number) {
     departures.add(new ClusterConfig.Departure(number, null));
   }
 
-  /** Gives a node the keys that it was restored with. They count once they are endorsed. */
-  public void restoreKeys(int number, Node entry) {
-    nodes.set(number, entry.stamped(nodes.get(number).state(), version));
-  }
-
-  /** Makes each node's keys count for more than any that the lost cluster gave it later. */
-  public void endorse(Signer operator) {
-    check(
-        operator.publicKey().equals(base.map().cluster()),
-        "that is not this cluster's operator key");
-    for (int number = 0; number < nodes.size(); number++) {
-      if (nodes.get(number).state() != State.LOST) {
-        nodes.set(number, nodes.get(number).endorsed(operator, number, version));
-      }
-    }
+  public long version() {
+    return version;
   }
 
   /** Moves are called off. What their newcomers had copied is taken in like anything else. */
@@ -150,9 +106,9 @@ public final class Generation {
         voters,
         version,
         base.replaceAfterSeconds(),
-        base.absent(),
+        base.absent().stream().filter(node -> !map.isGone(node)).toList(),
         departures,
-        base.lostSafely(),
+        base.lostSafely().stream().filter(map::isGone).toList(),
         confirmed,
         base.weights(),
         Map.of());

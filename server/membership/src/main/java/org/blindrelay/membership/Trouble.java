@@ -36,7 +36,7 @@ public record Trouble(
         true,
         IntStream.range(0, map.partitions().size()).boxed().toList(),
         "the cluster was restored or lost two replicas, and cannot know which devices were revoked",
-        "name the administrator who last revoked a device, unless you have, with 'blindrelay backup confirm --dir D --administrator ID' on a node's host, and have that device sync. ID is the device_id in its 'status --json'",
+        "name the administrator who last revoked a device, unless you have, with 'blindrelay backup confirm --dir D --administrator ID --operator-key FILE' on a node's host, and have that device sync. ID is the device_id in its 'status --json'",
         "");
   }
 
@@ -188,7 +188,7 @@ public record Trouble(
         return of(
             name(unconfirmed)
                 + " may lack acked changes, since two replicas came from backups, went back or lost their stores, all three were off for a day by their clocks, or one had left the cluster",
-            "start every node, with its disk mounted. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back a newer disk wherever there is one, and if they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D' on the host of node "
+            "start every node, with its disk mounted. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back a newer disk wherever there is one, and if they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D --operator-key FILE' on the host of node "
                 + Collections.min(unconfirmed)
                 + ". Never do so if the cluster lives on elsewhere",
             "");

@@ -134,11 +134,16 @@ final class Startup {
     }
   }
 
-  /** A partition in its first epoch has no former replicas. A newcomer votes after its peers. */
+  /**
+   * A partition in its first epoch has no former replicas. A newcomer votes after its peers. After
+   * a restore, a replica whose peers are all lost has only the other nodes to go by.
+   */
   private boolean mayLackLeftovers() {
+    List<Follower> peers = followers.stream().filter(one -> one.slot() != NEWCOMER).toList();
     return replica.isUnproven()
         && replica.quorums().epoch() > 1
-        && followers.stream().anyMatch(one -> one.slot() != NEWCOMER && one.copiedVote() == null);
+        && (peers.stream().anyMatch(one -> one.copiedVote() == null)
+            || (peers.isEmpty() && replica.quorums().generation() > 0));
   }
 
   private boolean isVouchedFor() {

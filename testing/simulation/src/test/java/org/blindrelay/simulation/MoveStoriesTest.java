@@ -484,7 +484,7 @@ class MoveStoriesTest {
     ClusterConfig backup = ClusterConfig.founding(world.map);
     Instant now = Instant.parse("2027-01-01T00:00:00Z");
     Generation first = new Generation(backup, 0, now);
-    first.endorse(world.operator);
+    world.servers.forEach(server -> endorse(first, server, world.map.nodes().get(server.node())));
     ClusterMap signed = first.build().map();
     List.of(quay.anna, quay.ben).forEach(tablet -> Quay.core(tablet).adopt(signed));
     world.decided(new Generation(backup, 0, now.plusSeconds(600)).build().map());
@@ -510,6 +510,12 @@ class MoveStoriesTest {
         world.newEntry(1, Signer.generate(new Random(1))).endorsed(world.operator, 1, 2);
     ClusterMap replayed = world.map.edit().putNode(1, rotated).build();
     assertThatThrownBy(() -> kept.checkVouchesFor(replayed)).hasMessageContaining("not endorsed");
+  }
+
+  private void endorse(Generation generation, Server server, ClusterMap.Node entry) {
+    int node = server.node();
+    generation.enter(
+        node, entry.endorsed(world.operator, node, generation.version()), entry.state());
   }
 
   @Test

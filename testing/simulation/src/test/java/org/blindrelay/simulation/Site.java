@@ -180,4 +180,9 @@ final class Site implements Premises, RevocationCopy {
     named = mounted;
     labels.put(mounted, nextLabel);
   }
+
+  @Override
+  public String toString() {
+    return server + (open ? " has " : " lacks ") + ownStore + ", " + server.report();
+  }
 }

@@ -11,24 +11,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Signer;
+import org.blindrelay.membership.AdminCommands;
 import org.blindrelay.membership.ClusterConfig;
-import org.blindrelay.membership.Confirmed;
 import org.blindrelay.membership.FailureDetector;
-import org.blindrelay.membership.Generation;
 import org.blindrelay.membership.Vouchers;
+import org.blindrelay.membership.trust.Restoration;
+import org.blindrelay.membership.trust.Restoration.Candidate;
 import org.blindrelay.membership.trust.StoreTrust;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Scheduler;
+import org.blindrelay.wire.control.Keys;
 import org.blindrelay.wire.control.Order;
+import org.blindrelay.wire.control.Origin;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Nodes start on bare mount points, on earlier stores and on old copies, before and after a restore
- * from backups that are older than the partition's move to other nodes. "Up to date" must cover
- * what was acked, and the cluster must serve with no command once the right disks are mounted.
+ * from backups that are older than the partition's move to other nodes. One node may be left out,
+ * and start later under its old keys. "Up to date" must cover what was acked, and the cluster must
+ * serve with no command once the right disks are mounted.
  */
 @Tag("slow")
 class StoreTrustPropertyTest {
@@ -107,17 +112,29 @@ class StoreTrustPropertyTest {
         sites.forEach(Site::loseRevocations);
       }
       world.rolledBackAt = dice.now();
-      Map<Integer, Long> founders = new HashMap<>();
+      int absent = dice.chance(0.3) ? dice.between(0, NODES - 1) : -1;
+      sites.removeIf(site -> site.server.node() == absent);
+      List<Candidate> found = new ArrayList<>();
+      Map<Integer, Keys> keys = new HashMap<>();
       for (Site site : sites) {
-        site.restore(backups.get(site.server.node()));
-        founders.put(site.server.node(), site.look().id());
+        int node = site.server.node();
+        site.restore(backups.get(node));
+        Origin store = Origin.newBuilder().setName(site.look().id()).setBlank(true).build();
+        found.add(new Candidate(node, world.map.nodes().get(node).address(), store, true));
+        world.nodeKeys.set(node, Signer.generate(dice.random));
+        keys.put(
+            node,
+            AdminCommands.entry(node, world.newEntry(node, world.nodeKeys.get(node))).getKeys());
       }
+      Restoration restoration = new Restoration(found, List.of(charter), charter);
+      assertThat(restoration.missing()).isEqualTo(absent < 0 ? List.of() : List.of(absent));
       Instant now = Instant.parse("2026-01-01T00:00:00Z");
-      Generation generation = new Generation(charter, 0, now);
-      generation.confirm(new Confirmed(now, quay.admin.id, founders));
-      charter = generation.build();
+      charter = restoration.found(keys, world.operator, quay.admin.id, now, dice.random);
       world.decided(charter.map());
-      world.servers.forEach(Server::configure);
+      if (absent >= 0) {
+        world.servers.get(absent).kill(dice.now() + dice.span(MILLI, 30 * SECOND));
+      }
+      sites.forEach(site -> site.server.configure());
     }
 
     void afterTheRestore() {
@@ -191,7 +208,7 @@ class StoreTrustPropertyTest {
     private void awaitCurrent() {
       dice.sleep(SECOND);
       assertThat(dice.await(120 * SECOND, () -> sites.stream().allMatch(Site::isCurrent)))
-          .as("every node serves, with no command")
+          .as(() -> "every node serves, with no command: " + sites)
           .isTrue();
     }
 

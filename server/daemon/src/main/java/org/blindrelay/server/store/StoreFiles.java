@@ -29,7 +29,8 @@ public record StoreFiles(Path folder, StoreFolder store) implements Premises {
       @Nullable String id,
       OwnStore.@Nullable State state,
       long usedConfirmation,
-      @Nullable List<Integer> gone) {}
+      @Nullable List<Integer> gone,
+      @Nullable List<Integer> held) {}
 
   public Path file() {
     return folder.resolve("own-store");
@@ -67,7 +68,9 @@ public record StoreFiles(Path folder, StoreFolder store) implements Premises {
           Long.parseUnsignedLong(text.id, 16),
           text.state,
           text.usedConfirmation,
-          Objects.requireNonNullElse(text.gone, List.of()));
+          new OwnStore.Backup(
+              Objects.requireNonNullElse(text.gone, List.of()),
+              Objects.requireNonNullElse(text.held, List.of())));
     } catch (JsonParseException | NumberFormatException e) {
       throw new BlindrelayException(
           file() + " is damaged; delete it, and the node catches up as from a backup", e);
@@ -102,7 +105,8 @@ public record StoreFiles(Path folder, StoreFolder store) implements Premises {
             Long.toHexString(own.id()),
             own.state(),
             own.usedConfirmation(),
-            own.gone());
+            own.backup().gone(),
+            own.backup().held());
     Disk.write(file(), GSON.toJson(text) + "\n");
     earlierMarks().delete();
   }

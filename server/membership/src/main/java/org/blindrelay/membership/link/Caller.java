@@ -58,7 +58,7 @@ public final class Caller implements Calls {
       loop.execute(() -> reply.accept(Calls.failure("the restored cluster lacks it").build()));
       return;
     }
-    ClusterMap.Node entry = configStore.host(node);
+    ClusterMap.Node entry = configStore.map().nodes().get(node);
     Line line = lines.get(node);
     if (line == null || !line.entry.isSameHostAs(entry)) {
       if (line != null) {

@@ -1,15 +1,10 @@
 package org.blindrelay.membership.link;
 
-import java.time.Instant;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.membership.ClusterConfig;
-import org.blindrelay.membership.Confirmed;
-import org.blindrelay.membership.Generation;
 import org.blindrelay.wire.control.Note;
 
 /**
@@ -18,35 +13,25 @@ import org.blindrelay.wire.control.Note;
  */
 public final class ConfigStore {
   private final Consumer<ClusterConfig> keep;
-  private final UnaryOperator<ClusterConfig> meet;
   private final BiConsumer<ClusterMap, ClusterMap> check;
+  private final boolean rises;
   private volatile ClusterConfig clusterConfig;
   private volatile ClusterMap map;
-  private volatile ClusterMap sighted;
 
   /** Takes what makes a newer charter durable. */
   public ConfigStore(ClusterConfig clusterConfig, Consumer<ClusterConfig> keep) {
-    this(clusterConfig, keep, newer -> newer);
-  }
-
-  /** Also takes what a newer charter is turned into before it is checked. */
-  public ConfigStore(
-      ClusterConfig clusterConfig,
-      Consumer<ClusterConfig> keep,
-      UnaryOperator<ClusterConfig> meet) {
-    this(clusterConfig, keep, meet, ClusterMap::checkVouchesFor);
+    this(clusterConfig, keep, ClusterMap::checkVouchesFor, true);
   }
 
   private ConfigStore(
       ClusterConfig clusterConfig,
       Consumer<ClusterConfig> keep,
-      UnaryOperator<ClusterConfig> meet,
-      BiConsumer<ClusterMap, ClusterMap> check) {
+      BiConsumer<ClusterMap, ClusterMap> check,
+      boolean rises) {
     this.check = check;
-    this.meet = meet;
+    this.rises = rises;
     this.clusterConfig = clusterConfig;
     this.map = clusterConfig.map();
-    this.sighted = clusterConfig.map();
     this.keep = keep;
   }
 
@@ -55,20 +40,12 @@ public final class ConfigStore {
       ClusterConfig clusterConfig,
       Consumer<ClusterConfig> keep,
       BiConsumer<ClusterMap, ClusterMap> check) {
-    return new ConfigStore(clusterConfig, keep, newer -> newer, check);
+    return new ConfigStore(clusterConfig, keep, check, true);
   }
 
-  /** What node {@code self} makes of a later charter. Its version never goes back. */
-  public ClusterConfig meet(ClusterConfig later, int self, Instant now) {
-    boolean overtaken =
-        map.generation() < later.map().generation() && map.version() >= later.version();
-    Confirmed last =
-        later.confirmed().at().isAfter(clusterConfig.confirmed().at())
-            ? later.confirmed()
-            : clusterConfig.confirmed();
-    return overtaken || clusterConfig.version() >= later.version()
-        ? Generation.join(clusterConfig, later.map(), last, self, now)
-        : Generation.meet(map, later, self, now);
+  /** One that only passes newer charters on, so that its calls go to the nodes of this one. */
+  public static ConfigStore fixed(ClusterConfig clusterConfig, Consumer<ClusterConfig> heard) {
+    return new ConfigStore(clusterConfig, heard, ClusterMap::follow, false);
   }
 
   /** Any thread may call. */
@@ -85,28 +62,14 @@ public final class ConfigStore {
     map = newer.isAfter(map) ? newer : map;
   }
 
-  /**
-   * Takes a vouched-for map only as word of where nodes answer. A generation that lacks nodes
-   * cannot be adopted, but its members must be called for the two to meet.
-   */
-  public void sight(ClusterMap found) {
-    sighted = found;
-  }
-
-  /** The address and keys that the operator has last endorsed for a node of {@link #map}. */
-  ClusterMap.Node host(int node) {
-    ClusterMap.Node known = map.nodes().get(node);
-    List<ClusterMap.Node> seen = sighted.nodes();
-    return node < seen.size() && seen.get(node).serial() > known.serial() ? seen.get(node) : known;
-  }
-
   public void learn(ClusterConfig newer) {
     if (newer.map().isAfter(clusterConfig.map())) {
-      ClusterConfig decided = meet.apply(newer);
-      check.accept(clusterConfig.map(), decided.map());
-      keep.accept(decided);
-      learn(decided.map());
-      clusterConfig = decided;
+      check.accept(clusterConfig.map(), newer.map());
+      keep.accept(newer);
+      if (rises) {
+        learn(newer.map());
+        clusterConfig = newer;
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.consensus.Voter;
@@ -12,6 +13,7 @@ import org.blindrelay.membership.link.Caller;
 import org.blindrelay.membership.link.Calls;
 import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.LoopListener;
+import org.blindrelay.wire.control.CharterUpdate;
 import org.blindrelay.wire.control.Condition;
 import org.blindrelay.wire.control.Keys;
 import org.blindrelay.wire.control.Note;
@@ -35,6 +37,9 @@ public final class MembershipAgent implements Callee.Service {
 
     /** Makes the keys that the node will take up once the map names them. */
     Keys makeKeys();
+
+    /** The same, but never keys that it made earlier. */
+    Keys makeUnusedKeys();
 
     /** Whether the node lacks its store, or has one that has yet to catch up after such a loss. */
     boolean isRestored();
@@ -138,7 +143,9 @@ public final class MembershipAgent implements Callee.Service {
         && (request.hasOrder()
             || request.hasMakeKeys()
             || request.hasVouch()
-            || request.hasBegin())) {
+            || request.hasBegin()
+            || request.hasMakeUnusedKeys()
+            || request.hasFounding())) {
       reply.accept(Note.newBuilder().setRefusal("that needs the operator's key"));
     } else if (request.hasVouch()) {
       reply.accept(trustDisk());
@@ -147,6 +154,10 @@ public final class MembershipAgent implements Callee.Service {
           host.begin() ? Calls.done() : Calls.failure("node " + self + " cannot make a store"));
     } else if (request.hasMakeKeys()) {
       reply.accept(Note.newBuilder().setKeys(host.makeKeys()));
+    } else if (request.hasMakeUnusedKeys()) {
+      reply.accept(Note.newBuilder().setKeys(host.makeUnusedKeys()));
+    } else if (request.hasFounding()) {
+      reply.accept(join(request.getFounding()));
     } else if (controllerLoop != null && request.hasOrder()) {
       controllerLoop.order(request.getOrder(), reply);
     } else if (controllerLoop != null
@@ -154,6 +165,15 @@ public final class MembershipAgent implements Callee.Service {
       controllerLoop.voter().serve(request, reply);
     } else {
       reply.accept(Calls.failure("node " + self + " and its caller are not both voters"));
+    }
+  }
+
+  private Note.Builder join(CharterUpdate first) {
+    try {
+      world.configStore().learn(ClusterConfig.of(first));
+      return Calls.done();
+    } catch (FormatException e) {
+      return Calls.failure(String.valueOf(e.getMessage()));
     }
   }
 

@@ -1,11 +1,11 @@
 package org.blindrelay.membership.trust;
 
-import java.util.List;
 import java.util.Random;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.membership.ClusterConfig;
 import org.blindrelay.membership.FailureDetector;
+import org.blindrelay.membership.trust.OwnStore.Backup;
 import org.blindrelay.membership.trust.OwnStore.State;
 import org.blindrelay.membership.trust.Premises.Found;
 import org.blindrelay.wire.control.Origin;
@@ -140,14 +140,6 @@ public final class StoreTrust {
     }
   }
 
-  /** Readies a stopped node for a confirmation, which is to name its {@link #origin}. */
-  public synchronized void takeUpForConfirmation() {
-    look();
-    if (lacksStore() && !awaitsRestoredStore()) {
-      takeUp();
-    }
-  }
-
   /** A store that was restored and has yet to be read is not given up for a disk that is late. */
   private boolean awaitsRestoredStore() {
     return is(State.RESTORED);
@@ -165,7 +157,7 @@ public final class StoreTrust {
   public synchronized void lostRows() {
     OwnStore store = own;
     if (store != null && !store.isReplacement()) {
-      keep(new OwnStore(self, store.id(), State.DAMAGED, timeOf(charter), List.of()));
+      keep(new OwnStore(self, store.id(), State.DAMAGED, timeOf(charter), Backup.NONE));
     }
   }
 
@@ -182,7 +174,7 @@ public final class StoreTrust {
       return false;
     }
     if (store.state() != State.WHOLE || confirms(known)) {
-      keep(new OwnStore(self, store.id(), State.WHOLE, timeOf(known), List.of()));
+      keep(new OwnStore(self, store.id(), State.WHOLE, timeOf(known), Backup.NONE));
     }
     return true;
   }
@@ -256,7 +248,8 @@ public final class StoreTrust {
     return Origin.newBuilder()
         .setName(store.id())
         .setBlank(holding != Holding.OWN || !is(State.WHOLE) || isConfirmed())
-        .addAllGone(store.gone())
+        .addAllGone(store.backup().gone())
+        .addAllHeld(store.backup().held())
         .build();
   }
 }

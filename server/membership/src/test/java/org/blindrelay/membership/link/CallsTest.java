@@ -33,10 +33,8 @@ class CallsTest implements Callee.Service {
   private final TestLoop loop = new TestLoop();
   private final Random random = new Random(1);
   private final ClusterConfig founding = Maps.ring(4, 8);
-  private final ConfigStore callee =
-      new ConfigStore(founding, clusterConfig -> {}, later -> this.callee.meet(later, 0, NOW));
-  private final ConfigStore caller =
-      new ConfigStore(founding, clusterConfig -> {}, later -> this.caller.meet(later, 1, NOW));
+  private final ConfigStore callee = new ConfigStore(founding, clusterConfig -> {});
+  private final ConfigStore caller = new ConfigStore(founding, clusterConfig -> {});
   private final List<Integer> served = new ArrayList<>();
   private final List<Frame> overheard = new ArrayList<>();
 
@@ -74,20 +72,20 @@ class CallsTest implements Callee.Service {
 
   @ParameterizedTest
   @CsvSource({"1, true", "1, false", "5, true", "5, false"})
-  void generationsThatBeganTogetherEndAsOneThatKeepsTheDecisions(int decisions, boolean calling) {
+  void ofTwoGenerationsThatBeganTogetherTheLaterWinsWhateverTheOtherHasDecided(
+      int decisions, boolean calling) {
     ClusterConfig busy = new Generation(founding, 0, NOW).build();
     for (int seconds = 1; seconds <= decisions; seconds++) {
       busy = after(busy, Order.newBuilder().setReplaceAfterSeconds(seconds));
     }
     (calling ? caller : callee).learn(busy);
-    (calling ? callee : caller).learn(new Generation(founding, 1, NOW).build());
+    ClusterConfig later = new Generation(founding, 1, NOW).build();
+    (calling ? callee : caller).learn(later);
 
     call(1, Maps.signer(1), Calls.done());
     call(1, Maps.signer(1), Calls.done());
 
-    assertThat(callee.clusterConfig()).isEqualTo(caller.clusterConfig());
-    assertThat(callee.clusterConfig().map().generation()).isGreaterThan(busy.version());
-    assertThat(callee.clusterConfig().replaceAfterSeconds()).isEqualTo(decisions);
+    assertThat(callee.clusterConfig()).isEqualTo(caller.clusterConfig()).isEqualTo(later);
   }
 
   @Test

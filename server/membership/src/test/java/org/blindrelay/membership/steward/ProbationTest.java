@@ -138,6 +138,11 @@ class ProbationTest implements MembershipAgent.Host {
   }
 
   @Override
+  public Keys makeUnusedKeys() {
+    throw new AssertionError();
+  }
+
+  @Override
   public boolean trustDisk() {
     return false;
   }
