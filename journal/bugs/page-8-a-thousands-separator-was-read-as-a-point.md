@@ -32,3 +32,11 @@ A sample with a form was then saved again in 67 ways. None was misread, and each
 - `Sum` and `Average` were offered as rows. They may be real keys, so only a new one under all other rows is refused.
 - A field in a section is found by its title, if only one has that.
 - The key `.` named a report that no address can reach. A list of refusals that is cut says so.
+
+## What a tester then found
+
+| Bug | Seen | Now |
+| --- | --- | --- |
+| strake-1 | In a file with semicolons, the key `3,4` was read as 3.4, missed the stored text, and added a row. | A cell that equals a stored key is that key. If the number is stored too, the row is refused. |
+| strake-2 | `Average` was stored if any line of two cells followed it. | A summary's word is refused under any other row, and not only under all. |
+| strake-3 | `417` makes a new report beside a deleted or erased `00417`. | Open. The import lists only live names, and an erased name cannot be listed at all. |

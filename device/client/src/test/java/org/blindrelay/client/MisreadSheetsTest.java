@@ -267,6 +267,29 @@ class MisreadSheetsTest {
     assertThat(documents(null, "ref,n\nb,3\nAverage,2", BY_REF).changed()).isEqualTo(1);
   }
 
+  // strake-2
+  @Test
+  void norIsOneWithMoreLinesUnderIt() {
+    documents(null, "ref,n\nb,3\nAverage,3\nc,4\nSum,7\nSigned by,Ada", BY_REF);
+    assertThat(space.documents()).contains("b", "c").doesNotContain("Average", "Sum");
+  }
+
+  // strake-1
+  @Test
+  void aStoredKeyWithACommaIsNotTakenForADecimal() {
+    survey.put(json("{'rows':[{'id':'a','ref':'3,4','mm':12}]}"));
+    table("ref;mm\n3,4;9", BY_REF);
+    assertThat(survey.json()).isEqualTo(json("{'rows':[{'id':'a','mm':9,'ref':'3,4'}]}"));
+
+    survey.put(json("{'rows':[{'id':'a','ref':'3,4'},{'id':'b','ref':3.4}]}"));
+    assertThat(table("ref;mm\n3,4;9", BY_REF).changed()).isZero();
+
+    documents(null, "ref,n\n\"5,6\",1", BY_REF);
+    documents(null, "ref;n\n5,6;2", BY_REF);
+    assertThat(space.documents()).containsExactly("5,6", "survey");
+    assertThat(space.document("5,6").json()).contains(json("'n':2"));
+  }
+
   @Test
   void aListOfRefusedRowsThatIsCutSaysSo() {
     assertThat(table("ref,pit" + "\n,1".repeat(1000), BY_REF).warnings()).isEmpty();

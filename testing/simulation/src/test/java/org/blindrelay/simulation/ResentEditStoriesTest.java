@@ -87,8 +87,14 @@ class ResentEditStoriesTest {
     if (isDead) {
       quay.world.servers.get(2).kill(NEVER);
     } else {
+      // Not the one that it downloads from, which its keys choose: that would hold up any sync.
+      List<Integer> asked = new ArrayList<>();
       quay.loses =
-          (from, frame) -> Quay.sends(restored, from) && frame.hasList() && frame.getNode() == 2;
+          (from, frame) ->
+              Quay.sends(restored, from)
+                  && frame.hasList()
+                  && asked.add(frame.getNode())
+                  && frame.getNode() == (asked.get(0) + 1) % 3;
     }
     assertRefusedAfterASync();
 

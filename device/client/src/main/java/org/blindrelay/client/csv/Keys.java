@@ -23,6 +23,9 @@ final class Keys {
   /** The stored keys that have each of those values, or that a spreadsheet rounds to it. */
   private final Map<String, List<String>> stored = new HashMap<>();
 
+  /** The stored texts, such as "3,4", that the file's numbers may be. */
+  private final Set<String> storedWithComma = new HashSet<>();
+
   /** The keys that look like dates, in the file and in the store, by their readings. */
   private final Map<String, Set<String>> givenDates = new HashMap<>();
 
@@ -49,6 +52,9 @@ final class Keys {
 
   /** Call it once all of the file's keys have been added. */
   void addStored(String key) {
+    if (key.contains(",") && givenValues.contains(Respellings.shortest(key.replace(',', '.')))) {
+      storedWithComma.add(key);
+    }
     DateSpellings.readings(key).stream()
         .filter(givenDates::containsKey)
         .forEach(reading -> addDate(key, reading, storedDates));
@@ -61,6 +67,17 @@ final class Keys {
 
   private static void addDate(String key, String reading, Map<String, Set<String>> dates) {
     dates.computeIfAbsent(reading, unused -> new HashSet<>()).add(key);
+  }
+
+  /** A cell is the text that is stored as a key, and otherwise what it reads as. */
+  String textOr(String cell, String read) {
+    if (cell.equals(read) || !storedWithComma.contains(cell)) {
+      return read;
+    }
+    check(
+        !stored.containsKey(Respellings.shortest(read)),
+        "its key is stored both as a text and as a number; change one");
+    return cell;
   }
 
   /** The same for all spellings of one key. */

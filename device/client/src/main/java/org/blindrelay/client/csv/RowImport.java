@@ -23,17 +23,20 @@ final class RowImport {
   private static final int MAX_TITLE_CHARACTERS = 64 << 10;
   private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?");
 
-  /** These may be a row's own key too, unless they are under all the others. */
+  /** These may be a row's own key too, unless they are under another row. */
   private static final Pattern SUMMARY =
       Pattern.compile("(?i)(sum|count|average|avg|mean|median|min(imum)?|max(imum)?)[.:]?");
 
-  /** {@code isAtFoot} if it has only a key or a summary's, and is under all the other rows. */
+  /**
+   * {@code isAtFoot} if it has only a key and is under all the other rows, or a summary's and is
+   * under any.
+   */
   record Row(String key, List<String> cells, boolean isAtFoot) {
     void checkMayBeAdded() {
       check(
           !isAtFoot,
           SUMMARY.matcher(key).matches()
-              ? "it looks like a summary; remove it, or move it above another row"
+              ? "it looks like a summary; remove it, or move it above the other rows"
               : "it has only one cell, so it may be a note; remove it, or fill in another");
     }
   }
@@ -54,6 +57,7 @@ final class RowImport {
   /** The {@link #shape} of the row that was read last, if its key is a number. */
   private String shapeAbove = "";
 
+  private long firstFullLine = Long.MAX_VALUE;
   private long lastFullLine = Long.MAX_VALUE;
 
   /** The first that has as many cells as the header. */
@@ -107,6 +111,7 @@ final class RowImport {
         && !cell.isEmpty()
         && !TOTAL.matcher(cell).matches()
         && !SUMMARY.matcher(cell).matches()) {
+      firstFullLine = Math.min(firstFullLine, line);
       lastFullLine = line;
     }
     if (line < firstWholeLine && filled(cells) >= filled(sheet.header())) {
@@ -176,7 +181,7 @@ final class RowImport {
 
   private Row row(List<String> cells, long line, Map<String, Long> lineOfKey) {
     check(!keyCell(cells).isEmpty(), "it has no key");
-    String given = columns.keyOf(keyCell(cells));
+    String given = keys.textOr(keyCell(cells), columns.keyOf(keyCell(cells)));
     check(
         cells.size() > 1 || sheet.header().size() == 1,
         "it has only one cell, so it may be a note");
@@ -187,6 +192,7 @@ final class RowImport {
     String stored = keys.resolve(given);
     Long first = lineOfKey.putIfAbsent(keys.identity(given), line);
     check(first == null, "line " + first + " has the same key; keep one");
-    return new Row(stored, cells, line > lastFullLine);
+    return new Row(
+        stored, cells, line > (SUMMARY.matcher(given).matches() ? firstFullLine : lastFullLine));
   }
 }
