@@ -106,6 +106,10 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [Two lost replicas wait for the operator](two-lost-replicas.md)
 - [Fencing through the map](fencing.md)
 - [Containers, and R8](containers.md)
+- [Which store a node runs on](store-identity.md)
+- [A restore founds a generation with new keys](founders.md)
+- [The organization's format level](format-level.md)
+- [Running beside one earlier release](one-earlier-release.md)
 
 ## Access
 
@@ -142,6 +146,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [What a snapshot's state holds, and when it is read](snapshot-sections.md)
 - [Knowing which documents need a snapshot](when-to-snapshot.md)
 - [Publishing, auditing and fetching snapshots](published-snapshots.md)
+- [One change for every try](one-change-for-every-try.md)
 
 ## The device and the app
 
@@ -159,6 +164,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [Edits between the page and the device](unsent-edits.md)
 - [Where conflict cards go](conflict-cards.md)
 - [The slowest commands and calls](slow-calls.md)
+- [The date is a text field](date-field.md)
 
 ## Testing
 
