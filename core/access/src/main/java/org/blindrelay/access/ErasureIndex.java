@@ -1,5 +1,8 @@
 package org.blindrelay.access;
 
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,9 +18,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.blindrelay.access.Listings.Listing;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Citation;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -32,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 public final class ErasureIndex {
   private final List<Hash> records = new ArrayList<>();
   private final TopicUnion erased = new TopicUnion();
+
+  /** The documents of each of those. */
+  private final List<Set<Topic>> documentsOfRecords = new ArrayList<>();
+
   private final Listings listings;
 
   /** The many records of one erasure share one set. */
@@ -52,6 +61,7 @@ public final class ErasureIndex {
     if (record.action() instanceof Action.Erase erase) {
       SortedSet<Topic> documents = documentSets.computeIfAbsent(erase.documents(), this::include);
       records.add(record.id());
+      documentsOfRecords.add(documents);
       answer(answered, erase.requests(), documents);
       if (listings.hasRows(record.id())) {
         listings.addInRows(record.id(), documents);
@@ -100,6 +110,14 @@ public final class ErasureIndex {
   /** The erasures, in order of arrival. */
   public List<Hash> records() {
     return Collections.unmodifiableList(records);
+  }
+
+  /** Those of them that erase any of these documents. */
+  public List<Hash> recordsOf(Set<Topic> documents) {
+    return IntStream.range(0, records.size())
+        .filter(at -> documents.stream().anyMatch(documentsOfRecords.get(at)::contains))
+        .mapToObj(records::get)
+        .collect(toList());
   }
 
   /** The documents that await the recovery key, each with the standing requests that name it. */
@@ -223,13 +241,29 @@ public final class ErasureIndex {
     return losses;
   }
 
+  private List<Hash> listersOf(Citation citation) {
+    Hash digest = citation.digest();
+    return of(citation.bundle()).stream()
+        .filter(each -> each.what().changes().equals(digest))
+        .map(Listing::erasure)
+        .collect(toCollection(ArrayList::new));
+  }
+
   /** Whether the erasures that an item names list all that it lacks. */
   boolean accountsFor(Item item) {
     Set<Hash> named = new HashSet<>(item.erasures());
     if (item instanceof Bundle bundle) {
       Losses losses = lossesOf(bundle, named::contains);
+      for (Citation citation : bundle.citations()) {
+        List<Hash> listers = listersOf(citation);
+        listers.retainAll(named);
+        if (listers.isEmpty()) {
+          return false;
+        }
+        losses.erasures.addAll(listers);
+      }
       return losses.erasures.equals(named)
-          && losses.documents.containsAll(bundle.erasedDocuments())
+          && bundle.hasLostOnly(losses.documents)
           && losses.parts.containsAll(bundle.erasedParts());
     }
     return of(item.id()).stream()

@@ -17,6 +17,7 @@ import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.ChangeContext;
 import org.blindrelay.format.FormatException;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -48,6 +49,7 @@ public final class SpaceAccess {
   private final ErasureIndex erasures;
   private Object stamp = new Object();
   private final Set<FormatVersion> upgrades = EnumSet.noneOf(FormatVersion.class);
+  private FormatLevel level = FormatLevel.OLDEST;
 
   public SpaceAccess(Organization organization, Hash space) {
     this(organization, space, ListingRows.NONE);
@@ -162,6 +164,8 @@ public final class SpaceAccess {
       epochs.add(record);
     } else if (record.action() instanceof Action.Upgrade upgrade) {
       upgrades.add(upgrade.version());
+    } else if (record.action() instanceof Action.Level raised) {
+      level = level.orHigher(raised.level());
     } else if (record.action() instanceof Action.Testifies word) {
       testimony.computeIfAbsent(word.device(), device -> new ArrayList<>()).add(record);
     } else if (record.action() instanceof Action.Note note
@@ -297,6 +301,11 @@ public final class SpaceAccess {
    */
   public List<Hash> parentsFor(Action action) {
     return action instanceof Action.RequestErasure ? graph.heads() : graph.headsButRequests();
+  }
+
+  /** The highest that an {@link Action.Level} here gives. The organization's may be higher. */
+  public FormatLevel level() {
+    return level;
   }
 
   /** Whether it has an {@link Action.Upgrade} to just these rules. */

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Changes that one device released together in one space, under one signature. */
@@ -137,13 +138,27 @@ public final class Bundle implements Item {
 
   /** How an erasure names the changes to some documents. It is the same once they are erased. */
   public Hash digestOf(Set<Topic> erased) {
-    Encoder out = Domain.ERASED_CHANGES.begin();
-    for (Redaction.Leaf leaf : leaves()) {
-      if (erased.contains(leaf.document())) {
-        out.id(leaf.document()).id(leaf.id());
-      }
-    }
-    return out.hash();
+    return cite(erased).digest();
+  }
+
+  /** The ids behind that digest. */
+  public Citation cite(Set<Topic> erased) {
+    return new Citation(
+        id, leaves().stream().filter(leaf -> erased.contains(leaf.document())).collect(toList()));
+  }
+
+  /** Its proof for the changes that it has lost because an erasure lists another bundle. */
+  public List<Citation> citations() {
+    return redaction == null ? List.of() : Collections.unmodifiableList(redaction.citations());
+  }
+
+  /** Whether each erased change is of one of these documents, or in one of its citations. */
+  public boolean hasLostOnly(Set<Topic> erased) {
+    Set<Redaction.Leaf> cited = new HashSet<>();
+    citations().forEach(each -> cited.addAll(each.leaves));
+    return redaction == null
+        || redaction.changes().values().stream()
+            .allMatch(leaf -> erased.contains(leaf.document()) || cited.contains(leaf));
   }
 
   /** The documents of which it has only the ids of some changes. */
@@ -163,7 +178,23 @@ public final class Bundle implements Item {
    * FormatException} if the ids of those changes would not fit in an item.
    */
   public Bundle without(Collection<Hash> erasures, Set<Topic> erased, Collection<Hash> parts) {
-    return (Bundle) Item.parseStored(space(), Redaction.encode(this, erasures, erased, parts));
+    return redacted(erasures, citations(), leaf -> erased.contains(leaf.document()), parts);
+  }
+
+  /** The same, without the changes that an erasure lists in another bundle. */
+  public Bundle without(Hash erasure, Citation citation) {
+    List<Citation> all = new ArrayList<>(citations());
+    all.add(citation);
+    return redacted(List.of(erasure), all, new HashSet<>(citation.leaves)::contains, List.of());
+  }
+
+  private Bundle redacted(
+      Collection<Hash> erasures,
+      List<Citation> citations,
+      Predicate<Redaction.Leaf> goes,
+      Collection<Hash> parts) {
+    return (Bundle)
+        Item.parseStored(space(), Redaction.encode(this, erasures, citations, goes, parts));
   }
 
   @Override

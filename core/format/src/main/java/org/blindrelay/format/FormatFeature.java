@@ -11,6 +11,7 @@ public enum FormatFeature {
   SEAL_WITH_OTHER_GRANTS(V0_6, "A sign-off that rests on several grants"),
   LEVEL_RECORD(V0_6, "The record that asks earlier releases to upgrade"),
   UNKNOWN_TIME(V0_6, "A change whose time is unknown"),
+  CITING_BUNDLE(V0_6, "A bundle that has lost changes which an erasure lists in another"),
   ;
 
   final FormatLevel level;

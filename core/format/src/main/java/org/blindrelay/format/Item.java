@@ -9,8 +9,10 @@ import java.util.List;
 public sealed interface Item permits Bundle, AttachmentHeader, Statement, Notice, Tombstone {
   int MAX_BYTES = 256 * 1024;
 
-  /** The id that an erased change leaves may be longer than the change was. */
-  int MAX_REDACTED_BYTES = 384 * 1024;
+  /**
+   * The id that an erased change leaves may be longer than the change was, and it may be cited too.
+   */
+  int MAX_REDACTED_BYTES = 768 * 1024;
 
   Hash space();
 

@@ -3,11 +3,14 @@ package org.blindrelay.reconcile;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.access.ListingRows;
 import org.blindrelay.access.SpaceAccess;
+import org.blindrelay.format.Bundle;
+import org.blindrelay.format.FormatFeature;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Statement;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>An item that an erasure lists is never stored whole once that erasure is here.
  *   <li>What was here before is queued in the write that stores the erasure, and {@link #step}
  *       replaces it, so a crash only delays that.
+ *   <li>From format level 0.6, a listed change goes from any other bundle too.
  *   <li>A part is deleted only if no item that is left needs it.
  * </ul>
  */
@@ -82,6 +86,7 @@ public final class Eraser {
   private final ErasureQueue queue;
   private Owner owner = new Owner() {};
   private @Nullable PartSweep sweep;
+  private @Nullable ResealSweep reseals;
   private boolean mayHaveWork = true;
 
   Eraser(VerifiedStore verifiedStore, Store store) {
@@ -95,6 +100,7 @@ public final class Eraser {
   }
 
   void reload() {
+    reseals = null;
     sweep = null;
     mayHaveWork = true;
   }
@@ -108,7 +114,13 @@ public final class Eraser {
         withRows(item, batch);
       }
     }
-    if (access.erasures().isEmpty() || !access.erasures().lists(item.id())) {
+    if (access.erasures().isEmpty()) {
+      return verified;
+    } else if (isLevel(item)) {
+      queue.addItem(due(batch), item.space(), item.id());
+    }
+    queueDocuments(item.space(), erasedIn(item, access.erasures()), batch);
+    if (!access.erasures().lists(item.id())) {
       return verified;
     }
     Item redacted = access.erasures().redact(item);
@@ -136,8 +148,42 @@ public final class Eraser {
     boolean mayMatter =
         erasureIn(item) != null
             || verifiedStore.isAccessDamaged(item.space())
-            || verifiedStore.access(item.space()).erasures().lists(item.id());
+            || concerns(verifiedStore.access(item.space()).erasures(), item);
     return mayMatter ? queue.addItem(due(batch), item.space(), item.id()) : batch;
+  }
+
+  private static boolean concerns(ErasureIndex erasures, Item item) {
+    return !erasures.isEmpty()
+        && (erasures.lists(item.id()) || isLevel(item) || !erasedIn(item, erasures).isEmpty());
+  }
+
+  private static boolean isLevel(@Nullable Item item) {
+    return item instanceof Statement record
+        && record.isAccessRecord()
+        && new AccessRecord(record).action() instanceof Action.Level;
+  }
+
+  /** The erased documents of which an item has changes, or their ids. */
+  private static Set<Topic> erasedIn(@Nullable Item item, ErasureIndex erasures) {
+    Set<Topic> documents = new TreeSet<>();
+    if (item instanceof Bundle bundle) {
+      documents.addAll(bundle.erasedDocuments());
+      bundle.topics().stream().filter(erasures::isErased).forEach(documents::add);
+    }
+    return documents;
+  }
+
+  /** For a {@link ResealSweep}. A node knows no level but the one that a space's records give. */
+  private Batch queueDocuments(Hash space, Set<Topic> documents, Batch batch) {
+    if (verifiedStore.access(space).level().allows(FormatFeature.CITING_BUNDLE)) {
+      for (Topic document : documents) {
+        queue.addDocument(due(batch), space, document);
+        if (reseals != null && reseals.space.equals(space)) {
+          reseals.keepQueued(document);
+        }
+      }
+    }
+    return batch;
   }
 
   /** An item came again, or its parts did. If it is erased, those parts go again. */
@@ -249,6 +295,13 @@ public final class Eraser {
     if (!items.isEmpty()) {
       items.forEach(item -> examine(space, item));
       return true;
+    } else if (!queue.documents(space, 1).isEmpty()) {
+      ResealSweep begun =
+          reseals != null && reseals.space.equals(space)
+              ? reseals
+              : new ResealSweep(verifiedStore, queue, space, owner);
+      reseals = begun.step() ? begun : null;
+      return true;
     }
     PartSweep present =
         sweep != null && sweep.space.equals(space)
@@ -273,6 +326,13 @@ public final class Eraser {
     if (erase != null) {
       owner.erasing(space, erase.documents());
       erase.items().forEach(each -> queue.addItem(batch, space, each.item()));
+      queueDocuments(space, erase.documents(), batch);
+    } else if (isLevel(item)) {
+      for (Topic document : erasures.documents()) { // One batch of them all might fill the heap.
+        store.engine().write(queueDocuments(space, Set.of(document), new Batch()));
+      }
+    } else {
+      queueDocuments(space, erasedIn(item, erasures), batch);
     }
     boolean isErasedHeader = erasures.tombstone(space, id) != null;
     queueLostParts(space, id, isErasedHeader && owner.mayHavePartsElsewhere(), batch);

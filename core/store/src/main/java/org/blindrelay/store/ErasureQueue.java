@@ -6,15 +6,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
 import org.jspecify.annotations.Nullable;
 
 /** What erasures have yet to do in a store. It is empty but for moments. */
 public final class ErasureQueue {
   private static final int ITEM = 0;
   private static final int PARTS = 1;
+  private static final int DOCUMENT = 2;
 
   private final Store store;
 
@@ -57,6 +60,20 @@ public final class ErasureQueue {
     return row == null || row.length == 0 ? List.of() : new Decoder(row).hashes();
   }
 
+  /** Queues an erased document, whose changes may have been sealed twice. */
+  public Batch addDocument(Batch batch, Hash space, Topic document) {
+    return batch.put(INDEX, key(space, DOCUMENT).id(document).toBytes(), new byte[0]);
+  }
+
+  public Batch removeDocument(Batch batch, Hash space, Topic document) {
+    return batch.delete(INDEX, key(space, DOCUMENT).id(document).toBytes());
+  }
+
+  public List<Topic> documents(Hash space, int limit) {
+    byte[] prefix = key(space, DOCUMENT).toBytes();
+    return scan(prefix, prefix, limit, Decoder::topic);
+  }
+
   /** The first space with anything queued, or the first after the given one. Null if none. */
   public @Nullable Hash spaceAfter(@Nullable Hash last) {
     byte[] prefix = store.key(Row.ERASING).toBytes();
@@ -66,14 +83,18 @@ public final class ErasureQueue {
   }
 
   private List<Hash> ids(byte[] prefix, byte[] from, int limit) {
-    List<Hash> ids = new ArrayList<>();
+    return scan(prefix, from, limit, Decoder::hash);
+  }
+
+  private <T> List<T> scan(byte[] prefix, byte[] from, int limit, Function<Decoder, T> read) {
+    List<T> ids = new ArrayList<>();
     store
         .engine()
         .scan(
             INDEX,
             from,
             Keys.after(prefix),
-            (key, value) -> ids.add(Store.rest(key, prefix).hash()) && ids.size() < limit);
+            (key, value) -> ids.add(read.apply(Store.rest(key, prefix))) && ids.size() < limit);
     return ids;
   }
 

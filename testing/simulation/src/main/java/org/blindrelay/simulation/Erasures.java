@@ -14,6 +14,7 @@ import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.ObjectStore;
 import org.blindrelay.simulation.machine.Scheduler;
 import org.blindrelay.simulation.machine.Violation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Memos that everyone writes and that the administrator erases, all through the storm. They share
@@ -26,13 +27,15 @@ final class Erasures {
 
   private final World world;
   private final Scheduler dice;
+  private final @Nullable Reseals reseals;
 
   /** Everyone writes to the last two. */
   private int memos = 2;
 
   /** The scrub would hide a part that an erasure has missed. */
-  Erasures(World world) {
+  Erasures(World world, boolean reseals) {
     this.world = world;
+    this.reseals = reseals ? new Reseals(world) : null;
     this.dice = world.scheduler;
     world.scrubs = false;
   }
@@ -54,6 +57,9 @@ final class Erasures {
           dice.bytes(dice.chance(0.03) ? LARGE_BYTES : dice.between(50, 100_000)));
     } else {
       memo.edit(edit -> edit.set("/" + run.tablet(), secretOf(space, memo)));
+      if (reseals != null) {
+        reseals.wroteMemo(run);
+      }
     }
   }
 
@@ -91,6 +97,9 @@ final class Erasures {
 
   /** Follows the erasures up, and then searches the disks of all members and nodes. */
   void demandGone(Calm calm) {
+    if (reseals != null) {
+      reseals.demandGone(calm);
+    }
     for (int round = 0; followUp(calm); round++) {
       if (round == MAX_FOLLOW_UPS) {
         throw new Violation("erasure: follow-ups never end");

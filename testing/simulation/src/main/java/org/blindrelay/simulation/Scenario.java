@@ -34,6 +34,9 @@ record Scenario(
   /** From this one on, documents are erased, and odd seeds have moves. */
   static final long FIRST_SEED_WITH_ERASURES = 300_000_000;
 
+  /** From this one up to the next kind, tablets often go back to copies with unsealed memos. */
+  static final long FIRST_SEED_WITH_RESEALS = 350_000_000;
+
   /** From this one on, there is a cold tier. Odd seeds have moves, and two in four erasures. */
   static final long FIRST_SEED_WITH_BUCKETS = 400_000_000;
 

@@ -42,7 +42,8 @@ public final class Simulation {
       // So few devices would make nothing popular.
       world.popularity = new Popularity(1, seed % 3 == 1 ? 1 : Popularity.DEFAULT.watchers());
     }
-    Erasures erasures = erases ? new Erasures(world) : null;
+    boolean reseals = seed >= Scenario.FIRST_SEED_WITH_RESEALS && !hasBuckets;
+    Erasures erasures = erases ? new Erasures(world, reseals) : null;
     if (hasBuckets) {
       boolean hasty = seed < Scenario.FIRST_SEED_WITH_RARE_SCRUBS;
       world.newNodesHaveBuckets = hasty;

@@ -26,6 +26,10 @@ final class Sought {
   private final Map<ByteString, String> inValues = new LinkedHashMap<>();
   private final Map<ByteString, Ledger.Entry> chunks = new HashMap<>();
 
+  Sought(ByteString ciphertext) {
+    inValues.put(ciphertext, "a change");
+  }
+
   Sought(Ledger ledger, Hash space, Set<Topic> documents, List<ByteString> plaintexts) {
     plaintexts.forEach(text -> inValues.put(text, text.toStringUtf8()));
     for (Ledger.Entry entry : ledger.entries()) {

@@ -109,6 +109,11 @@ final class Tablet {
     image = oldImage();
   }
 
+  void restore(Image copy, long restartAt) {
+    crash(restartAt);
+    image = copy;
+  }
+
   @Override
   public String toString() {
     return host;

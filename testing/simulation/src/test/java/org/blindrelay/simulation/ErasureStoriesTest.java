@@ -254,7 +254,11 @@ class ErasureStoriesTest {
   void noHostCanPassOffAWithheldChangeAsErased() {
     saveAndErase();
     List<Item> items = Quay.inOrder(admin, space);
-    Item erasure = items.get(items.size() - 1);
+    Item erasure =
+        items.stream()
+            .filter(item -> core(admin).verifiedStore().eraser().erasureIn(item) != null)
+            .findAny()
+            .orElseThrow();
     Bundle redacted =
         (Bundle) items.stream().filter(Bundle.class::isInstance).findAny().orElseThrow();
     Item photo = items.stream().filter(AttachmentHeader.class::isInstance).findAny().orElseThrow();
@@ -274,6 +278,98 @@ class ErasureStoriesTest {
     }
     admit(ben, redacted);
     assertThat(document(ben, REPORT).json()).contains("sound");
+  }
+
+  /** Anna's copy has unsealed changes, to which she had added more before they were saved. */
+  private void eraseAndRestoreAnna() {
+    Tablet.Image copy = anna.image().copy();
+    document(anna, MEMO).edit(edit -> edit.set("/more", SECRET));
+    saveAndErase();
+    anna.restore(copy, quay.scheduler.now());
+    quay.scheduler.sleep(SECOND);
+    document(anna, "log").put("{\"wind\": 4}");
+  }
+
+  private void assertNothingAwaitsAFollowUp(Tablet tablet) {
+    assertThat(document(tablet, MEMO).held()).isEmpty();
+    assertThat(core(tablet).status().notices()).noneMatch(notice -> notice.contains("erased"));
+    assertThat(core(tablet).<Boolean>with(parts -> parts.erasures(space).isAnyPending())).isFalse();
+  }
+
+  @Test
+  void changesThatARestoredTabletSealsAgainGoWithNoFollowUp() {
+    eraseAndRestoreAnna();
+    quay.upToDate(anna);
+    assertGoneFromServers();
+    letInTheNewcomer();
+
+    for (Tablet tablet : List.of(anna, admin, newcomer)) {
+      assertHasOnlyTheReport(tablet);
+      assertThat(document(tablet, "log").json()).contains("wind");
+      assertNothingAwaitsAFollowUp(tablet);
+    }
+  }
+
+  @Test
+  void theyGoAtSeaTooThoughTheListedBundleComesLast() {
+    eraseAndRestoreAnna();
+    quay.meet(anna, ben);
+    quay.sync(ben, SyncOptions.defaults().withAccessOnly(true));
+    quay.meet(admin, ben);
+
+    assertHasOnlyTheReport(ben);
+    assertNothingAwaitsAFollowUp(ben);
+    quay.meet(ben, anna);
+    assertHasOnlyTheReport(anna);
+  }
+
+  @Test
+  void anEditAfterTheRestoreStaysBesideThemUntilAFollowUp() {
+    eraseAndRestoreAnna();
+    document(anna, MEMO).edit(edit -> edit.set("/unseen", 1));
+    quay.upToDate(anna);
+    letInTheNewcomer();
+
+    assertThat(document(newcomer, MEMO).held()).singleElement().returns(1, HeldEdits::changes);
+    assertThat(plan(admin).documents()).singleElement().returns(1L, ErasurePlan.Entry::changes);
+    erase();
+    List.of(admin, newcomer, ben).forEach(quay::upToDate);
+    assertGoneFromServers();
+    List.of(admin, newcomer, ben).forEach(this::assertHasOnlyTheReport);
+  }
+
+  @Test
+  void noCitationLetsAHostPassOffALiveChangeAsErased() {
+    eraseAndRestoreAnna();
+    document(anna, MEMO).edit(edit -> edit.set("/unseen", 1));
+    List.of(anna, admin).forEach(quay::upToDate);
+    Bundle citing =
+        Quay.inOrder(admin, space).stream()
+            .filter(item -> item instanceof Bundle bundle && !bundle.citations().isEmpty())
+            .map(Bundle.class::cast)
+            .findAny()
+            .orElseThrow();
+    Hash erasure = citing.erasures().get(0);
+    Bundle whole = (Bundle) quay.world.ledger.get(citing.id()).item();
+    Bundle listed = (Bundle) quay.world.ledger.get(citing.citations().get(0).bundle()).item();
+    String relabelled =
+        FixedBytes.hex(citing.encoded())
+            .replaceFirst("(.*)" + topic(MEMO) + "(?=.*" + topic(MEMO) + ")", "$1" + topic("log"));
+    List<Item> lies =
+        List.of(
+            citing.without(List.of(), Set.of(topic(MEMO)), List.of()),
+            citing.without(List.of(), Set.of(topic("log")), List.of()),
+            whole.without(erasure, whole.cite(Set.of(topic(MEMO)))),
+            whole.without(erasure, listed.cite(Set.of(topic(MEMO), topic(REPORT)))),
+            whole.without(space, citing.citations().get(0)),
+            Item.parseStored(space, FixedBytes.unhex(relabelled)));
+
+    quay.sync(ben, SyncOptions.defaults().withAccessOnly(true));
+    for (Item lie : lies) {
+      assertThat(lie.id()).isEqualTo(whole.id());
+      assertThatThrownBy(() -> admit(ben, lie)).hasMessageContaining("no erasure lists");
+    }
+    admit(ben, citing);
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.FileIntake;
 import org.blindrelay.sync.FileOutput;
@@ -308,6 +309,35 @@ class FormatLevelStoriesTest {
     List<Frame> file = new ArrayList<>();
     new FileOutput(core(from), file::add).write(List.of(space));
     new FileIntake(core(to), "stick", () -> Quay.file(file)).read();
+  }
+
+  @Test
+  void erasedChangesThatWereSealedAgainGoOnceTheLevelIsRaised() {
+    found(1);
+    Edits.Place memo = new Edits.Place(space, "memo");
+    Reader.open(quay.anna.run(), memo).put("{}");
+    Tablet.Image copy = quay.anna.image().copy();
+    settle(quay.world.tablets);
+    assertThat(Erasures.erase(quay.admin.run(), space, List.of("memo"))).isTrue();
+    quay.anna.restore(copy, quay.scheduler.now());
+    quay.scheduler.sleep(SECOND);
+    while (quay.anna.run().bundleLimit < 2) {
+      quay.anna.crash(quay.scheduler.now());
+      quay.scheduler.sleep(SECOND);
+    }
+    quay.edit(quay.anna, space, 1);
+    settle(quay.world.tablets);
+    assertThat(Reader.open(quay.ben.run(), memo).held()).hasSize(1);
+    assertThat(levelRecords(quay.ben)).isZero();
+
+    raise(quay.admin);
+    settle(quay.world.tablets);
+    quay.grant(space, deputy);
+    settle(quay.world.tablets);
+
+    for (Tablet tablet : quay.world.tablets) {
+      assertThat(Reader.open(tablet.run(), memo).held()).isEmpty();
+    }
   }
 
   private static void raise(Tablet by) {

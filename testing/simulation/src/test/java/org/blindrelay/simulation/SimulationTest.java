@@ -157,6 +157,16 @@ class SimulationTest {
   }
 
   @Test
+  void erasedChangesThatRestoredTabletsSealAgainGoWithNoFollowUp() {
+    Sweep sweep = new Sweep(5, failed -> {});
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(Scenario.FIRST_SEED_WITH_RESEALS, SEEDS_WITH_ERASURES, threads);
+
+    assertThat(sweep.failures()).map(failed -> failed.seed() + ": " + failed.violation()).isEmpty();
+    assertThat(sweep.counts()).containsKeys("erased change sealed twice", "follow-up erasure");
+  }
+
+  @Test
   void promisesHoldWhileAttachmentsGoColdAndBucketsFail() {
     Sweep sweep = new Sweep(5, failed -> {});
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());

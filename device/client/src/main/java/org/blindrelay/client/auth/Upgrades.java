@@ -37,11 +37,14 @@ public final class Upgrades {
     return true;
   }
 
-  /** No earlier release can join an organization that was founded at its present level. */
+  /**
+   * No earlier release can join an organization that was founded at its present level. But nodes
+   * know the level only from this record, and an erasure reaches further once they do.
+   */
   private static boolean lacksLevel(AuthContext auth, SpaceAccess access) {
     FormatLevel level = auth.level();
     return level.allows(FormatFeature.LEVEL_RECORD)
-        && auth.identity.foundingLevel().isBelow(level)
+        && (auth.identity.foundingLevel().isBelow(level) || !access.erasures().isEmpty())
         && access.records().stream()
             .noneMatch(each -> each.action() instanceof Action.Level its && its.level() == level);
   }

@@ -25,6 +25,7 @@ import org.blindrelay.client.documents.history.VersionNames;
 import org.blindrelay.client.documents.snapshots.LoadedDocument;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.Notice;
@@ -148,7 +149,7 @@ public final class ErasedDocuments {
     do {
       page = stored.positions(topic, upTo.getOrDefault(topic, 0L), PAGE);
       for (long position : page) {
-        if (!erasures.lists(stored.entry(position).id(), topic)) {
+        if (!isGone(document, position, erasures)) {
           return true;
         }
         upTo.put(topic, position);
@@ -172,8 +173,17 @@ public final class ErasedDocuments {
         .rows(document.space(), topic)
         .forEach(row -> positions.add(attachments.position(row)));
     ErasureIndex erasures = shared.verifiedStore().access(document.space()).erasures();
-    positions.removeIf(at -> at == 0 || erasures.lists(stored.entry(at).id(), topic));
+    positions.removeIf(at -> at == 0 || isGone(document, at, erasures));
     return positions;
+  }
+
+  /** Whether an item is listed, or had only changes of the document that others are listed with. */
+  private boolean isGone(Address document, long position, ErasureIndex erasures) {
+    Topic topic = document.topic();
+    return erasures.lists(stored(document.space()).entry(position).id(), topic)
+        || (erasures.isErased(topic)
+            && shared.verifiedStore().item(document.space(), position) instanceof Bundle bundle
+            && !bundle.topics().contains(topic));
   }
 
   /** By space, the erased documents for which anything has come that no erasure lists. */

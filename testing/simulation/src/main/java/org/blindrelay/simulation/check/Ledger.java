@@ -15,6 +15,7 @@ import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Change;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
@@ -51,8 +52,13 @@ public final class Ledger {
   private final Set<ByteString> wellSigned = new HashSet<>();
   private final List<Entry> acked = new ArrayList<>();
 
-  /** The items that any erasure lists. */
+  /** The items that any erasure lists, and the bundles that have a change which one does. */
   private final Set<Entry> listed = new LinkedHashSet<>();
+
+  /** That an erasure lists a bundle. */
+  public record Listing(Entry erasure, Entry bundle) {}
+
+  private final Map<Hash, List<Listing>> erasedChanges = new HashMap<>();
 
   private final Map<Hash, Entry> ackedById = new HashMap<>();
 
@@ -65,12 +71,52 @@ public final class Ledger {
     if (!item.erasures().isEmpty() && !entries.containsKey(item.id())) {
       throw new Violation("P2: " + device + " stored " + entry.name() + ", which was never whole");
     }
-    entries.putIfAbsent(item.id(), entry);
-    if (item instanceof Statement record
+    Entry first = entries.putIfAbsent(item.id(), entry);
+    if (first != null) {
+      if (!item.erasures().isEmpty() && hasLostALiveChange(first, item)) {
+        throw new Violation("P2: " + device + " stored " + entry.name() + " without a live change");
+      }
+    } else if (item instanceof Statement record
         && record.isAccessRecord()
         && new AccessRecord(record).action() instanceof Action.Erase erase) {
-      erase.items().forEach(each -> listed.add(requireNonNull(entries.get(each.item()))));
+      erase
+          .items()
+          .forEach(
+              each -> list(new Listing(entry, requireNonNull(entries.get(each.item()))), erase));
+      entries.values().forEach(this::listIfSealedAgain);
+    } else if (!erasedChanges.isEmpty()) {
+      listIfSealedAgain(entry);
     }
+  }
+
+  private void list(Listing listing, Action.Erase erase) {
+    listed.add(listing.bundle);
+    for (Change change : changesOf(listing.bundle.item)) {
+      if (erase.documents().contains(change.document())) {
+        erasedChanges.computeIfAbsent(change.id(), unused -> new ArrayList<>()).add(listing);
+      }
+    }
+  }
+
+  private void listIfSealedAgain(Entry entry) {
+    if (changesOf(entry.item).stream().map(Change::id).anyMatch(erasedChanges::containsKey)) {
+      listed.add(entry);
+    }
+  }
+
+  private boolean hasLostALiveChange(Entry whole, Item now) {
+    List<Hash> left = changesOf(now).stream().map(Change::id).toList();
+    return changesOf(whole.item).stream()
+        .map(Change::id)
+        .anyMatch(id -> !left.contains(id) && !erasedChanges.containsKey(id));
+  }
+
+  private static List<Change> changesOf(Item item) {
+    return item instanceof Bundle bundle ? bundle.changes() : List.of();
+  }
+
+  public List<Listing> listingsOf(Change change) {
+    return erasedChanges.getOrDefault(change.id(), List.of());
   }
 
   /** If a body is what an erasure has left of an item: the parts that went, then its whole body. */
