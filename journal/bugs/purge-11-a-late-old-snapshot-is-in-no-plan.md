@@ -4,6 +4,9 @@
 
 **Cause.** `ErasedDocuments` took a snapshot's document from its header, which it cannot read in another version.
 
-**Fix.** It then matches the topic. One that arrived under 0.4.0 still shows only in a plan that names its document.
+**Fix.** It then matches the topic.
 
-**Test.** `ErasedRemainsTest.aLateSnapshotOfAnotherVersionAwaitsAFollowUp`.
+That left those that had arrived under 0.4.0, as a later tester showed with the real programs: the plan said that there was nothing to erase. So the first plan or status now looks at every
+erased document, once. Looking each time would need no row, but `status` would then read the records of every space.
+
+**Test.** `ErasedRemainsTest.aLateSnapshotOfAnotherVersionAwaitsAFollowUp`, and the one after it.

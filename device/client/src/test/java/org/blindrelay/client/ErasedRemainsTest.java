@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.access.Role;
 import org.blindrelay.client.auth.Office;
+import org.blindrelay.client.documents.changes.Address;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.AttachmentHeader;
@@ -268,6 +269,23 @@ class ErasedRemainsTest {
 
   @Test
   void aLateSnapshotOfAnotherVersionAwaitsAFollowUp() {
+    eraseAndDeliverALateSnapshot();
+    assertAwaitsAFollowUp();
+  }
+
+  @Test
+  void soDoesOneThatAnEarlierReleaseStoredWithoutANote() {
+    eraseAndDeliverALateSnapshot();
+    Engine engine = admin.core().verifiedStore().store().engine();
+    Topic memo = tablet.core().documents().topicOf(tablet.core(), space, "memo");
+    byte[] note = new Address(space, memo).key(PrivateRow.AFTER_ERASURE);
+    admin.core().run(() -> engine.write(new Batch().delete(PRIVATE, note)));
+
+    assertThat(admin.status().notices()).anyMatch(notice -> notice.contains("erased documents"));
+    assertAwaitsAFollowUp();
+  }
+
+  private void eraseAndDeliverALateSnapshot() {
     erase();
     Core core = tablet.core();
     Topic topic = SnapshotIndex.topicOf(core.documents().topicOf(core, space, "memo"));
@@ -275,6 +293,9 @@ class ErasedRemainsTest {
     Item snapshot =
         Statement.snapshot(space, core.signer(), topic, List.of(grant), List.of(), new byte[] {1});
     Office.deliver(core, List.of(snapshot), admin.core());
+  }
+
+  private void assertAwaitsAFollowUp() {
     assertThat(admin.space("aurora").erasures().planPending().documents())
         .singleElement()
         .returns(1L, ErasurePlan.Entry::snapshots);

@@ -186,6 +186,8 @@ public enum PrivateRow {
   VERSION_NAME(tag("dn"), DOCUMENT, SPACE_ERASED, DELETE),
   /** There if something has come for an erased document that no erasure lists. */
   AFTER_ERASURE(tag("de"), DOCUMENT, SPACE_FREED, DELETE),
+  /** There once all that an earlier release stored has been searched for such work. */
+  AFTER_ERASURE_FOUND(config("after erasure"), DEVICE, NEVER, DELETE),
 
   // Snapshots and indexes.
 

@@ -6,6 +6,7 @@ import static org.blindrelay.store.Engine.Table.PRIVATE;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +36,7 @@ import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
+import org.blindrelay.store.Store;
 import org.blindrelay.sync.AttachmentIndex;
 import org.blindrelay.sync.PrivateRow;
 import org.jspecify.annotations.Nullable;
@@ -188,11 +190,35 @@ public final class ErasedDocuments {
 
   /** By space, the erased documents for which anything has come that no erasure lists. */
   public Map<Hash, List<Topic>> withHeldWork() {
+    Set<Address> found = new LinkedHashSet<>(unnoted());
+    found.addAll(Address.scan(engine, PrivateRow.AFTER_ERASURE));
     Map<Hash, List<Topic>> held = new HashMap<>();
-    for (Address document : Address.scan(engine, PrivateRow.AFTER_ERASURE)) {
+    for (Address document : found) {
       held.computeIfAbsent(document.space(), unused -> new ArrayList<>()).add(document.topic());
     }
     return held;
+  }
+
+  /** Release 0.4.0 did not note all such work, so every erased document is looked at once. */
+  private List<Address> unnoted() {
+    List<Address> found = new ArrayList<>();
+    byte[] done = PrivateRow.AFTER_ERASURE_FOUND.key();
+    if (engine.getUnlessDamaged(PRIVATE, done) != null) {
+      return found;
+    }
+    Store store = shared.verifiedStore().store();
+    for (Hash space = store.spaceAfter(null); space != null; space = store.spaceAfter(space)) {
+      for (Topic topic : shared.verifiedStore().access(space).erasures().documents()) {
+        if (!unlisted(new Address(space, topic)).isEmpty()) {
+          found.add(new Address(space, topic));
+        }
+      }
+    }
+    if (engine.hasRoom()) {
+      found.forEach(this::noteHeld);
+      engine.write(Batch.recomputable().put(PRIVATE, done, new byte[0]));
+    }
+    return found;
   }
 
   /** Whether any of its held work can reach an admin. A header goes up only with its parts. */
