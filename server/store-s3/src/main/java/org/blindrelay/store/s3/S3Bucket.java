@@ -16,6 +16,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.blindrelay.host.Bucket;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -148,6 +150,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
    */
   private synchronized S3Client client() {
     if (client == null) {
+      SSLSocketFactory tls = new AbortableSockets(HttpsURLConnection.getDefaultSSLSocketFactory());
       client =
           S3Client.builder()
               .endpointOverride(address.endpoint())
@@ -163,7 +166,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                   s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-              .httpClient(UrlConnectionHttpClient.create(this::connect))
+              .httpClient(UrlConnectionHttpClient.create(uri -> connect(uri, tls)))
               .overrideConfiguration(
                   calls ->
                       calls
@@ -179,11 +182,14 @@ public final class S3Bucket implements Bucket, AutoCloseable {
   }
 
   /** The SDK's own connections would follow the JVM's proxy settings, whatever it is told. */
-  private HttpURLConnection connect(URI uri) {
+  private HttpURLConnection connect(URI uri, SSLSocketFactory tls) {
     try {
       HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
       connection.setConnectTimeout((int) timeout.toMillis());
       connection.setReadTimeout((int) timeout.toMillis());
+      if (connection instanceof HttpsURLConnection secure) {
+        secure.setSSLSocketFactory(tls);
+      }
       return connection;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -17,19 +23,67 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a real store cannot be made to do. {@code ColdTierTest} has the rest. */
+@ParameterizedClass
+@ValueSource(strings = {"http", "https"})
 class S3BucketTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  private final HttpServer server =
-      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private static final String PASSWORD = "made up";
+  private static final SSLSocketFactory USUAL = HttpsURLConnection.getDefaultSSLSocketFactory();
+
+  private static SSLContext tls;
+
+  private final String scheme;
+  private final HttpServer server;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private volatile HttpHandler handler = request -> {};
 
-  S3BucketTest() throws IOException {
+  @BeforeAll
+  static void trustANewCertificate(@TempDir Path dir) throws Exception {
+    File file = dir.resolve("store.p12").toFile();
+    List<String> keytool =
+        new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
+    keytool.addAll(
+        List.of("-genkeypair -keyalg EC -dname CN=store -ext san=ip:127.0.0.1".split(" ")));
+    keytool.addAll(List.of("-keystore", file.toString(), "-storepass", PASSWORD));
+    assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
+    KeyStore store = KeyStore.getInstance(file, PASSWORD.toCharArray());
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(store, PASSWORD.toCharArray());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    tls = SSLContext.getInstance("TLS");
+    tls.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    HttpsURLConnection.setDefaultSSLSocketFactory(tls.getSocketFactory());
+  }
+
+  @AfterAll
+  static void trustItNoMore() {
+    HttpsURLConnection.setDefaultSSLSocketFactory(USUAL);
+  }
+
+  S3BucketTest(String scheme) throws IOException {
+    this.scheme = scheme;
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server =
+        scheme.equals("https") ? HttpsServer.create(address, 0) : HttpServer.create(address, 0);
+    if (server instanceof HttpsServer secure) {
+      secure.setHttpsConfigurator(new HttpsConfigurator(tls));
+    }
     server.createContext("/", request -> handler.handle(request));
     server.setExecutor(threads);
     server.start();
@@ -42,7 +96,11 @@ class S3BucketTest {
   }
 
   private S3Bucket open(Duration timeout) {
-    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    return open("127.0.0.1", timeout);
+  }
+
+  private S3Bucket open(String host, Duration timeout) {
+    URI endpoint = URI.create(scheme + "://" + host + ":" + server.getAddress().getPort());
     return new S3Bucket(new S3Address(endpoint, "here", "photos", "key", "secret"), timeout);
   }
 
@@ -64,13 +122,22 @@ class S3BucketTest {
           request.close();
         };
     Properties before = (Properties) System.getProperties().clone();
-    System.setProperty("http.proxyHost", "127.0.0.1");
-    System.setProperty("http.proxyPort", "" + server.getAddress().getPort());
+    System.setProperty(scheme + ".proxyHost", "127.0.0.1");
+    System.setProperty(scheme + ".proxyPort", "" + server.getAddress().getPort());
     System.setProperty("http.nonProxyHosts", "");
     try (S3Bucket bucket = open(PATIENCE)) {
       assertThat(bucket.delete("pack")).succeedsWithin(PATIENCE);
     } finally {
       System.setProperties(before);
+    }
+  }
+
+  @Test
+  void aCertificateForAnotherNameIsRefused() {
+    answer(200, "bytes");
+    try (S3Bucket bucket = open("localhost", PATIENCE)) {
+      assertThat(bucket.get("pack", 10).handle((bytes, error) -> error != null).join())
+          .isEqualTo(scheme.equals("https"));
     }
   }
 
