@@ -9,6 +9,7 @@ import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,19 @@ public final class ColdParts {
   public static final int MAX_PER_PACK = 64;
 
   /** The packs that were written for one attachment's header. Their names begin alike. */
-  public record Prefix(Hash space, Hash header) {}
+  public record Prefix(Hash space, Hash header) {
+    /** That of the copies of a document's headers. No header's id begins with so many zeros. */
+    public static Prefix ofDocument(Hash space, Topic document) {
+      return new Prefix(
+          space, Hash.fromBytes(new Encoder().id(Topic.ACCESS).id(document).toBytes()));
+    }
+
+    /** Null unless it is {@link #ofDocument}. */
+    public @Nullable Topic document() {
+      Decoder in = new Decoder(header.toBytes());
+      return in.topic().equals(Topic.ACCESS) ? in.topic() : null;
+    }
+  }
 
   /** Names one object in the buckets. */
   public record PackKey(Hash space, Hash header, Hash pack) {
@@ -109,6 +122,11 @@ public final class ColdParts {
   public void condemn(Hash header) {
     byte[] key = condemnedKey(store, new Prefix(space.id(), header));
     engine.write(new Batch().put(INDEX, key, new byte[0]));
+  }
+
+  /** Queues a look at the headers of which the buckets have copies for an erased document. */
+  public void search(Topic document) {
+    condemn(Prefix.ofDocument(space.id(), document).header);
   }
 
   /** The first prefix that is yet to be emptied, after the given one if any. */

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Hash;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Eraser;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.VerifiedStore;
@@ -48,6 +49,11 @@ final class ErasureSteps implements Eraser.Owner {
       lateSweep.cancel();
     }
     lateSweep = loop.after(UPLOAD_MILLIS, this::due);
+  }
+
+  @Override
+  public void erasing(Hash space, Set<Topic> documents) {
+    documents.forEach(new ColdParts(verifiedStore.store(), space)::search);
   }
 
   @Override

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
@@ -465,26 +467,60 @@ class ColdStoriesTest {
     await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
   }
 
-  /** Expected to fail, by the open bug ledger-15. The right outcome is that no pack is left. */
-  @Test
+  /** Only Anna has the later photos, and she never syncs again. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   @Tag(LOSES_ACKED_ITEMS)
-  void anErasureStillMissesAPhotoThatARestoreTookBeforeItsAuthorHeardOfIt() {
+  void aFollowUpListsThePhotosThatARestoreTookBeforeTheErasingDeviceHeardOfThem(long seed) {
+    Random dice = new Random(seed);
     photograph(10);
     quay.upToDate(quay.admin);
     Runnable beforeTheUpload = quay.backUp();
-    photograph(PHOTO_BYTES);
+    int[] sizes =
+        dice.ints(1 + dice.nextInt(3), 1, dice.nextInt(3) == 0 ? 6_000_000 : PHOTO_BYTES).toArray();
+    photograph(sizes);
     awaitCold();
+    if (dice.nextBoolean()) {
+      buckets.first.copiesOfHeaders().forEach(buckets.first::lose);
+    }
     quay.comeBackFrom(beforeTheUpload);
 
     assertThat(Erasures.erase(quay.admin.run(), space, List.of("hull"))).isTrue();
     quay.sync(quay.admin);
-    quay.scheduler.sleep(60 * SECOND);
-    assertThat(buckets.first.packs()).as("if none, ledger-15 is fixed").hasSize(1);
+    List<Fault> faults = List.of(Fault.values());
+    long trouble = dice.nextInt(20) * SECOND;
+    buckets.first.fail(faults.get(dice.nextInt(faults.size())), quay.scheduler.now() + trouble);
+    quay.scheduler.sleep(dice.nextInt(3000) * MILLI);
+    world.servers.get(dice.nextInt(3)).restartNow();
+    quay.scheduler.sleep(90 * SECOND);
+    assertThat(buckets.first.packs())
+        .as("no erasure lists them yet")
+        .hasSizeGreaterThanOrEqualTo(sizes.length);
 
-    List.of(quay.anna, quay.anna, quay.admin).forEach(quay::sync);
+    quay.syncPatiently(quay.admin);
+    assertThat(Quay.core(quay.admin).status().notices())
+        .anyMatch(one -> one.contains("erasure plan"));
     assertThat(Erasures.erase(quay.admin.run(), space, List.of())).as("a follow-up").isTrue();
     quay.sync(quay.admin);
-    await(30, () -> buckets.first.packs().isEmpty() && buckets.second.packs().isEmpty());
+    for (ObjectStore bucket : List.of(buckets.first, buckets.second)) {
+      await(30, () -> bucket.packs().isEmpty() && bucket.copiesOfHeaders().isEmpty());
+    }
+    Sought hull = new Sought(world.ledger, space, Set.of(headers().get(0).document()), List.of());
+    assertThat(world.servers).allSatisfy(server -> assertThat(hull.on(server.disk())).isEmpty());
+  }
+
+  @Test
+  void whatWasMovedWithNoCopyOfItsHeaderGetsOneFromTheScrub() {
+    photograph(PHOTO_BYTES);
+    awaitCold();
+    List<String> copies = buckets.first.copiesOfHeaders();
+    assertThat(copies).hasSize(1);
+    copies.forEach(buckets.first::lose);
+
+    scrubEvery(20_000);
+
+    await(90, () -> buckets.first.copiesOfHeaders().equals(copies));
+    assertThat(world.counts).doesNotContainKeys(alert("BAD_COPIES"));
   }
 
   @Test
@@ -705,6 +741,15 @@ class ColdStoriesTest {
     return server.disk().bodies().stream().mapToLong(ByteString::size).sum();
   }
 
+  private void scrubEvery(long millis) {
+    ColdPolicy often =
+        new ColdPolicy(
+            AFTER_SECONDS * 1000, 16 << 20, 16 << 20, millis, () -> quay.scheduler.now() / MILLI);
+    world.use(new Buckets(world, buckets.first, buckets.second, often));
+    world.servers.forEach(Server::restartNow);
+    quay.awaitVoting();
+  }
+
   private long bucketReads() {
     return buckets.first.bytesRead() + buckets.second.bytesRead();
   }
@@ -728,12 +773,7 @@ class ColdStoriesTest {
 
   @Test
   void aPackThatLandsAfterItsErasureGoesInTheNextRound() {
-    ColdPolicy often =
-        new ColdPolicy(
-            AFTER_SECONDS * 1000, 16 << 20, 16 << 20, 200_000, () -> quay.scheduler.now() / MILLI);
-    world.use(new Buckets(world, buckets.first, buckets.second, often));
-    world.servers.forEach(Server::restartNow);
-    quay.awaitVoting();
+    scrubEvery(200_000);
     photograph(PHOTO_BYTES);
     awaitCold();
     String key = buckets.first.packs().get(0);

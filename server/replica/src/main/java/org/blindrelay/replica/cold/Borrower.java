@@ -46,7 +46,7 @@ public final class Borrower {
     this.rounds = new ErasureRounds(verifiedStore, LAST_ROUND, clock);
     Packs packs =
         new BorrowedPacks((request, done) -> new Errand(request, done).ask(FIRST_WAIT_MILLIS));
-    this.deletions = new Deletions(packs, verifiedStore.store(), loop, owner, () -> stepAfter(1));
+    this.deletions = new Deletions(packs, verifiedStore, loop, owner, () -> stepAfter(1));
   }
 
   public void take(BucketOffer offer) {

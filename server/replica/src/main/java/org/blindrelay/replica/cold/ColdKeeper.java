@@ -74,7 +74,8 @@ public final class ColdKeeper {
     this.tier = tier;
     this.store = verifiedStore.store();
     this.rounds = new ErasureRounds(verifiedStore, LAST_ROUND, tier.policy.clock());
-    this.deletions = new Deletions(new OwnPacks(tier), store, loop, owner, this::triedDeletion);
+    this.deletions =
+        new Deletions(new OwnPacks(tier), verifiedStore, loop, owner, this::triedDeletion);
     this.loop = loop;
     this.owner = owner;
     this.mover = new Mover(verifiedStore, tier.policy, owner::slot);
@@ -138,20 +139,28 @@ public final class ColdKeeper {
       return;
     }
     Group group = step.groups().get(outcomes.size());
+    Pack copy = group.copy();
     Consumer<Secured> secured =
         result -> {
-          record(group, result);
-          outcomes.add(result.outcome());
+          if (copy == null) {
+            record(group, result);
+          }
+          // What 0.5.0 moved has no copy of its header, which is no fault of a bucket's.
+          boolean isNewCopy = copy != null && result.outcome() == Outcome.WRITTEN;
+          outcomes.add(isNewCopy ? Outcome.SOUND : result.outcome());
           secureNext(step, pacer, outcomes, then);
         };
-    BucketPair.Origin disk = done -> loop.execute(() -> readParts(group, new ArrayList<>(), done));
+    BucketPair.Origin disk =
+        copy != null
+            ? done -> done.accept(Optional.of(copy))
+            : done -> loop.execute(() -> readParts(group, new ArrayList<>(), done));
     tier.loop.execute(
         () ->
             pacer.add(
                 ended ->
                     tier.buckets.secure(
                         group.key(),
-                        group.isCold(),
+                        group.isCold() && copy == null,
                         disk,
                         result -> {
                           ended.accept(result.bytes());

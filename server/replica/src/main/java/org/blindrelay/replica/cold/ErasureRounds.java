@@ -1,6 +1,7 @@
 package org.blindrelay.replica.cold;
 
 import java.util.function.LongSupplier;
+import org.blindrelay.access.ErasureIndex;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
@@ -11,8 +12,8 @@ import org.blindrelay.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Condemns every erased header again once in each scrub period, since a write that timed out may
- * land after all replicas have looked for it.
+ * Condemns every erased header and document again once in each scrub period, since a write that
+ * timed out may land after all replicas have looked for it.
  */
 final class ErasureRounds {
   private final VerifiedStore verifiedStore;
@@ -41,7 +42,10 @@ final class ErasureRounds {
     Hash next = store.spaceAfter(space);
     space = next;
     if (next != null) {
-      verifiedStore.access(next).erasures().forEachHeader(new ColdParts(store, next)::condemn);
+      ErasureIndex erasures = verifiedStore.access(next).erasures();
+      ColdParts cold = new ColdParts(store, next);
+      erasures.forEachHeader(cold::condemn);
+      erasures.documents().forEach(cold::search);
     } else {
       lastEnd = now;
       byte[] row = new Encoder().varint(now).toBytes();

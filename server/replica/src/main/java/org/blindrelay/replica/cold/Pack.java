@@ -36,7 +36,9 @@ public final class Pack {
   }
 
   static String nameOf(Prefix prefix) {
-    return "packs/" + prefix.space() + "/" + prefix.header() + "/";
+    return prefix.document() == null
+        ? "packs/" + prefix.space() + "/" + prefix.header() + "/"
+        : "headers/" + prefix.space() + "/" + prefix.document() + "/";
   }
 
   /** The packs in a listing. A name that no replica would give under that prefix is left out. */

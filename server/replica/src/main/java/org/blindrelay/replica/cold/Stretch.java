@@ -11,6 +11,7 @@ import org.blindrelay.store.ColdParts;
 import org.blindrelay.store.ColdParts.PackKey;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.SpaceStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A few entries of a log, up to its next attachment, and the packs of that one.
@@ -20,8 +21,16 @@ import org.blindrelay.store.SpaceStore;
 record Stretch(long through, List<Stretch.Group> groups) {
   private static final int MAX_ENTRIES = 64;
 
-  /** Parts that are in one pack, or that would make one and of which some are on this disk. */
-  record Group(PackKey key, List<Hash> parts, boolean isCold) {}
+  /**
+   * Parts that are in one pack, or that would make one and of which some are on this disk.
+   *
+   * @param copy set, with no parts, for the header's copy, which stays on this disk too
+   */
+  record Group(PackKey key, List<Hash> parts, boolean isCold, @Nullable Pack copy) {
+    Group(PackKey key, List<Hash> parts, boolean isCold) {
+      this(key, parts, isCold, null);
+    }
+  }
 
   /** Previews stay on the disk, since even a device that fetches no photo wants them all. */
   static Stretch after(VerifiedStore verifiedStore, Hash space, long position, long limit) {
@@ -58,6 +67,11 @@ record Stretch(long through, List<Stretch.Group> groups) {
         groups.add(
             new Group(new PackKey(space, header.id(), ColdParts.packId(members)), members, false));
       }
+    }
+    HeaderCopy copy = groups.isEmpty() ? null : HeaderCopy.of(verifiedStore, header);
+    if (copy != null) {
+      boolean isCold = groups.stream().allMatch(Group::isCold);
+      groups.add(0, new Group(copy.key(), List.of(), isCold, copy.pack()));
     }
     return groups;
   }

@@ -68,6 +68,10 @@ public final class ObjectStore implements Bucket {
     return objects.keySet().stream().filter(key -> !partsOf(key).isEmpty()).toList();
   }
 
+  public List<String> copiesOfHeaders() {
+    return objects.keySet().stream().filter(key -> key.startsWith("headers/")).toList();
+  }
+
   public Set<ByteString> partsOf(String key) {
     Stored stored = objects.get(key);
     return stored == null ? Set.of() : stored.parts;
