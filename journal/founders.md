@@ -40,3 +40,4 @@ A restore needs the operator's key. Every device must search for the cluster onc
 
 - My first test had two nodes restored from before an earlier generation, and expected both to notice. Replicas that wait for the operator do not search for the cluster, so neither did. They cannot vote, and the command finds them, so I left that.
 - The seeded test stalled in 4 of 100 seeds, with a node that voted and never became sure of the revocations. The simulated folders had no `revocations` file, so the cluster rightly waited for an administrator. They have one now, and half of the restores lose it.
+- The simulation's stories of saved and late work after a restore had all kept the nodes' keys. With new keys they hold, since receipts carry their signers' endorsements. One message did not: a courier's old receipts were blamed on a changed key, and not on the restore.

@@ -78,7 +78,9 @@ public final class FileReceipts {
         }
       }
     }
-    if (skipped && awaited.stream().anyMatch(unsaved::contains)) {
+    if (skipped && map.generation() < known.generation()) {
+      outdated.addAll(awaited);
+    } else if (skipped && awaited.stream().anyMatch(unsaved::contains)) {
       problems.add(
           "some receipts are from a node that has left the cluster or changed its key; sync, or have the file delivered again");
     }

@@ -188,7 +188,9 @@ class FormatLevelStoriesTest {
   @Test
   void aMapThatTheDeviceLacksMayHideANode() {
     found(1);
-    quay.comeBackFrom(quay.backUp());
+    quay.world.decided(quay.world.map.edit().build());
+    quay.world.servers.forEach(Server::configure);
+    quay.backUp().run();
 
     assertThat(askNodes().unknown()).hasSize(3).allMatch(why -> why.contains("newer map"));
   }

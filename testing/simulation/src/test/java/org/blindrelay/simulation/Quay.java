@@ -26,6 +26,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
+import org.blindrelay.format.Signer;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.Program;
@@ -240,12 +241,22 @@ final class Quay {
     assertThat(sync(tablet).upToDate()).isFalse();
   }
 
-  /** Decides the map with which the operator confirms a restore. */
+  /** Decides the map with which the operator confirms a restore. It has new keys. */
   void beginGeneration() {
     ClusterMap old = world.map;
     long next = old.version() + 1;
     List<ClusterMap.Partition> placed = List.of(new ClusterMap.Partition(next, List.of(0, 1, 2)));
-    world.decided(new ClusterMap(old.cluster(), next, old.nodes(), placed, old.seeds(), next));
+    List<ClusterMap.Node> founders = new ArrayList<>();
+    for (int node = 0; node < old.nodes().size(); node++) {
+      Signer key = Signer.generate(scheduler.random);
+      world.nodeKeys.set(node, key);
+      founders.add(
+          world
+              .newEntry(node, key)
+              .endorsed(world.operator, node, next)
+              .stamped(old.nodes().get(node).state(), next));
+    }
+    world.decided(new ClusterMap(old.cluster(), next, founders, placed, old.seeds(), next));
   }
 
   /** Takes every server back to a backup, in a new generation. */

@@ -226,11 +226,16 @@ class WordForLostWorkStoriesTest {
     return items.get(items.size() - 1).id();
   }
 
-  /** The nodes are running by the time that the operator confirms it. */
+  /**
+   * The nodes are running by the time that the operator confirms it, and restart under new keys.
+   */
   private void restore() {
     backup.run();
     quay.beginGeneration();
-    quay.world.servers.forEach(server -> server.adopt(quay.world.map));
+    for (Server server : quay.world.servers) {
+      server.configure();
+      server.restartNow();
+    }
     quay.scheduler.sleep(30 * SECOND);
     quay.awaitVoting();
   }
