@@ -1,6 +1,6 @@
 # purser-2: A sign-off falls with the admin who promoted its approver
 
-Status: fixed, from the next whole sync of an admin on.
+Status: open. `known-bugs/run purser-2` shows it.
 
 **Found** by the tester of the fixes of rights. Head office appoints Rita, a mate makes her an admin, and she signs. When the mate's removal arrives, her sign-off is held. `space admit` restores it.
 
@@ -17,11 +17,9 @@ Bundles are held whole, and by their headers, which do not say whether they hold
 | --- | --- |
 | Sign by the appointment if there is one | It moves the fault: an admin's sign-off would fall with an old appointment, or with its withdrawal. |
 | Sign twice, once by each right | Every such report would show two sign-offs, and warn when it is issued. |
-| A header that names a second grant to fall back on | It changes the bundle's format, which nodes check too, and does nothing for stored sign-offs. |
 
-**Fix.** An admin can read the bundle, which the rules of holding cannot. At the end of a whole sync it admits one that does nothing but sign off, if its signer was appointed before the fallen grant and may still sign by that appointment.
-Such a signer could sign the same again at once. An admission is an old kind of record, so 0.5.0 shows the same. Nothing is admitted while the space has a revoked member, a missing key or any case against the signer.
+**An attempt, taken out.** At the end of a whole sync, an admin's device admitted a bundle that did nothing but sign off, if its signer had been an approver throughout. It passed 64 crossings.
+A tester then withdrew that approver at sea, before she signed. If the withdrawal arrived after the admission, the report was signed, issued and verified; in the other order it was not (rudder-1).
+An admission cannot be taken back, so the fix had traded a wait for a wrong "signed". The code is in eef4e254.
 
-`PromotedApproverTest` tries all 64 crossings of no appointment, a later one, a withdrawal, a removal, a revocation and a form in the same bundle.
-
-**Cost.** Until that sync the sign-off is held. Once admitted, it outlasts a removal or withdrawal that another admin made at sea without seeing it.
+**Left to try.** A header that names a second grant to fall back on. That changes the bundle's format, which nodes check too.

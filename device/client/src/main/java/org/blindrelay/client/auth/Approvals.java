@@ -208,29 +208,6 @@ public final class Approvals {
     return devices;
   }
 
-  /**
-   * By approver, the admin's grants that have fallen, and that came after an appointment under
-   * which it may still sign. Nothing else is against such a device.
-   */
-  public Map<PublicKey, Set<Hash>> fallenPromotions(SpaceAccess access) {
-    Map<PublicKey, Set<Hash>> fallen = new HashMap<>();
-    for (PublicKey device : noted(access)) {
-      for (AccessRecord grant : access.rights().allGrants(device)) {
-        if (grant.gives(device, Role.ADMIN)
-            && !access.rights().stands(grant.id())
-            && access.rights().endings(device, grant.id()).isEmpty()
-            && !quarantine.hasOpenCase(access, device)
-            && usable(access, device).stream()
-                .anyMatch(
-                    note ->
-                        access.follows(grant.id(), note.id) && isBeyondDoubt(access, note.id))) {
-          fallen.computeIfAbsent(device, unused -> new TreeSet<>()).add(grant.id());
-        }
-      }
-    }
-    return fallen;
-  }
-
   /** The members who would be appointed, but for a withdrawal that does not count. */
   public Set<PublicKey> suspended(Hash space) {
     SpaceAccess access = verifiedStore.access(space);

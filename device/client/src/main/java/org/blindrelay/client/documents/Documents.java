@@ -42,9 +42,9 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.SnapshotException;
 import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.merge.crdt.ChangeSummary;
-import org.blindrelay.merge.crdt.TextMark;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ChangeCipher;
+import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
@@ -207,37 +207,18 @@ public final class Documents {
         continue;
       }
       Address address = new Address(bundle.space(), change.document());
-      Optional<byte[]> plaintext = plaintextOf(address, change);
+      DocumentKeys keys = new DocumentSource(shared, address).keys;
+      DocumentKey key = keys.key(change.context().epoch());
+      byte[] plaintext = key == null ? new byte[0] : keys.decrypt(key, change, false).plaintext();
       String name =
           names.computeIfAbsent(
               change.document(),
               topic ->
                   nameOf(address)
-                      .orElseGet(
-                          () -> plaintext.flatMap(ChangeSummary::name).orElse(topic.brief())));
-      lines.add(name + ": " + plaintext.map(ChangeSummary::describe).orElse("no key yet"));
+                      .orElseGet(() -> ChangeSummary.name(plaintext).orElse(topic.brief())));
+      lines.add(name + ": " + (key == null ? "no key yet" : ChangeSummary.describe(plaintext)));
     }
     return lines;
-  }
-
-  /**
-   * Whether each of a bundle's changes signs a document off that is not erased, and does no more.
-   */
-  public boolean onlySignsOff(Bundle bundle) {
-    for (Change change : bundle.changes()) {
-      Address address = new Address(bundle.space(), change.document());
-      if (new DocumentSource(shared, address).isErased()
-          || !plaintextOf(address, change).filter(TextMark.SIGN_OFF::isAllOf).isPresent()) {
-        return false;
-      }
-    }
-    return !bundle.changes().isEmpty();
-  }
-
-  private Optional<byte[]> plaintextOf(Address address, Change change) {
-    DocumentKeys keys = new DocumentSource(shared, address).keys;
-    return Optional.ofNullable(keys.key(change.context().epoch()))
-        .map(key -> keys.decrypt(key, change, false).plaintext());
   }
 
   public SealedTwice sealedTwice(Hash space) {

@@ -455,12 +455,7 @@ public final class Core implements LoopHost, DocumentHost {
           boolean upgraded = Upgrades.publishIfDue(parts, space);
           boolean mended = LostWork.mend(parts, space);
           boolean renewed = Approvals.renewNames(parts, space);
-          boolean admitted = HeldSignOffs.admitIfDue(parts, space);
-          return parts.membership(space).closeDemotions()
-              || upgraded
-              || mended
-              || renewed
-              || admitted;
+          return parts.membership(space).closeDemotions() || upgraded || mended || renewed;
         });
   }
 

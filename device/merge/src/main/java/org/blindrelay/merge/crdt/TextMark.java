@@ -38,13 +38,6 @@ public enum TextMark {
         .findFirst();
   }
 
-  /** Whether a change has such a mark, and besides only marks of other kinds than these. */
-  public boolean isAllOf(byte[] plaintext) {
-    List<Operation> operations = ChangeSummary.operations(plaintext);
-    return operations.stream().anyMatch(this::is)
-        && operations.stream().allMatch(each -> is(each) || (each.isMark() && !isAny(each)));
-  }
-
   /** What a user must do again if a change with such marks is lost. */
   public static List<String> spellOut(byte[] plaintext) {
     return ChangeSummary.operations(plaintext).stream()
