@@ -27,6 +27,9 @@ A device whose bundles are already here, or whose grant is a shipmate's, is remo
 
 My first form removed the newcomer and then refused a revoked device of the same list, saying that nothing had changed. All names are now checked first.
 
+A tester found that this held a third device's saved work in silence, if the newcomer was an admin whose grant had gone by a shipmate, or if the remover had been restored (rudder-2). Both now remove after the sync.
+So a device that is made an admin by mistake still reads the space.
+
 **Cost.** A call with both kinds of device starts two keys.
 
 **Left.** Any other sync sends the grant: in the background, or before `org revoke`, a roster or the removal of somebody else.

@@ -17,9 +17,12 @@ import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.runtime.MemberRemoval;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Bundle;
+import org.blindrelay.format.Encoder;
 import org.blindrelay.format.Hash;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An admin removes some of a newcomer, a colleague with unseen work and a revoked mate, with or
@@ -44,6 +47,37 @@ class RemovalOrderPropertyTest {
     }
     assertThat(seen)
         .containsExactlyInAnyOrder("kept out", "let in at sea", "refused", "synced", "warned");
+  }
+
+  // rudder-2
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savedWorkStandsIfItRestsOnAGrantThatOnlySeemsUnsent(boolean isRestored) {
+    Quay quay = new Quay(HONEST, 3, 10 * MILLI);
+    Hash space = quay.found();
+    core(quay.admin).grant(space, Map.of(quay.ben.name, Role.READER));
+    quay.world.tablets.forEach(quay::upToDate);
+    core(quay.admin).setFolder(new Encoder().string("first").hash(), true);
+    core(quay.admin).grant(space, Map.of(quay.anna.name, isRestored ? Role.WRITER : Role.ADMIN));
+    quay.meet(quay.admin, quay.anna);
+    quay.upToDate(quay.anna);
+    if (isRestored) {
+      core(quay.admin).setFolder(new Encoder().string("second").hash(), false);
+    } else {
+      core(quay.anna).grant(space, Map.of(quay.ben.name, Role.WRITER));
+      quay.upToDate(quay.anna);
+      quay.upToDate(quay.ben);
+    }
+    Tablet writer = isRestored ? quay.anna : quay.ben;
+    quay.edit(writer, space, 1);
+    quay.upToDate(writer);
+
+    new MemberRemoval(core(quay.admin), space, false, false)
+        .run(List.of(quay.anna.name), () -> quay.upToDate(quay.admin).upToDate());
+
+    assertThat(Quay.inOrder(quay.admin, space)).anyMatch(Bundle.class::isInstance);
+    List<HeldEdits> held = core(quay.admin).with(parts -> parts.membership(space).held());
+    assertThat(held).isEmpty();
   }
 
   private final class Voyage {

@@ -332,11 +332,14 @@ public final class Membership {
 
   /**
    * Whether a device is a member only by grants of this one's that are not saved, and has written
-   * nothing under them as far as is known here. A revoked one is let in by no sync.
+   * nothing under them as far as is known here. A revoked one is let in by no sync. An admin does
+   * not count, since others' saved work may rest on its grants.
    */
   public boolean awaitsOwnGrant(String reference) {
     PublicKey device = toRemove(reference, false);
-    if (device == null || auth.trust.list().isRevoked(device)) {
+    if (device == null
+        || auth.trust.list().isRevoked(device)
+        || access().rights().role(device) == Role.ADMIN) {
       return false;
     }
     SpaceStore store = auth.verifiedStore.store().space(space);

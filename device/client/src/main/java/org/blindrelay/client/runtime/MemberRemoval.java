@@ -39,7 +39,8 @@ public final class MemberRemoval {
         () -> {
           members.replaceAll(each -> membership().pinned(each, erase));
           members.stream()
-              .filter(each -> membership().awaitsOwnGrant(each))
+              // A restored device does not know what it has sent.
+              .filter(each -> !core.mayLackOwnChanges(space) && membership().awaitsOwnGrant(each))
               .forEach(newcomers::add);
         });
     if (!newcomers.isEmpty()) {
