@@ -61,3 +61,8 @@ was already out. That keeps a host from smuggling in a thief's revocations. But 
 7 of 400 seeds ended at two levels. Now the cluster's word is enough for a raise. A host who helps a thief can thus stop old tablets, which it could do alone.
 
 `release/mixed-fleet` has the real 0.5.0. It took 208 s on four cores of a busy machine, and replaces four runs.
+
+## A space follows the organization
+
+A tester raised the level, made a change that 0.5.0 misreads, and handed it over by file before any sync had given that space its record (garboard-5). 0.5.0 took it, and dated it 1970.
+So a device writes at the lower of the organization's level and the space's own.

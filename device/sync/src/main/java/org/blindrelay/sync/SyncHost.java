@@ -30,8 +30,11 @@ public interface SyncHost {
 
   Removals removals();
 
-  /** The organization's format level, above which nothing may be written. */
-  FormatLevel level();
+  /**
+   * The format level above which nothing may be written in a space. After a raise it is the earlier
+   * one until the space has the record that stops earlier releases, which would misread the rest.
+   */
+  FormatLevel levelIn(Hash space);
 
   /** This one needs no transaction. */
   SyncActivity syncActivity();

@@ -62,6 +62,19 @@ class FormatLevelStoriesTest {
     assertThat(quay.world.tablets).allMatch(each -> level(each) == V0_6 && levelRecords(each) == 1);
   }
 
+  // garboard-5
+  @Test
+  void norInASpaceUntilItHasTheRecordThatStopsTheEarlierRelease() {
+    found(1);
+    raise(quay.admin);
+    assertThat(core(quay.admin).levelIn(space)).isEqualTo(V0_5);
+
+    settle(quay.world.tablets);
+
+    assertThat(quay.world.tablets.subList(0, 3))
+        .allMatch(each -> core(each).levelIn(space) == V0_6);
+  }
+
   @Test
   void itTravelsByShipmateAndByFile() {
     found(1);

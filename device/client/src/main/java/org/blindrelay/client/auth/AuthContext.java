@@ -93,6 +93,12 @@ public class AuthContext {
     return identity.foundingLevel().orHigher(FormatLevel.upTo(revocations.list().raisedTo()));
   }
 
+  /** See {@code SyncHost#levelIn}. */
+  public FormatLevel levelIn(Hash space) {
+    FormatLevel recorded = identity.foundingLevel().orHigher(verifiedStore.access(space).level());
+    return recorded.isBelow(level()) ? recorded : level();
+  }
+
   public Spaces spaces() {
     return spaces;
   }

@@ -298,7 +298,7 @@ final class StoredDocument implements Document {
     return locked(
         () ->
             documents.committer.repeatable(
-                id == null ? null : WriteId.of(id, host.level()),
+                id == null ? null : WriteId.of(id, host.levelIn(space)),
                 tag != null && new VersionNames(source()).mayPrecedeRestore(seen),
                 () -> commit(request(unlessItStaysDeleted, List.of(), true, base(seen, tag)))));
   }
@@ -500,7 +500,7 @@ final class StoredDocument implements Document {
           documents.committer.checkFirstTry(
               space, once.mayPrecedeRestore.test(new VersionNames(source())));
           return documents.committer.repeatable(
-              WriteId.of(once.id, host.level()), false, () -> write.apply(mark));
+              WriteId.of(once.id, host.levelIn(space)), false, () -> write.apply(mark));
         });
   }
 

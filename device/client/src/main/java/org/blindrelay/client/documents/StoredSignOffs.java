@@ -298,7 +298,7 @@ final class StoredSignOffs implements SignOffs {
             content,
             replaces);
     List<OtherGrant> others = new ArrayList<>();
-    if (host.level().allows(FormatFeature.SEAL_WITH_OTHER_GRANTS)) {
+    if (host.levelIn(space).allows(FormatFeature.SEAL_WITH_OTHER_GRANTS)) {
       approvals
           .otherAdminGrants(space, self, seal.authority())
           .forEach(grant -> others.add(OtherGrant.sign(seal, grant, host.signer())));

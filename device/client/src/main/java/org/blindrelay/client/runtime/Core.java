@@ -299,6 +299,10 @@ public final class Core implements LoopHost, DocumentHost {
   }
 
   @Override
+  public FormatLevel levelIn(Hash space) {
+    return with(parts -> parts.levelIn(space));
+  }
+
   public FormatLevel level() {
     return with(parts -> parts.level());
   }
