@@ -1,6 +1,6 @@
 # page-1, page-2: News waited behind photos
 
-Status: fixed for a device that stays online.
+Status: fixed for a device that stays online, but for the waits under "Left".
 
 While photos moved, a row said *Saved* over unsent work, the list and searches stood still, and an erased report could be read and typed in.
 On a link of 1 MB/s that lasted 55 to 112 s (from a study that the project was given, not our own).
@@ -30,7 +30,7 @@ On a link of 1 MB/s that lasted 55 to 112 s (from a study that the project was g
 | --- | --- | --- |
 | Reading on the standby link | 3.1 s | A partial sync still sent the user's edits on the first link, where their acks stood behind its photos. It now leaves them to the standby. |
 | With that | 3.2 s | An edit that was sealed as a sync began had the same fate, and up to 4 MiB of photos came unasked behind the text. The standby now offers such bundles too, and a device that is kept up asks for no parts with the text. |
-| With both, 64 seeds | One of about 640 waits took 2.5 s, and the next longest 0.8 s | I did not find that one's cause. |
+| With both, 64 seeds | One of about 640 waits took 2.5 s, and the next longest 0.8 s | See below. |
 
 Usually the user's edit takes 0.12 s, a shipmate's 0.25 s and an erasure 0.3 to 0.7 s.
 
@@ -39,5 +39,7 @@ Usually the user's edit takes 0.12 s, a shipmate's 0.25 s and an erasure 0.3 to 
 ## Left
 
 - A sync that is called once, with no lasting connection, hears of nothing new while it downloads photos. While it uploads, it reads once a second as before.
+- A shipmate's edit can wait up to 3 s just after an erasure, when a whole sync begins in the midst of a download. Of 50 seeds that download while online, 49 and 177 show it, with 2.5 and 2.8 s. In the trace of the first, the standby link reads nothing meanwhile.
+  I blamed the photos that an interrupted sync leaves in the link, and then those that come unasked with the text. A fix for each left those seeds failing, and neither was kept. `ClusterSync.hasReadText` is the next suspect, since it is false in that sync's first bulk.
 - A revocation, in or out, still waits for the round's end.
 - Rounds of photos are overtaken without limit, so a user who takes them faster than the link carries them never sees "Up to date".
