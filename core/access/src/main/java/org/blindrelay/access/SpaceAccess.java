@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,7 +47,6 @@ public final class SpaceAccess {
 
   private final ErasureIndex erasures;
   private Object stamp = new Object();
-  private final Set<FormatVersion> upgrades = EnumSet.noneOf(FormatVersion.class);
   private FormatLevel level = FormatLevel.OLDEST;
 
   public SpaceAccess(Organization organization, Hash space) {
@@ -162,8 +160,6 @@ public final class SpaceAccess {
     stamp = new Object();
     if (record.action() instanceof Action.StartsEpoch) {
       epochs.add(record);
-    } else if (record.action() instanceof Action.Upgrade upgrade) {
-      upgrades.add(upgrade.version());
     } else if (record.action() instanceof Action.Level raised) {
       level = level.orHigher(raised.level());
     } else if (record.action() instanceof Action.Testifies word) {
@@ -306,11 +302,6 @@ public final class SpaceAccess {
   /** The highest that an {@link Action.Level} here gives. The organization's may be higher. */
   public FormatLevel level() {
     return level;
-  }
-
-  /** Whether it has an {@link Action.Upgrade} to just these rules. */
-  public boolean isUpgradedTo(FormatVersion rules) {
-    return upgrades.contains(rules);
   }
 
   /** Whether releases with earlier rules than these can have written to it. */
