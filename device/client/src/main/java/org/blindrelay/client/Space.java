@@ -40,15 +40,20 @@ import org.jspecify.annotations.Nullable;
  * through syncs. Thread-safe.
  */
 public final class Space implements Searchable {
-  private static final BooleanSupplier NO_SYNC = () -> true;
-
   private final Core core;
   private final Queries queries;
   private final Hash id;
   private final Supplier<String> name;
-  private final BooleanSupplier syncFirst;
 
-  Space(Core core, Queries queries, Hash id, Supplier<String> name, BooleanSupplier syncFirst) {
+  /** Null {@link #withoutSync}. */
+  private final @Nullable BooleanSupplier syncFirst;
+
+  Space(
+      Core core,
+      Queries queries,
+      Hash id,
+      Supplier<String> name,
+      @Nullable BooleanSupplier syncFirst) {
     this.core = core;
     this.queries = queries;
     this.id = id;
@@ -265,12 +270,12 @@ public final class Space implements Searchable {
 
   /** The same space, whose removals and withdrawals do not sync first. */
   public Space withoutSync() {
-    return new Space(core, queries, id, name, NO_SYNC);
+    return new Space(core, queries, id, name, null);
   }
 
   private boolean syncAndRemove(Collection<String> deviceNames, boolean erase, boolean areHostile) {
     MemberRemoval removal = new MemberRemoval(core, id, erase, areHostile);
-    if (syncFirst.equals(NO_SYNC)) {
+    if (syncFirst == null) {
       removal.runWithoutSync(deviceNames);
       return true;
     }
@@ -287,7 +292,7 @@ public final class Space implements Searchable {
    * seen stop counting, and nothing admits them. So it throws if that sync fails.
    */
   public void withdrawApprover(String deviceName) {
-    if (!syncFirst.getAsBoolean()) {
+    if (syncFirst != null && !syncFirst.getAsBoolean()) {
       throw new BlindrelayException(
           "this device could not sync, so saved sign-offs might stop counting; nothing was changed."
               + " Try again, or use withoutSync() (in the local API, ?offline=true)");
