@@ -14,6 +14,6 @@ that device has an old pass to put in its place.
 or from that connection. It checks that it took each page, since a spoilt signature leaves the list's hash as it was. `RevocationTest.aFileCarriesARevocationOfAnySize…` failed before.
 A courier that reconnects may have to send the list again. One of 0.3.0 or 0.4.0 is then refused, and told to deliver again.
 
-**What remains.** A file of 0.2.0 with its revocations cut out is, byte for byte, the file of a writer that knows of none. To refuse it, a reader must refuse every such file, each of which may be the only copy of some work. `known-bugs/run access-22` shows it.
+**What remains.** A file of 0.2.0 with its revocations cut out is, byte for byte, the file of a writer that knows of none. To refuse it, a reader must refuse every such file, each of which may be the only copy of some work. A script showed it, until the bug was closed.
 
 **Cost and test.** As for [the size of the list](access-5-file-drops-a-revocation.md).

@@ -14,6 +14,6 @@ from any peer, even a refusal. So a node that has lost its list now leaves the r
 **Not covered.** A node of 0.2.0 that was only cut off, and never stopped, serves its own copy with no peer at all. That is [K7](k7-cut-off-node-serves-a-revoked-device.md), in a release that cannot be changed.
 
 **Cost.** A node before 0.3.0 waits out a timeout or two when a peer starts from a backup or an empty folder.
-while they wait for an administrator, but a gateway's request does not say that it is an administrator's, whose sync must get through. I did not build that. `known-bugs/run capstan-2` shows it.
+while they wait for an administrator, but a gateway's request does not say that it is an administrator's, whose sync must get through. I did not build that.
 
 **Test.** `RevocationLeaseTest.oneSurvivorIsEnoughOnlyIfItSaysThatItHasMissedNothing`. I saw it fail with the old rule put back. `RevocationStoriesTest.restoredNodesDoNotAnswerASurvivorThatKeepsNoLease` failed before the second fix.

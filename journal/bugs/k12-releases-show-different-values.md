@@ -20,7 +20,7 @@ No later record needs the Upgrade record, so an old tablet still learns of remov
 
 **Cost.** Once one member of a space has upgraded, the others must, to see new work there. Their own work is still saved. Nodes must be upgraded first.
 
-**Left.** An upgraded device that only reads, and has met only shipmates, has told nobody yet. `known-bugs/run K12` shows it: a tablet on 0.1.0 is up to date with `bdeep `, while the upgraded one shows `bdeep dent`.
+**Left.** An upgraded device that only reads, and has met only shipmates, has told nobody yet. A script showed it: a tablet on 0.1.0 is up to date with `bdeep `, while the upgraded one shows `bdeep dent`.
 
 **Test.** `release/mixed-fleet`, which CI runs with the real 0.1.0 and 0.2.0. It used to demand that both versions sync, and now demands the stop. The report's script has an old tablet sync with
 success after new ones wrote, which is what must no longer happen, so it ends as inconclusive.

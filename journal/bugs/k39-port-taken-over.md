@@ -25,7 +25,7 @@ another process's file. I built neither.
 
 Tests: `AppCommandTest.afterAKillThatExampleSendsNothingToThePortsNextOwner` and
 `EveryCallTest.theSocketLeadsToTheApiAndTakesThePlaceOfADeadOne`. I saw both fail without the fix.
-`known-bugs/shown/k39-reloaded-page-is-another-programs.py` shows the rest.
+`known-bugs/run K39` shows the rest.
 
 ## Holding the port
 

@@ -19,7 +19,7 @@ the cluster marks it late, and the thief writes again. That tablet's list never 
 Reading the replicas' code showed a trap: they refuse to date a device that they do not hold revoked, so a plain member would never have finished a sync. It does not ask about such a device.
 
 **What remains.** If only plain members knew, the thief is served, without new keys, until an administrator follows the warning. The cluster cannot take a member's word, or any accomplice could put a thief's revocations in force.
-The cure would be a receipt for each entry, signed by the nodes and kept with it. I did not build that. The script is `known-bugs/access/keys-1-only-a-member-knows-of-a-lost-revocation.py`.
+The cure would be a receipt for each entry, signed by the nodes and kept with it. I did not build that. `known-bugs/run keys-1` shows it.
 
 **Cost.** One small row for each such entry. A shipmate that first gets it from such a device gets it as late, as it would from the cluster. A revocation that the recovery key had annulled, unknown to everyone who is left, is signed again too.
 

@@ -8,4 +8,4 @@ The tester of the last access fixes showed it, in 3 of 3 runs. An admin's role i
 
 **To try.** Have the other admin put the closing off until that can be done safely.
 
-**Script.** `known-bugs/run latch-2`
+**Script.** It left `known-bugs/` when the bug was closed.

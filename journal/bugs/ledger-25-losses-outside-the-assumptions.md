@@ -27,7 +27,7 @@ The test is `FsyncNoteTest.anOlderStoreTakesNoVouchButItsOwnDoes`.
 A folder that was only moved to another disk pays for it: until it has caught up once, it needs `cluster lost` or `backup confirm` where a vouch would have done. The file's change time would catch more copies, but `chown -R` changes it too.
 
 **Left, with no fix.** A snapshot of the whole disk keeps inodes, and so may a copy. Both running nodes then have the very bytes that they would have if the power had failed at the snapshot, when the vouch is true.
-`known-bugs/ledger/ledger-25-a-vouch-for-an-old-disk.py` now shows that.
+`known-bugs/run ledger-25` now shows that.
 
 ## Both buckets lost
 

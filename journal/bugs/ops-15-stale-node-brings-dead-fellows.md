@@ -19,4 +19,4 @@ that is gone from one that is being restored this minute, and to go on would be 
 
 The running nodes see the same in both scripts, so no rule passes both. The reader could have been told the same before node 3 started, but the cluster then knew of no store that it had not read. The attempt was thrown away.
 
-**Script.** `known-bugs/depot/ops-15-stale-node-brings-dead-fellows.py`
+**Script.** It left `known-bugs/` with the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a conflict makes the marks recall its place's history. The values of 2,000 changes to a table with ten of them open took 3.7 s on a busy machine. That case was not timed before.
 
-**Left.** A conflict of which the state has no trace, such as an overwrite beside an erased word, is not marked. `known-bugs/run cleat-7` shows it.
+**Left then.** A conflict of which the state has no trace, such as an overwrite beside an erased word, was not marked. That was cleat-7, which 0.6.0 fixed.
