@@ -1,15 +1,17 @@
 package org.blindrelay.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.edit.EarlierRollback;
+import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two devices go back at once, and work goes on. The seed decides the order of their changes. */
@@ -21,15 +23,20 @@ class AfterGoingBackTest {
   private final Device ada = devices.get(0);
   private final Device bo = devices.get(1);
   private final Device cy = devices.get(2);
-  private final Consumer<Transaction> back = EarlierRollback.to(ada.document);
+  private final Rollback back = ada.wayBack();
 
   static IntStream seeds() {
     return IntStream.range(0, 30 * Integer.getInteger("merge.seeds", 1));
   }
 
+  static Stream<Arguments> seedsOnBothReleases() {
+    return seeds().boxed().flatMap(seed -> Stream.of(arguments(seed, 0), arguments(seed, 3)));
+  }
+
   @ParameterizedTest
-  @MethodSource("seeds")
-  void aChosenTextStaysSettled(int seed) {
+  @MethodSource("seedsOnBothReleases")
+  void aChosenTextStaysSettled(int seed, int upgraded) {
+    Device.upgradeOnly(upgraded, devices);
     doubleTheSentence(seed);
     Conflict conflict = ada.conflicts().get(0);
     ada.resolve(conflict, seed % conflict.values().size());
@@ -42,6 +49,7 @@ class AfterGoingBackTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void soDoesOneThatWasMendedByHand(int seed) {
+    Device.upgradeOnly(0, devices); // Only their going back doubles a text.
     doubleTheSentence(seed);
     ada.edit(edit -> edit.splice("/n", 12 + seed % 12, 11, ""));
     Device.syncAll(devices);
@@ -51,8 +59,9 @@ class AfterGoingBackTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
-  void erasingElsewhereLeavesTheConflict(int seed) {
+  @MethodSource("seedsOnBothReleases")
+  void erasingElsewhereLeavesTheConflict(int seed, int upgraded) {
+    Device.upgradeOnly(upgraded, devices);
     ada.edit(edit -> edit.splice("/n", 0, 12, ""));
     goBackInTurn(seed);
     bo.edit(edit -> edit.splice("/n", 5, 0, "not "));
@@ -70,8 +79,8 @@ class AfterGoingBackTest {
     ada.edit(edit -> edit.splice("/jobs/0", 5, 0, " hull"));
     ada.edit(edit -> edit.remove("/jobs/1"));
     part(seed);
-    cy.commit(null, back);
-    bo.undo(bo.commit(null, back));
+    cy.commit(null, cy.confirm(back));
+    bo.undo(bo.commit(null, bo.confirm(back)));
     Device.syncAll(devices);
     bo.edit(edit -> edit.set("/jobs/0", "scrape"));
     Device.syncAll(devices);
@@ -84,7 +93,7 @@ class AfterGoingBackTest {
   void removingOneOfTwoLikeItemsLeavesOne(int seed) {
     showTheJobTwice(seed);
     if (seed % 3 == 2) {
-      cy.commit(null, back);
+      cy.commit(null, cy.confirm(back));
     } else {
       cy.edit(edit -> edit.remove("/jobs/" + (1 + seed % 3)));
     }
@@ -113,11 +122,11 @@ class AfterGoingBackTest {
   void keepingBothCopiesOfARowKeepsTheEditOfEither(int seed) {
     String rest = seed % 2 == 0 ? "'frame':'F1'" : "'readings':[{'id':1,'mm':11}]";
     ada.put("{'l':[{'tank':'T1'," + rest + "}]}");
-    Consumer<Transaction> toRow = EarlierRollback.to(ada.document);
+    Rollback toRow = ada.wayBack();
     ada.edit(edit -> edit.remove("/l/0"));
     part(seed);
-    ada.commit(null, toRow);
-    bo.commit(null, toRow);
+    ada.commit(null, ada.confirm(toRow));
+    bo.commit(null, bo.confirm(toRow));
     Device.syncAll(devices);
     cy.edit(edit -> edit.set("/l/" + seed % 3 % 2 + "/tank", "T1 aft"));
     // The conflict of the other copy if it has one, and else that of the list.
@@ -136,10 +145,10 @@ class AfterGoingBackTest {
   private void showTheJobTwice(int seed) {
     ada.edit(edit -> edit.remove("/jobs/1"));
     part(seed);
-    bo.commit(null, back);
-    ada.commit(null, back);
+    bo.commit(null, bo.confirm(back));
+    ada.commit(null, ada.confirm(back));
     ada.edit(edit -> edit.remove("/jobs/1"));
-    ada.commit(null, back);
+    ada.commit(null, ada.confirm(back));
     Device.syncAll(devices);
     assertThat(cy.json()).contains("['paint','weld','weld']");
   }
@@ -155,8 +164,8 @@ class AfterGoingBackTest {
   private void goBackInTurn(int seed) {
     part(seed);
     IntStream.range(0, 3).forEach(lead -> bo.edit(edit -> edit.set("/lead", lead)));
-    ada.commit(null, back);
-    bo.commit(null, back);
+    ada.commit(null, ada.confirm(back));
+    bo.commit(null, bo.confirm(back));
   }
 
   private void part(int seed) {

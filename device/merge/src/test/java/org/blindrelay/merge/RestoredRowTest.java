@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.edit.EarlierRollback;
+import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -104,14 +104,14 @@ class RestoredRowTest {
   /** The seed decides the order of the three returns. */
   private Random restore(int seed) {
     Random random = new Random(seed * 0x9e3779b97f4a7c15L);
-    Consumer<Transaction> back = EarlierRollback.to(ada.document);
+    Rollback back = ada.wayBack();
     ada.edit(edit -> edit.remove("/l/0"));
     Device.syncAll(devices);
     for (Device device : devices) {
       for (int lead = random.nextInt(4); lead > 0; lead--) {
         device.edit(edit -> edit.set("/count", random.nextInt()));
       }
-      device.commit(null, back);
+      device.commit(null, device.confirm(back));
     }
     return random;
   }

@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonPrimitive;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.merge.crdt.Editor;
 import org.blindrelay.merge.crdt.Operation;
-import org.blindrelay.merge.edit.EarlierRollback;
 import org.blindrelay.merge.edit.Resolution;
+import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -118,20 +117,21 @@ class SameRepairTest {
   @ParameterizedTest
   @CsvSource({"back,false", "undo,false", "undo,true"})
   void goingBackBesideTheSameRepairGivesOrOffersOneCopy(String repair, boolean isSynced) {
+    Device.upgradeOnly(0, devices); // Only their going back doubles a text.
     ada.edit(edit -> edit.set("/t", ""));
     ada.edit(edit -> edit.splice("/t", 0, 0, "Bow dry. Keel bent. Deck dry."));
     String whole = ada.json();
-    Consumer<Transaction> back = EarlierRollback.to(Device.replay(ada.log.values()));
+    Rollback back = ada.wayBack();
     bo.pull(ada);
     Change row = bo.edit(edit -> edit.remove("/l/0"));
     Change sentence = bo.edit(edit -> edit.splice("/t", 9, 11, ""));
     ada.pull(bo);
-    ada.edit(back);
+    ada.edit(ada.confirm(back));
     if (isSynced) {
       bo.pull(ada);
     }
     if (repair.equals("back")) {
-      bo.edit(back);
+      bo.edit(bo.confirm(back));
     } else {
       bo.undo(sentence);
       bo.undo(row);
@@ -147,31 +147,46 @@ class SameRepairTest {
   @ParameterizedTest
   @CsvSource({"back,0", "back,1", "undo,1"})
   void aCorrectionInsideARepairOutlivesTheSameRepairOfAShipmate(String repair, int corrector) {
+    Device.upgradeOnly(0, devices);
+    correctInsideARepair(repair, corrector);
+
+    assertThat(office.json()).contains("Plate is 9 mm thick.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"back,0", "back,1", "undo,1"})
+  void itIsOfferedWhereGoingBackSetsTheText(String repair, int corrector) {
+    correctInsideARepair(repair, corrector);
+    office.choose("'Bow sound. Plate is 9 mm thick. Aft fine.'");
+
+    assertThat(office.string("/t")).isEqualTo("Bow sound. Plate is 9 mm thick. Aft fine.");
+    assertThat(office.conflicts()).isEmpty();
+  }
+
+  private void correctInsideARepair(String repair, int corrector) {
     ada.edit(edit -> edit.set("/t", ""));
     ada.edit(edit -> edit.splice("/t", 0, 0, "Bow sound. Plate is 12 mm thick. Aft fine."));
-    Consumer<Transaction> back = EarlierRollback.to(Device.replay(ada.log.values()));
+    Rollback back = ada.wayBack();
     bo.pull(ada);
     Change erasure = bo.edit(edit -> edit.splice("/t", 11, 22, ""));
     ada.pull(bo);
-    ada.edit(back);
+    ada.edit(ada.confirm(back));
     if (repair.equals("back")) {
-      bo.edit(back);
+      bo.edit(bo.confirm(back));
     } else {
       bo.undo(erasure);
     }
     devices.get(corrector).edit(edit -> edit.splice("/t", 20, 2, "9"));
     Device.syncAll(devices);
-
-    assertThat(office.json()).contains("Plate is 9 mm thick.");
   }
 
   @Test
   void anUndoStillCountsOnceGoingBackIsUndone() {
     String whole = ada.json();
-    Consumer<Transaction> back = EarlierRollback.to(Device.replay(ada.log.values()));
+    Rollback back = ada.wayBack();
     Change removal = bo.edit(edit -> edit.remove("/l/0"));
     ada.pull(bo);
-    Change wentBack = ada.edit(back);
+    Change wentBack = ada.edit(ada.confirm(back));
     bo.undo(removal);
     ada.undo(wentBack);
     assertAllEndWith(whole);
@@ -180,11 +195,11 @@ class SameRepairTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void bringingBackARowThatGoingBackRestoredGivesOneCopyOrAConflict(boolean isSynced) {
-    Consumer<Transaction> back = EarlierRollback.to(Device.replay(ada.log.values()));
+    Rollback back = ada.wayBack();
     ada.edit(edit -> edit.remove("/l/0"));
     bo.edit(edit -> edit.set("/l/0/text", "hole"));
     bo.pull(ada);
-    ada.edit(back);
+    ada.edit(ada.confirm(back));
     if (isSynced) {
       bo.pull(ada);
     }

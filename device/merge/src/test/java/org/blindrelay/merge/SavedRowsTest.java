@@ -9,11 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
-import org.blindrelay.merge.edit.EarlierRollback;
+import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -244,10 +243,10 @@ class SavedRowsTest extends TwoDevices {
       })
   void aRestoredRowIsNoCopyOfALikeOneThatAShipmateEdits(String edit) {
     start("{'l':[{'state':'open','what':'crack'},{'state':'open','what':'rust'}]}");
-    Consumer<Transaction> back = EarlierRollback.to(a.document);
+    Rollback back = a.wayBack();
     a.patch("{'op':'remove','path':'/l/0'}");
     merged();
-    a.edit(back);
+    a.edit(a.confirm(back));
     b.patch(edit);
     merged();
 
@@ -280,7 +279,7 @@ class SavedRowsTest extends TwoDevices {
         Device.sharing(
             3,
             "{'l':[{'frame':'F0','ship':'S1','tank':'T1'},{'frame':'F1','ship':'S1','tank':'T2'}]}");
-    Consumer<Transaction> back = EarlierRollback.to(devices.get(0).document);
+    Rollback back = devices.get(0).wayBack();
     List<String> story = new ArrayList<>();
     for (int step = 2, last = 4 + random.nextInt(10); step < last; step++) {
       Device device = devices.get(random.nextInt(3));
@@ -296,7 +295,7 @@ class SavedRowsTest extends TwoDevices {
           device.undo(save);
         }
       } else if (kind == 3) {
-        device.commit(null, back);
+        device.commit(null, device.confirm(back));
       } else {
         device.pull(devices.get(random.nextInt(3)));
       }
@@ -321,13 +320,13 @@ class SavedRowsTest extends TwoDevices {
   @Test
   void twoVersionsOfARowThatComeBackAreAConflict() {
     start("{'l':[{'mm':12,'part':'bow'}]}");
-    Consumer<Transaction> first = EarlierRollback.to(a.document);
+    Rollback first = a.wayBack();
     a.edit(edit -> edit.set("/l/0/mm", 9));
-    Consumer<Transaction> second = EarlierRollback.to(a.document);
+    Rollback second = a.wayBack();
     a.edit(edit -> edit.remove("/l/0"));
     merged();
-    a.edit(first);
-    b.edit(second);
+    a.edit(a.confirm(first));
+    b.edit(b.confirm(second));
     merged();
 
     assertThat(a.conflicts()).extracting(Conflict::pointer).containsExactly("/l/0", "/l/1");

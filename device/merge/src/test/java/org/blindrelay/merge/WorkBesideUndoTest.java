@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.merge.crdt.Attachments;
-import org.blindrelay.merge.edit.EarlierRollback;
 import org.blindrelay.merge.edit.Resolution;
+import org.blindrelay.merge.edit.Rollback;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -270,14 +269,14 @@ class WorkBesideUndoTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aMemberThatIsRemovedFromARowThatTwoRestoredStaysRemoved(int lead) {
-    Consumer<Transaction> back = EarlierRollback.to(ada.document);
+    Rollback back = ada.wayBack();
     ada.edit(edit -> edit.remove("/l/1"));
     Device.syncAll(devices);
     ada.edit(edit -> edit.set("/count", 0));
-    ada.edit(back);
+    ada.edit(ada.confirm(back));
     Change removal = ada.edit(edit -> edit.remove("/l/1/t"));
     IntStream.range(0, lead).forEach(n -> bo.edit(edit -> edit.set("/count", n)));
-    bo.edit(back);
+    bo.edit(bo.confirm(back));
     Device.syncAll(devices);
 
     assertThatBothCopiesAreInConflict("{'id':2}", "{'id':2,'t':'crack'}");
@@ -288,14 +287,14 @@ class WorkBesideUndoTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aRemovalInARowThatTwoRestoredGarblesNoTyping(int lead) {
-    Consumer<Transaction> back = EarlierRollback.to(ada.document);
+    Rollback back = ada.wayBack();
     ada.edit(edit -> edit.remove("/l/1"));
     Device.syncAll(devices);
     ada.edit(edit -> edit.set("/count", 0));
-    ada.edit(back);
+    ada.edit(ada.confirm(back));
     ada.edit(edit -> edit.remove("/l/1/t"));
     IntStream.range(0, lead).forEach(n -> bo.edit(edit -> edit.set("/count", n)));
-    bo.edit(back);
+    bo.edit(bo.confirm(back));
     bo.edit(edit -> edit.splice("/l/1/t", 5, 0, " is long"));
     Device.syncAll(devices);
 
@@ -320,16 +319,17 @@ class WorkBesideUndoTest {
   @ParameterizedTest
   @CsvSource({"true,false", "true,true", "false,false", "false,true"})
   void aSentenceThatCameBackTwiceAndWasEditedIsAConflict(boolean byUndo, boolean erasesOne) {
+    Device.upgradeOnly(0, devices); // Only their going back doubles a text.
     ada.edit(edit -> edit.splice("/n", 0, 0, "Plate is 12 mm. "));
-    Consumer<Transaction> back = EarlierRollback.to(ada.document);
+    Rollback back = ada.wayBack();
     Change erasure = ada.edit(edit -> edit.splice("/n", 0, 16, ""));
     Device.syncAll(devices);
-    bo.edit(back);
+    bo.edit(bo.confirm(back));
     ada.edit(edit -> edit.set("/count", 0));
     if (byUndo) {
       ada.undo(erasure);
     } else {
-      ada.edit(back);
+      ada.edit(ada.confirm(back));
     }
     ada.edit(edit -> edit.splice("/n", 9, 2, "9"));
     Device.syncAll(devices);
@@ -355,10 +355,10 @@ class WorkBesideUndoTest {
   @Test
   void aRowWithoutAnIdThatCameBackTwiceIsAConflictToo() {
     ada.put("{'l':[{'part':'bow','text':'dent'}]}");
-    Consumer<Transaction> back = EarlierRollback.to(ada.document);
+    Rollback back = ada.wayBack();
     Change removal = ada.edit(edit -> edit.remove("/l/0"));
     Device.syncAll(devices);
-    bo.edit(back);
+    bo.edit(bo.confirm(back));
     ada.undo(removal);
     ada.edit(edit -> edit.splice("/l/0/text", 0, 0, "deep "));
     Device.syncAll(devices);
@@ -401,10 +401,10 @@ class WorkBesideUndoTest {
 
   @Test
   void aRowThatCameBackTwiceAndWasTypedInIsAConflict() {
-    Consumer<Transaction> back = EarlierRollback.to(ada.document);
+    Rollback back = ada.wayBack();
     Change removal = ada.edit(edit -> edit.remove("/l/1"));
     Device.syncAll(devices);
-    bo.edit(back);
+    bo.edit(bo.confirm(back));
     ada.undo(removal);
     ada.edit(edit -> edit.splice("/l/1/t", 0, 0, "deep "));
     Device.syncAll(devices);

@@ -138,6 +138,10 @@ class BackupsTest {
         .hasMessageContaining("--operator-key");
     assertThatThrownBy(() -> new Confirmation(target).give(operatorKey))
         .hasMessageEndingWith("--without 1,2");
+    ClusterLayout.create(dir.resolve("stranger"), HOSTS, LocalClusterTest.ORGANIZATION);
+    Path otherKey = dir.resolve("stranger/operator.key");
+    assertThatThrownBy(() -> new Confirmation(target).without(List.of(1, 2)).give(otherKey))
+        .hasMessageContaining("not this cluster's operator key");
     assertThat(CharterFile.read(target.path()).map().generation()).isZero();
     new Confirmation(target).without(List.of(1, 2)).give(operatorKey);
 

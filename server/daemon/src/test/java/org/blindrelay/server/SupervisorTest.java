@@ -55,6 +55,18 @@ class SupervisorTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"stand-in", "earlier", "empty"})
+  void norOnceItsOwnHasCaughtUp(String other) {
+    StoreTrust trust = trust();
+    trust.vouchedFor(1);
+    trust.caughtUp(trust.charter().map());
+    assertThat(node.storeFiles().holdsOwn(OwnStore.State.WHOLE)).isTrue();
+    assertThat(runs(trust)).isTrue();
+
+    noOtherStoreIsOpenedAndNothingIsWrittenInItsPlace(other);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stand-in", "earlier", "empty"})
   void norIsOneThatANodeFindsWhenItTriesItsStoreAgain(String other) {
     Disk.write(node.data().resolve("CURRENT"), "MANIFEST-999999\n");
 
