@@ -228,3 +228,41 @@ The verdicts are from the code alone, unless a row says otherwise.
 | b0168765, 829c147a, 720040a9 | Set-up in three gateway tests, and two more bad maps. | As strict, and stricter. |
 | 90b66001 | `timing/` shares its helpers, and times more calls. | No size is smaller. `head-office erasure` no longer prints a node's longest rewrite, nor a member's second sync. |
 | b7def222 | [The Figures judge](figures-reports.md#an-exact-judge), which another reader judged. | Accepted. No story, seed or assertion went. Besides the two cases of undo, it is looser in one way: once a user leaves a sentence run on, it may be offered so for the rest of the story. |
+
+## From 65d4d66a to 453997af
+
+Someone who wrote none of it read the differences in existing tests, the simulation's checkers, `release/` and `.ci/`. `known-bugs/` was not read, nor every test that was only added, and no planted fault was run.
+
+### Looser for no stated reason, and restored
+
+| Check | What it would have let through | Now |
+| --- | --- | --- |
+| Five classes of merge stories, such as `SavedRowsTest` | They went back only as 0.5.0 does, by a class of the tests. Today's going back could have broken their rows, or hidden a correction. | They use the product's. Four that need a doubled text stay on 0.5.0's, and the story of a correction is retold on today's, which must offer it. Two run on both. |
+| `release/mixed-fleet` | Its revoked tablet "reads nothing" had lost its control, so any unreadable file passed. No old tablet got a space that an upgraded device had founded. | Both are back. |
+| `GenerationTest` | A restore that is confirmed with another cluster's operator key. | `BackupsTest` demands the refusal. |
+| `SupervisorTest` | Another store being opened once the node's own has caught up. Only a restored one was tried. | Both, and its own must reopen. |
+
+The product passes all four. But my first try put the tablet that is to erase into the new space too, and that failed: **after a raise, a 0.5.0 tablet that stays in another space does not obey `--erase`** until it is upgraded.
+It erases only after a complete sync, which the other space's Level record prevents. With one space it erases, and that is the case that `mixed-fleet` tries.
+
+### Looser, because a decision changed the behaviour
+
+| Check | What changed | Decision |
+| --- | --- | --- |
+| `LostVotersTest`, and one wait in `RestoredKeysAndFoldersTest` | A new or wiped node needs vouchers. Beside one stopped node of three, the status now names `backup confirm`, after "start node 0". The final assertions are the same. | [Stores](store-identity.md) |
+| `ProbationTest`, one of `BackupsTest` | The states "novice" and "empty for no known reason" are gone. | The same |
+| `CallsTest`, `GenerationTest`, `RestoredClusterTest` | Generations are not joined, so the earlier one's decisions are lost, and a late node stays down. | [Founders](founders.md) |
+| `DepartedTest` | An empty store no longer counts against a leaver. Four chosen cases replace its 54. | The same |
+| `TinyHeapTest` | A true retry of a version that is too large is refused. The test now sends only a different edit. | [Retries](one-change-for-every-try.md) |
+| `LateRetryTest` | Two equal edits with no id count twice, where they counted once. | The same |
+| The date tests | A pause stores any whole date that shows. The other stories are retold in `DateFieldTest`. | [Dates](date-field.md) |
+| `UnicodePropertyTest` | A class may have 100 properties, where six were refused. "Quick" means 60 s. | [Patterns](bugs/field-2-patterns-were-not-ecmascripts.md) |
+| The simulation's `Ledger` | A bundle that shares a listed change may be redacted. In return none may lack a live change. | purge-8 |
+| Stories with 0.4.0 or earlier, and three of the four runs of `mixed-fleet` | Those releases are refused. `mixed-fleet` also no longer demotes, or undoes an old deputy's removal. | [One release](one-earlier-release.md) |
+
+### As strict, or stricter
+
+- **`Freshness`** makes a space due again after a new grant. **`Witness`** starts its order anew only for a space that the device has erased.
+- **`ResentEditStoriesTest`** keeps its 11 s, and silences a node that the device does not download from. No case bounds the wait for the one that it does.
+- **`FormatLevelStoriesTest`** is new, and its seeded check has not changed since. Its one exception, a raise that a restore and a revocation lose together, is in the limits.
+- **`FsyncNoteTest`, `ConfirmationTest`, `ColdStoriesTest` and `ListingsTest`** retell their stories, some in `StoreTrustTest`. `AtSeaTest` and `FiguresTest` keep every seed.
