@@ -9,7 +9,7 @@ from .programs import call
 
 
 class App:
-    """It is offline but for each call of `sync`."""
+    """It starts offline."""
 
     def __init__(self, device):
         self.device, self.port = device, next(device.rig.app_ports)
@@ -17,6 +17,7 @@ class App:
         self.start()
 
     def start(self):
+        self.is_online = False
         log = self.device.rig.new_path()
         self.page.unlink(missing_ok=True)
         with open(log, "w") as out:
@@ -54,10 +55,16 @@ class App:
     def try_edit(self, name, *patch, **more):
         return self.call("POST", self.doc(name) + "/edits", {"patch": patch, **more})
 
+    def set_online(self, online):
+        self("PUT", "online", {"online": online})
+        self.is_online = online
+
     def sync(self):
-        self("PUT", "online", {"online": True})
+        """If it is offline, it goes online for this one sync."""
+        was_online = self.is_online
+        self.set_online(True)
         answer = self("POST", "sync", {"timeout_s": 100})
-        self("PUT", "online", {"online": False})
+        self.set_online(was_online)
         need(answer["up_to_date"] or answer["current_as_of"], f"the sync failed: {answer}")
 
 
