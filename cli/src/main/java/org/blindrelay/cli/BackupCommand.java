@@ -79,6 +79,20 @@ final class BackupCommand {
 
   @Command(
       description = {
+        "Have a stopped node give up its restored store for the newer one that you put in its place.",
+        "If the restored store's disk is only late, mount that instead."
+      })
+  void adopt(
+      @Option(names = "--dir", required = true, paramLabel = "D", description = NODE_HELP)
+          Path dir) {
+    new NodeDirectory(dir).adoptStore();
+    Output.note(
+        "The store counts as restored. Start the node. If 'cluster status' asks for 'backup"
+            + " confirm', run that, even if you have before.");
+  }
+
+  @Command(
+      description = {
         "Accept that acked changes may be lost, and go on from the stores that the nodes have now, under new keys.",
         "Run it for any one node, after the last restore, and once every node that is left runs."
       })
@@ -117,7 +131,8 @@ final class BackupCommand {
       Output.warn(
           "no store of its own was in place at "
               + Trouble.name(confirmation.storeless())
-              + ". A restored one is waited for; any other node goes on with what is there");
+              + ". A restored one is waited for; any other node goes on with what is there. But "
+              + Trouble.ADOPT);
     }
     if (!confirmation.forgotten().isEmpty()) {
       Output.warn(

@@ -79,6 +79,23 @@ public record NodeDirectory(Path path) {
     return new StoreTrust(self, charter, storeFiles(), new SecureRandom());
   }
 
+  /** Has a stopped node give up its restored store for the one that lies in its place. */
+  public void adoptStore() {
+    requireOwnUser();
+    ClusterConfig charter = CharterFile.read(path);
+    int self = number();
+    if (self < 0) {
+      throw notInMap();
+    }
+    if (!Disk.locked(lock(), "the node", () -> trust(self, charter).adopt())) {
+      throw new BlindrelayException(
+          ("there is nothing to adopt: no other store lies in "
+                  + data()
+                  + " in place of a restored")
+              + " one. Start the node, and see 'cluster status'");
+    }
+  }
+
   /** The number of the entry that has this node's key, or -1. */
   public int numberIn(ClusterMap map) {
     return map.nodes().stream().map(ClusterMap.Node::key).toList().indexOf(signer().publicKey());

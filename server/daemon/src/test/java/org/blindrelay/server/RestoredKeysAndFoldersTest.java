@@ -3,6 +3,8 @@ package org.blindrelay.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -135,6 +137,62 @@ class RestoredKeysAndFoldersTest extends WithRestorableCluster {
     new Confirmation(node(0)).give(dir.resolve("operator.key"));
 
     assertThat(CharterFile.read(node(0).path()).map().generation()).isPositive();
+  }
+
+  // stern-2
+  @Test
+  void twoBackupsFromBeforeTheirRotationAreConfirmedSideBySide() throws IOException {
+    List<Integer> rotated = List.of(0, 1);
+    rotated.forEach(node -> backups(node).create(node(node), 1, 0));
+    rotate(rotated);
+    await(dir, status -> status.serving() == 3 && status.mapVersion() == 2);
+    for (int number : rotated) {
+      cluster.stop(number);
+      restoreOnNewMachine(number);
+      CharterFile.write(node(number).path(), CharterFile.read(dir));
+      Files.move(node(number).path(), elsewhere.resolve("host-" + number));
+    }
+    Path key = dir.resolve("operator.key");
+    assertThatThrownBy(
+            () -> new Confirmation(new NodeDirectory(elsewhere.resolve("host-0"))).give(key))
+        .hasMessageContainingAll("not in its map", "into the cluster's folder")
+        .hasMessageEndingWith("--without 1");
+
+    for (int number : rotated) {
+      Files.move(elsewhere.resolve("host-" + number), node(number).path());
+    }
+    new Confirmation(node(0)).give(key);
+
+    cluster.refresh();
+    rotated.forEach(cluster::start);
+    await(dir, status -> status.serving() == 3);
+  }
+
+  // stern-1
+  @Test
+  void aDiskThatIsPutBackOverARestoredStoreServesOnceItIsAdopted() throws IOException {
+    FOUNDERS.forEach(node -> backups(node).create(node(node), 1, 0));
+    cluster.down();
+    Path disk = Files.move(node(0).data(), elsewhere.resolve("disk"));
+    for (int number : FOUNDERS) {
+      restoreOnNewMachine(number);
+    }
+    Disk.deleteTree(node(0).data());
+    Files.move(disk, node(0).data());
+    Path key = dir.resolve("operator.key");
+    new Confirmation(node(0)).give(key);
+    cluster.refresh();
+    FOUNDERS.forEach(cluster::start);
+    await(dir, status -> status.serving() == 0 && hasTrouble(status, "backup adopt"));
+    assertThatThrownBy(node(0)::adoptStore).hasMessageContaining("the node");
+
+    cluster.stop(0);
+    node(0).adoptStore();
+    new Confirmation(node(0)).give(key);
+
+    cluster.refresh();
+    cluster.start(0);
+    await(dir, status -> status.serving() == 3);
   }
 
   @Test

@@ -129,6 +129,37 @@ class StoreTrustTest {
     assertThat(start().isConfirmed()).isTrue();
   }
 
+  // stern-1
+  @Test
+  void aStoreIsAdoptedOnlyInPlaceOfARestoredOneAndUnderANewName() throws IOException {
+    start().begin();
+    long first = start().origin().getName();
+    Backups backups = new Backups(dir.resolve("backups"));
+    backups.create(node, 1, 0);
+    assertThatThrownBy(node::adoptStore).hasMessageContaining("nothing to adopt");
+    Files.move(node.data(), dir.resolve("newer"));
+    RocksEngine.open(node.data()).close();
+    assertThatThrownBy(node::adoptStore).hasMessageContaining("nothing to adopt");
+    Disk.deleteTree(node.data());
+    backups.restore(node, null);
+    long restored = start().origin().getName();
+    confirm(restored);
+    assertThatThrownBy(node::adoptStore).hasMessageContaining("nothing to adopt");
+    Files.move(node.data(), dir.resolve("restored"));
+    assertThatThrownBy(node::adoptStore).hasMessageContaining("nothing to adopt");
+    assertThat(node.data()).doesNotExist();
+    Files.move(dir.resolve("newer"), node.data());
+
+    node.adoptStore();
+
+    assertThat(node.storeFiles().holdsOwn(State.RESTORED)).isTrue();
+    assertThat(start().origin().getName()).isNotIn(first, restored);
+    assertThat(start().isConfirmed()).isFalse();
+    assertThat(start().needsVouchers()).isTrue();
+    mount("restored", "newer");
+    assertThat(start().look()).isEqualTo(Holding.OTHER);
+  }
+
   @Test
   void noTwoStoresShareANameHoweverTheyAreSwapped() throws IOException {
     start().begin();

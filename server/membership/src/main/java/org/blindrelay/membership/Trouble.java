@@ -28,6 +28,11 @@ import org.blindrelay.wire.control.Condition.Hindrance;
  */
 public record Trouble(
     boolean waiting, List<Integer> partitions, String reason, String remedy, String command) {
+  /** How a node stops waiting for a restored store that the operator has replaced. */
+  public static final String ADOPT =
+      "if you have put a newer disk in place of a restored store, stop that node and run"
+          + " 'blindrelay backup adopt --dir D' for it";
+
   private static final String NOTHING_TO_DO = "nothing needs doing";
 
   /** The replicas vote, and yet every device is turned away. */
@@ -162,6 +167,11 @@ public record Trouble(
       }
     }
 
+    private String adoption(List<Integer> nodes) {
+      List<Integer> lacking = nodes.stream().filter(failureDetector::lacksStore).toList();
+      return lacking.isEmpty() ? "" : ". At " + name(lacking) + ": " + ADOPT;
+    }
+
     Trouble explain(Plan plan, boolean outage) {
       if (!incompatible.isEmpty()) {
         return of(
@@ -190,20 +200,22 @@ public record Trouble(
                 + " may lack acked changes, since two replicas came from backups, went back or lost their stores, all three were off for a day by their clocks, or one had left the cluster",
             "start every node, with its disk mounted. If they were only off, and have the disks that they last ran on, run 'cluster vouch'. Otherwise put back a newer disk wherever there is one, and if they still wait, accept the loss of whatever is still missing with 'blindrelay backup confirm --dir D --operator-key FILE' on the host of node "
                 + Collections.min(unconfirmed)
-                + ". Never do so if the cluster lives on elsewhere",
+                + ". Never do so if the cluster lives on elsewhere"
+                + adoption(unconfirmed),
             "");
       }
       if (!restored.isEmpty()) {
         return of(
             name(restored)
                 + " came from a backup or lost its store, and too few voters have vouched for the map",
-            Vouchers.remedy(clusterConfig, failureDetector),
+            Vouchers.remedy(clusterConfig, failureDetector) + adoption(restored),
             "");
       }
       if (!storeless.isEmpty() && silent.isEmpty()) {
         return of(
             name(storeless) + " has no store, or not its own",
-            "mount its disk. If that is lost, the node rebuilds once the other replicas of all its partitions are current",
+            "mount its disk. If that is lost, the node rebuilds once the other replicas of all its partitions are current"
+                + adoption(storeless),
             "");
       }
       behind.addAll(storeless);

@@ -235,7 +235,9 @@ public final class Confirmation {
     if (!givenUp.containsAll(missing)) {
       throw new BlindrelayException(
           (Trouble.name(missing) + " did not answer, and may hold acked changes that no other has.")
-              + " Start each that has a disk or a backup, and run this again. To go on without the"
+              + " Start each that has a disk or a backup, and run this again. If one exits"
+              + " with 'not in its map', move the folder of each such node into the cluster's folder"
+              + " as node-I, run this for one of them, and move them back. To go on without the"
               + " rest for good, stop them, and add --without "
               + missing.stream().map(String::valueOf).collect(joining(",")));
     }

@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
  * Decides which store a node runs on, for one start of the node. Thread-safe.
  *
  * <p>A node opens only its own store: the one whose id its folder names. Without that it writes
- * nothing, and answers no replica. It takes what it finds, or an empty store, for its own in three
+ * nothing, and answers no replica. It takes what it finds, or an empty store, for its own in four
  * ways:
  *
  * <ul>
  *   <li>The cluster has answered that it has no {@link Dependents}.
  *   <li>The operator says, once, that the cluster is new.
  *   <li>The operator's confirmation of a restore names it.
+ *   <li>The operator says that it takes the place of a restored one.
  * </ul>
  */
 public final class StoreTrust {
@@ -138,6 +139,18 @@ public final class StoreTrust {
     if (lacksStore() && charter.confirmed().names(offeredId)) {
       takeUp();
     }
+  }
+
+  /**
+   * Takes the operator's word that the store in place replaces the restored one. It counts as one
+   * more restore, which no earlier confirmation covers. Returns whether there was such a store.
+   */
+  public synchronized boolean adopt() {
+    boolean displaced = look() == Holding.OTHER && awaitsRestoredStore();
+    if (displaced) {
+      takeUp();
+    }
+    return displaced;
   }
 
   /** A store that was restored and has yet to be read is not given up for a disk that is late. */
