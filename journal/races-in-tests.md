@@ -65,3 +65,9 @@ So reproducing a failure's message does not prove its cause. The rate must fit t
 
 `ShipNetworkTest`, `SeedTest`, `FullDiskTest`, `RestoredNodesTest` and chaos's `QuotaTest` give a sync 2 to 8 s, and expect it to have learnt why it fails. All passed while their processes were being frozen.
 A machine that stalls for that long would fail them.
+
+## A tap beside a problem that appears
+
+`FormsPageTest.anAmendmentNamesTheRowsThatChanged` lost its first tap once, on a loaded machine. I suspected the guard against double taps, but the two taps are 200 px apart.
+A probe showed the target moving down by 25 px about 250 ms after the report opened, when its section's problem appeared. A tap that is aimed before that and lands after it misses the label.
+None of 24 probes lost its tap, so that cause is inferred. The test now waits for the problem, and the shift is a known issue.

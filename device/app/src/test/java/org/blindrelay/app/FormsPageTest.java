@@ -170,6 +170,7 @@ class FormsPageTest extends OpenSurvey {
     Space ours = ship.tablet.space(Ship.SPACE);
     eventually(() -> assertThat(ours.documents()).hasSize(2));
     awaitStored();
+    browser.find(".checklist h2 .rule"); // It comes later, and moves all that is below it.
     List<String> names = ours.documents().stream().filter(name -> !name.equals(SURVEY)).toList();
     return ship.ours(names.get(0));
   }
