@@ -32,6 +32,7 @@ final class OwnWordsStory implements Stories.Story {
   private final int length;
   private final StringBuilder account;
   private int figure = 100;
+  private boolean hasHolds;
 
   OwnWordsStory(int seed, StringBuilder account) {
     this.account = account;
@@ -39,6 +40,13 @@ final class OwnWordsStory implements Stories.Story {
     Device.upgradeOnly(2, crew);
     crew.forEach(device -> left.put(device.key, new ArrayList<>()));
     left.get(crew.get(0).key).add(NOTES);
+  }
+
+  /** Edits are held and admitted, and nobody goes back. */
+  static OwnWordsStory withHolds(int seed, StringBuilder account) {
+    OwnWordsStory story = new OwnWordsStory(seed, account);
+    story.hasHolds = true;
+    return story;
   }
 
   @Override
@@ -53,7 +61,13 @@ final class OwnWordsStory implements Stories.Story {
     switch (kind) {
       case 0, 1, 2 -> device.pull(crew.get(random.nextInt(3)));
       case 3 -> Device.syncAll(crew);
-      case 4, 5 -> goBack(device, random);
+      case 4, 5 -> {
+        if (hasHolds) {
+          holdOrAdmit(device, random);
+        } else {
+          goBack(device, random);
+        }
+      }
       case 6 -> choose(device, random);
       case 7 -> undo(device);
       default -> edit(device, FIELDS.get(random.nextInt(4) / 3), random);
@@ -102,6 +116,15 @@ final class OwnWordsStory implements Stories.Story {
     List<String> then = version.conflicts(past::forEach).stream().map(Conflict::pointer).toList();
     for (Conflict now : device.conflicts()) {
       require(device.isOfEarlierRelease || then.contains(now.pointer()), "unsettled: " + now);
+    }
+  }
+
+  private void holdOrAdmit(Device device, Random random) {
+    List<Change> edits = device.log.values().stream().skip(1).toList();
+    if (!edits.isEmpty()) {
+      Change edit = edits.get(random.nextInt(edits.size()));
+      crew.forEach(each -> each.setHeld(edit.id(), !edit.held()));
+      lastEdits.values().remove(edit.id());
     }
   }
 

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -104,9 +103,10 @@ public final class ConflictFinder {
   private final Predicate<Path> within;
   private @Nullable KeptFindings kept;
   private @Nullable SignedTexts signed;
+  private Authorship authorship;
 
-  /** The steps at a place, if it is one whose history is read. */
-  private Function<Path, List<PathHistory.Step>> stepsAt = place -> List.of();
+  /** The steps at each place whose history is read. */
+  private final Map<Path, List<PathHistory.Step>> stepsAt = new HashMap<>();
 
   private ConflictFinder(State state, History history, Predicate<Path> within) {
     this.history = history;
@@ -114,6 +114,7 @@ public final class ConflictFinder {
     this.blind = state.blind;
     this.outcomes = new Outcomes(history);
     this.within = within;
+    this.authorship = new Authorship(state, history, null);
   }
 
   /** Without a past, it leaves out the conflicts and values that only the history can tell. */
@@ -158,6 +159,7 @@ public final class ConflictFinder {
 
   private void examineContent(State state, @Nullable Steps past) {
     signed = past != null && state.mayBeSigned ? new SignedTexts(state, history, past) : null;
+    authorship = new Authorship(state, history, past);
     List<Suspect> suspects = Suspects.in(state, history);
     suspects.removeIf(suspect -> !within.test(suspect.path()));
     List<Path> places = new ArrayList<>();
@@ -190,8 +192,7 @@ public final class ConflictFinder {
     counts.forEach(count -> places.add(count.path()));
     PathHistory recall = past == null ? null : state.recall(places, past);
     if (recall != null) {
-      Set<Path> recalled = new HashSet<>(places);
-      stepsAt = place -> recalled.contains(place) ? recall.at(place) : List.of();
+      places.forEach(place -> stepsAt.put(place, recall.at(place)));
     }
     KeptFindings known = kept;
     if (known != null) {
@@ -399,6 +400,7 @@ public final class ConflictFinder {
     JsonElement rightful = dispute.rightful();
     int undo = dispute.undo();
     if (site.path().equals(dispute.place()) && within.test(site.path())) {
+      stepsAt.put(site.path(), dispute.steps());
       offer(
           site,
           undo,
@@ -550,6 +552,9 @@ public final class ConflictFinder {
   private void reportText(AtSlot at, TextConflict text) {
     Supplier<String> id = () -> ConflictIds.print(ConflictIds.ofText(at.path(), text, history));
     Conflict conflict = text.at(at.pointer(), at.slot().text().content(), id, history);
+    conflict
+        .values()
+        .replaceAll(each -> each.mergedIf(each.merged() || authorship.isInDoubt(each, at.path())));
     found.add(new Finding(conflict, at.path(), null, false, text));
   }
 
@@ -562,8 +567,8 @@ public final class ConflictFinder {
     if (distinct.size() < 2) {
       return false;
     }
-    List<PathHistory.Step> steps = stepsAt.apply(path);
-    distinct.replaceAll(each -> each.mergedIf(Authorship.isMerged(each, path, steps, history)));
+    List<PathHistory.Step> steps = stepsAt.getOrDefault(path, List.of());
+    distinct.replaceAll(each -> each.mergedIf(authorship.isMerged(each, path, steps)));
     String id = ConflictIds.print(ConflictIds.of(kind, path, distinct, history));
     found.add(new Finding(new Conflict(id, kind, pointer, index, distinct), path, null));
     if (kind == Kind.REMOVED) {

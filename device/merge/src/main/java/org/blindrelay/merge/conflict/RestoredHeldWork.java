@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoredHeldWork {
   /** What a place would have held without the undo and its edit. Null is no value. */
-  record Dispute(Path place, int undo, @Nullable JsonElement rightful) {}
+  record Dispute(Path place, int undo, @Nullable JsonElement rightful, List<Step> steps) {}
 
   private final History history;
   private final TakenBack undos;
@@ -137,7 +137,7 @@ final class RestoredHeldWork {
     if ((made == null || rightful == null)
         ? (made == null) != (rightful == null)
         : !Json.equal(made, rightful)) {
-      disputes.add(new Dispute(place, undo, rightful));
+      disputes.add(new Dispute(place, undo, rightful, steps));
       open.add(restoration);
     }
   }
