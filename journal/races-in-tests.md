@@ -71,3 +71,9 @@ A machine that stalls for that long would fail them.
 `FormsPageTest.anAmendmentNamesTheRowsThatChanged` lost its first tap once, on a loaded machine. I suspected the guard against double taps, but the two taps are 200 px apart.
 A probe showed the target moving down by 25 px about 250 ms after the report opened, when its section's problem appeared. A tap that is aimed before that and lands after it misses the label.
 None of 24 probes lost its tap, so that cause is inferred. The test now waits for the problem, and the shift is a known issue.
+
+## A test of the rule that page-1 ended
+
+`StatusTest` demanded that nothing is decrypted during a sync, though someone watches a query. Since listeners no longer wait for a sync, that held only if the sync was over before the listener ran.
+It passed twice and then failed, with 507 changes decrypted. It now demands that of a device with no listener, and of one with a listener that its totals only rise until they are complete.
+So a device with a listener does index during a sync of text. What that costs it was not timed.

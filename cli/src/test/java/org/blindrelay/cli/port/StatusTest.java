@@ -115,9 +115,10 @@ class StatusTest extends WithPort {
   }
 
   @Test
-  void nothingIsDecryptedOrIndexedBeforeASyncEndsThoughSomeoneWatches()
+  void nothingIsDecryptedOrIndexedBeforeASyncEndsUnlessSomeoneWatches()
       throws InterruptedException {
     Device author = port.writer("quiet");
+    Device watcher = port.writer("quiet");
     Device reader = port.writer("quiet");
     for (int i = 0; i < 2000; i++) {
       author
@@ -126,11 +127,9 @@ class StatusTest extends WithPort {
           .put("{\"notes\": \"" + "rust ".repeat(400) + "\"}");
     }
     Port.sync(author);
-    Space space = reader.space("quiet");
-    space.declare(Index.text("words"));
-    BlockingQueue<Integer> totals = new LinkedBlockingQueue<>();
-    space.watch(Query.all().where(Filter.matches("words", "rust")), r -> totals.add(r.total()));
-    assertThat(totals.poll(1, TimeUnit.MINUTES)).isZero();
+    Query rusty = Query.all().where(Filter.matches("words", "rust"));
+    reader.space("quiet").declare(Index.text("words"));
+    assertThat(reader.space("quiet").query(rusty).total()).isZero();
 
     List<Long> decrypted = new ArrayList<>();
     Internals.core(reader)
@@ -142,10 +141,27 @@ class StatusTest extends WithPort {
             });
     Port.sync(reader);
 
-    assertThat(totals.poll(1, TimeUnit.MINUTES)).isEqualTo(2000);
     assertThat(decrypted).hasSizeGreaterThan(10).containsOnly(0L);
-    space.freeStorage();
+    assertThat(reader.space("quiet").query(rusty).total()).isEqualTo(2000);
+
+    Space space = watcher.space("quiet");
+    space.declare(Index.text("words"));
+    BlockingQueue<Integer> totals = new LinkedBlockingQueue<>();
+    space.watch(rusty, r -> totals.add(r.total()));
     assertThat(totals.poll(1, TimeUnit.MINUTES)).isZero();
+    Port.sync(watcher);
+    // A listener does not wait for the sync, so it may hear of a part first.
+    for (int heard = 0; heard < 2000; ) {
+      Integer next = totals.poll(1, TimeUnit.MINUTES);
+      assertThat(next).isBetween(heard, 2000);
+      heard = next;
+    }
+    space.freeStorage();
+    Integer afterFreeing;
+    do { // The same total comes again if the sync's end changed the hits' statuses.
+      afterFreeing = totals.poll(1, TimeUnit.MINUTES);
+    } while (Integer.valueOf(2000).equals(afterFreeing));
+    assertThat(afterFreeing).isZero();
     assertThat(space.query(Query.all()).warnings())
         .singleElement()
         .asString()
