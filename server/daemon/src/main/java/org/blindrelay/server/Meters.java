@@ -35,14 +35,16 @@ final class Meters {
     return cells.get(first(what));
   }
 
-  /** Each measure's sum, or for one that is timed its count. */
+  /** Each measure's sum. One that is timed has its count, and its sum as {@code NAME_us}. */
   Map<String, Long> totals() {
     Map<String, Long> totals = new HashMap<>();
     for (Measure what : Measure.values()) {
       long timed = IntStream.range(1, CELLS).mapToLong(cell -> cells.get(first(what) + cell)).sum();
-      totals.put(
-          what.name().toLowerCase(Locale.ROOT),
-          what.kind == Measure.Kind.COUNT ? total(what) : timed);
+      String name = what.name().toLowerCase(Locale.ROOT);
+      totals.put(name, what.kind == Measure.Kind.COUNT ? total(what) : timed);
+      if (what.kind == Measure.Kind.MICROS) {
+        totals.put(name + "_us", total(what));
+      }
     }
     return totals;
   }

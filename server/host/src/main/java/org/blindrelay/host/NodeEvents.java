@@ -104,7 +104,7 @@ public interface NodeEvents {
   /** Called on the hot path. */
   default void measured(Measure what, long amount) {}
 
-  /** Each measure's sum so far, or for one that is timed its count. */
+  /** Each measure's sum so far. One that is timed has its count, and its sum as {@code NAME_us}. */
   default Map<String, Long> totals() {
     return Map.of();
   }

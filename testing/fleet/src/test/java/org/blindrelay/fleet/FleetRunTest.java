@@ -46,10 +46,21 @@ class FleetRunTest {
     JsonArray completions = json.getAsJsonObject("throughput").getAsJsonArray("first_syncs");
     assertThat(completions.asList().stream().mapToInt(JsonElement::getAsInt).sum()).isEqualTo(12);
     assertThat(json.get("server_cpu_ms_per_device").getAsDouble()).isPositive();
-    for (String measure : List.of("cpu_ms", "frames_received", "links_accepted", "fsync")) {
+    for (String measure :
+        List.of("cpu_ms", "frames_received", "links_accepted", "fsync", "fsync_us")) {
       JsonObject work = json.getAsJsonObject("server_work").getAsJsonObject(measure);
       assertThat(work.get("per_device").getAsDouble()).as(measure).isPositive();
     }
+    JsonObject machine = json.getAsJsonArray("machines").get(0).getAsJsonObject();
+    assertThat(count(machine, "returning")).isEqualTo(12);
+    assertThat(machine.get("among_slowest").getAsInt()).isEqualTo(count(json, "slowest_spent"));
+    assertThat(
+            machine.getAsJsonObject("percent").asMap().values().stream()
+                .mapToDouble(JsonElement::getAsDouble)
+                .sum())
+        .isBetween(99.9, 100.1);
+    assertThat(json.getAsJsonObject("returning_spent").get("computing_ms").getAsDouble())
+        .isPositive();
     assertThat(json.get("confinement").toString())
         .contains(json.get("confined_as_written").getAsBoolean() ? "of its own" : "not confined");
   }

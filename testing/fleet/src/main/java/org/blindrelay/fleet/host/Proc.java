@@ -11,14 +11,12 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.blindrelay.fleet.record.CoreTimes;
 
 /** What Linux says of processes and cores. What it does not say counts as 0, or as nothing. */
 public final class Proc {
   private static final Pattern SPACES = Pattern.compile("\\s+");
   private static final int MILLIS_PER_TICK = 10;
-
-  /** The columns of /proc/stat for user, nice, system, interrupt and soft interrupt time. */
-  private static final int[] BUSY_COLUMNS = {1, 2, 3, 6, 7};
 
   private Proc() {}
 
@@ -66,16 +64,28 @@ public final class Proc {
     return cores;
   }
 
-  /** How long some cores have worked since the machine started, for any program. */
-  static long busyMillis(Collection<Integer> cores) {
+  static CoreTimes coreTimes(Collection<Integer> cores) {
     List<String> names = cores.stream().map(core -> "cpu" + core).toList();
-    return lines("/proc/stat").stream()
+    List<String[]> rows =
+        lines("/proc/stat").stream()
             .map(SPACES::split)
-            .filter(columns -> names.contains(columns[0]))
-            .flatMapToLong(
-                columns -> IntStream.of(BUSY_COLUMNS).mapToLong(i -> Long.parseLong(columns[i])))
-            .sum()
-        * MILLIS_PER_TICK;
+            .filter(row -> names.contains(row[0]))
+            .toList();
+    // The columns are user, nice, system, idle, disk, interrupts, soft interrupts and stolen.
+    return new CoreTimes(
+        Clock.now(),
+        millis(rows, 1, 2),
+        millis(rows, 3, 6, 7),
+        millis(rows, 5),
+        millis(rows, 8),
+        millis(rows, 4));
+  }
+
+  private static long millis(List<String[]> rows, int... columns) {
+    return MILLIS_PER_TICK
+        * rows.stream()
+            .flatMapToLong(row -> IntStream.of(columns).mapToLong(i -> Long.parseLong(row[i])))
+            .sum();
   }
 
   public static String hardware() {

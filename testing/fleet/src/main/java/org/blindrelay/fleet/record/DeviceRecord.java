@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstUsage the part of {@code usage} up to the end of its first sync
  * @param cpuNanos spent in the timed phase, on the thread that called the client
  * @param coreWaitNanos how long that thread waited for a core, from its arrival to up to date
+ * @param firstCpuNanos how long it ran meanwhile
  */
 public record DeviceRecord(
     int device,
@@ -26,7 +27,8 @@ public record DeviceRecord(
     DeviceNetwork.Usage usage,
     DeviceNetwork.Usage firstUsage,
     long cpuNanos,
-    long coreWaitNanos) {
+    long coreWaitNanos,
+    long firstCpuNanos) {
 
   /** Why a device synced. */
   public enum Purpose {

@@ -47,14 +47,17 @@ public record WorkerRecord(
    *     them
    * @param processCpuMillis this process's, with all its devices and the simulator's own work
    * @param otherCoresBusy the mean number of cores kept busy by programs outside the run
+   * @param readings of all its cores, about a second apart
    */
   public record Machine(
+      String worker,
       String hardware,
       String confinement,
       boolean confinedAsWritten,
       double deviceCoresBusy,
       long processCpuMillis,
-      double otherCoresBusy) {}
+      double otherCoresBusy,
+      List<CoreTimes> readings) {}
 
   /**
    * One server's use.

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +30,11 @@ final class ArrivalResults {
   private static final long FAULT_WAKE_NANOS = Workload.nanos(5);
   private static final int TIMELINE_SLOTS = 120;
 
-  private record Arrival(DeviceRecord device, Times times) {}
+  private record Arrival(DeviceRecord device, Times times) {
+    long waited() {
+      return times.returned() - times.due();
+    }
+  }
 
   private final List<Arrival> arrivals = new ArrayList<>();
 
@@ -45,6 +50,40 @@ final class ArrivalResults {
 
   JsonObject upToDate() {
     return upToDate(times -> true);
+  }
+
+  /** The moment by which that share of them was up to date. */
+  long finishedBy(int percent) {
+    return samples(arrival -> arrival.times.returned()).percentile(percent);
+  }
+
+  /** The wait that that share of them did not exceed. */
+  long waitOf(int percent) {
+    return samples(Arrival::waited).percentile(percent);
+  }
+
+  ArrivalResults waitingAtLeast(long nanos) {
+    return new ArrivalResults(
+        arrivals.stream().filter(one -> one.waited() >= nanos).map(Arrival::device).toList());
+  }
+
+  /** Divides the mean wait by what the calling thread was doing. */
+  JsonObject spent() {
+    JsonObject json = new JsonObject();
+    json.addProperty("count", count());
+    json.add("computing_ms", mean(one -> one.device.firstCpuNanos()));
+    json.add("core_wait_ms", mean(one -> one.device.coreWaitNanos()));
+    json.add(
+        "other_wait_ms",
+        mean(one -> one.waited() - one.device.firstCpuNanos() - one.device.coreWaitNanos()));
+    json.add(
+        "bytes_received",
+        samples(one -> one.device.firstUsage().bytesReceived()).amounts().get("mean"));
+    return json;
+  }
+
+  private JsonElement mean(ToLongFunction<Arrival> nanos) {
+    return samples(nanos).times().get("mean_ms");
   }
 
   /** For those that were due but unfinished when the fault began, or arrived soon after. */

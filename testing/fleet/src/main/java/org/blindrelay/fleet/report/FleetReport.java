@@ -64,6 +64,9 @@ public final class FleetReport {
     json.add("server_starts_to_voting", servers.starts(WorkerRecord.Start::voting));
     json.add("servers", servers.each());
     addMachines(records, arrivals);
+    json.add("returning_spent", returning.spent());
+    json.add("slowest_spent", returning.waitingAtLeast(returning.waitOf(99)).spent());
+    json.add("machines", MachineResults.of(fleet, records, returning));
     double window = fleet.workload().storm().windowSeconds();
     json.add("timeline", returning.timeline(zero, window));
     json.add("throughput", returning.throughput(zero, window));
@@ -159,8 +162,8 @@ public final class FleetReport {
               JsonObject json = new JsonObject();
               json.addProperty("kind", fault.kind().key());
               json.addProperty("server", fault.server());
-              json.addProperty("began_s", Samples.rounded((fault.began() - zero) / 1e9));
-              json.addProperty("ended_s", Samples.rounded((fault.ended() - zero) / 1e9));
+              json.addProperty("began_s", Samples.seconds(fault.began() - zero));
+              json.addProperty("ended_s", Samples.seconds(fault.ended() - zero));
               json.add("returning", returning.caughtBy(fault));
               json.add("syncs_during", returning.during(fault));
               faults.add(json);

@@ -27,6 +27,16 @@ public final class Samples {
     return rounded(nanos / NANOS_PER_MILLI);
   }
 
+  static double seconds(long nanos) {
+    return rounded(nanos / 1e9);
+  }
+
+  /** 0 if there are none. */
+  long percentile(int percent) {
+    long[] sorted = values.build().sorted().toArray();
+    return sorted.length == 0 ? 0 : percentile(sorted, percent);
+  }
+
   public static double rounded(double value) {
     return Math.round(value * 100) / 100.0;
   }
@@ -37,6 +47,7 @@ public final class Samples {
     json.addProperty("count", sorted.length);
     boolean any = sorted.length > 0;
     json.addProperty("p50" + suffix, any ? rounded(percentile(sorted, 50) / unit) : null);
+    json.addProperty("p90" + suffix, any ? rounded(percentile(sorted, 90) / unit) : null);
     json.addProperty("p99" + suffix, any ? rounded(percentile(sorted, 99) / unit) : null);
     json.addProperty("max" + suffix, any ? rounded(percentile(sorted, 100) / unit) : null);
     double mean = Arrays.stream(sorted).average().orElse(0);

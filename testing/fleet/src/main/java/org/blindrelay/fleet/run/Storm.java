@@ -110,9 +110,10 @@ final class Storm {
   private void arrive(Tablet tablet, long due) {
     arrived.incrementAndGet();
     long waited = Proc.coreWaitNanos();
+    long ran = THREADS.getCurrentThreadCpuTime();
     tablet.openOnLink();
     if (tablet.sync(Purpose.FIRST, due)) {
-      tablet.waitedForCores(Proc.coreWaitNanos() - waited);
+      tablet.usedCores(THREADS.getCurrentThreadCpuTime() - ran, Proc.coreWaitNanos() - waited);
       upToDate.incrementAndGet();
       tablet.readAfterArrival();
       long again = due + Workload.nanos(settings.resyncSeconds());

@@ -65,6 +65,7 @@ final class Tablet implements AutoCloseable {
   private long readsDone;
   private long cpuNanos;
   private long coreWaitNanos;
+  private long firstCpuNanos;
   private DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
   private DeviceNetwork.Usage firstUsage = usage;
 
@@ -214,8 +215,10 @@ final class Tablet implements AutoCloseable {
     }
   }
 
-  void waitedForCores(long nanos) {
-    coreWaitNanos = nanos;
+  /** Notes how long its thread ran until it was first up to date, and waited for a core. */
+  void usedCores(long ran, long waited) {
+    firstCpuNanos = ran;
+    coreWaitNanos = waited;
   }
 
   /** Ends the timed phase. */
@@ -254,7 +257,8 @@ final class Tablet implements AutoCloseable {
         usage,
         firstUsage,
         cpuNanos,
-        coreWaitNanos);
+        coreWaitNanos,
+        firstCpuNanos);
   }
 
   private static void audit(Item item, Map<PublicKey, Integer> authors, SpaceLog.Audit audit) {

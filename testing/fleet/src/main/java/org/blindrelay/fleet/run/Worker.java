@@ -249,6 +249,7 @@ public final class Worker {
       try (Tasks sampler = Tasks.unbounded();
           Tasks phase = Tasks.unbounded()) {
         sampler.start(() -> keepSampling(servers, faults, zero));
+        sampler.start(() -> keepMetering(meter));
         sampler.start(() -> keepReadingCounters(servers));
         phase.start(() -> storm.run(zero));
         phase.start(() -> faults.run(workload.faults(), zero, from, restarts));
@@ -256,7 +257,7 @@ public final class Worker {
         settle(servers);
       }
       servers.readCounters(ownServers);
-      Machine machine = meter.read(servers.sample() - earlierCpu);
+      Machine machine = meter.read(job.name(), servers.sample() - earlierCpu);
       restarts.join();
       return machine;
     }
@@ -270,6 +271,13 @@ public final class Worker {
         new Checkpoint(servers.records(), faults.happened()).save(job.dir);
       }
       Clock.sleepUntil(Clock.now() + SAMPLE_NANOS);
+    }
+  }
+
+  private static void keepMetering(MachineMeter meter) {
+    for (long due = Clock.now(); ; due += SAMPLE_NANOS) {
+      Clock.sleepUntil(due);
+      meter.sample();
     }
   }
 

@@ -299,7 +299,7 @@ class RunCheckTest {
         Stream.of(ann, bob, office).map(tablet -> tablet.finish(violations::add)).toList();
     return new WorkerRecord(
         "",
-        new WorkerRecord.Machine("", "", true, 0, 0, 0),
+        new WorkerRecord.Machine("", "", "", true, 0, 0, 0, List.of()),
         0,
         0,
         Map.of(0, new Holding(history, Tablet.HISTORY.id(), 0)),

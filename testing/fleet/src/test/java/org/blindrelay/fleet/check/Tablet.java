@@ -99,7 +99,7 @@ final class Tablet {
     }
     DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
     return new DeviceRecord(
-        number, List.of(audit.finish()), syncs, meetings, reads, losses, 1, usage, usage, 0, 0);
+        number, List.of(audit.finish()), syncs, meetings, reads, losses, 1, usage, usage, 0, 0, 0);
   }
 
   private int mark() {
