@@ -87,7 +87,8 @@ class DesugarerTest {
         URLClassLoader loader = loaderOf(jar)) {
       List<String> lambdas =
           zip.stream().map(ZipEntry::getName).filter(name -> name.contains("$$Lambda")).toList();
-      assertThat(lambdas).anyMatch(name -> name.startsWith("org/blindrelay/sync/ClusterSync"));
+      assertThat(lambdas)
+          .anyMatch(name -> name.startsWith("org/blindrelay/sync/cluster/ClusterSync"));
       for (String file : lambdas) {
         Class.forName(file.replace(".class", "").replace('/', '.'), true, loader);
       }

@@ -13,7 +13,7 @@ import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.tooling.Internals;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

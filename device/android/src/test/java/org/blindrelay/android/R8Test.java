@@ -71,7 +71,7 @@ class R8Test {
     assertThat(complaints).isEmpty();
     assertThat(new String(Files.readAllBytes(out.resolve("classes.dex")), UTF_8))
         .contains("Lorg/blindrelay/client/Device;")
-        .doesNotContain("Lorg/blindrelay/sync/Outbox;");
+        .doesNotContain("Lorg/blindrelay/sync/state/Outbox;");
   }
 
   private static void add(Path root, R8Command.Builder build) throws IOException {

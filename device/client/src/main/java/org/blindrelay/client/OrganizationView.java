@@ -17,7 +17,7 @@ import org.blindrelay.client.runtime.Core;
 import org.blindrelay.client.sync.Syncer;
 import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.Hash;
-import org.blindrelay.sync.NodeLevels;
+import org.blindrelay.sync.link.NodeLevels;
 
 /** The organization as one device sees it. Most of this is for its administrators. Thread-safe. */
 public final class OrganizationView {

@@ -14,11 +14,11 @@ import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.NewerFormatException;
-import org.blindrelay.sync.FileIntake;
-import org.blindrelay.sync.FileOutcome;
-import org.blindrelay.sync.FileOutput;
-import org.blindrelay.sync.FileReceipts;
-import org.blindrelay.sync.Frames;
+import org.blindrelay.sync.files.FileIntake;
+import org.blindrelay.sync.files.FileOutcome;
+import org.blindrelay.sync.files.FileOutput;
+import org.blindrelay.sync.files.FileReceipts;
+import org.blindrelay.sync.files.Frames;
 import org.blindrelay.wire.Frame;
 
 /**

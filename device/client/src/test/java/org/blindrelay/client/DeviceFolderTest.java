@@ -33,7 +33,7 @@ import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.SqliteEngine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;

@@ -10,14 +10,14 @@ import org.blindrelay.store.Engine;
  * Tells listeners of items once they are durable, in the order in which they were stored. All that
  * stores items on one loop shares one of these, so that none is heard of before its needs.
  */
-final class Arrivals {
+public final class Arrivals {
   private static final int MAX_UNREPORTED_BYTES = 8 * 1024 * 1024;
 
   private final Engine engine;
   private final Deque<Runnable> unreported = new ArrayDeque<>();
   private long unreportedBytes;
 
-  Arrivals(SyncHost host) {
+  public Arrivals(SyncHost host) {
     this.engine = host.verifiedStore().store().engine();
   }
 
@@ -33,7 +33,7 @@ final class Arrivals {
     return unreported.isEmpty();
   }
 
-  void report() {
+  public void report() {
     engine.sync();
     unreportedBytes = 0;
     for (Runnable next = unreported.poll(); next != null; next = unreported.poll()) {

@@ -6,7 +6,7 @@ import org.blindrelay.reconcile.Loop;
 import org.jspecify.annotations.Nullable;
 
 /** When a sync stops trying: at its timeout or, with none, after a minute without progress. */
-final class Deadline {
+public final class Deadline {
   private static final long IDLE_MILLIS = 60_000;
 
   private final Loop loop;
@@ -14,7 +14,7 @@ final class Deadline {
   private final Runnable expired;
   private Loop.Timer timer;
 
-  Deadline(Loop loop, @Nullable Duration timeout, LongSupplier progress, Runnable expired) {
+  public Deadline(Loop loop, @Nullable Duration timeout, LongSupplier progress, Runnable expired) {
     this.loop = loop;
     this.progress = progress;
     this.expired = expired;
@@ -35,7 +35,7 @@ final class Deadline {
         });
   }
 
-  void cancel() {
+  public void cancel() {
     timer.cancel();
   }
 }

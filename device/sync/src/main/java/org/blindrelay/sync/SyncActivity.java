@@ -6,18 +6,19 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.blindrelay.sync.cluster.ClusterSync;
 
 /** Which syncs with the cluster are under way, for work that gives way to them. */
 public final class SyncActivity {
   private final Set<ClusterSync> running = ConcurrentHashMap.newKeySet();
   private final List<Consumer<Boolean>> observers = new CopyOnWriteArrayList<>();
 
-  void started(ClusterSync sync) {
+  public void started(ClusterSync sync) {
     running.add(sync);
   }
 
   /** Ending a sync again does nothing. */
-  void ended(ClusterSync sync, boolean moved) {
+  public void ended(ClusterSync sync, boolean moved) {
     if (running.remove(sync)) {
       observers.forEach(observer -> observer.accept(moved));
     }

@@ -10,6 +10,10 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Signer;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
+import org.blindrelay.sync.revocation.Removals;
+import org.blindrelay.sync.revocation.RevocationStore;
+import org.blindrelay.sync.state.Following;
+import org.blindrelay.sync.state.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /** What a sync needs from its device. The other methods are called inside {@link #transact}. */
@@ -88,7 +92,7 @@ public interface SyncHost {
    */
   boolean replaceSheets(Hash space, Hash record);
 
-  /** Which attachments a document may show, by {@link AttachmentIndex#contentOf}. */
+  /** Which attachments a document may show, by {@code AttachmentIndex.contentOf}. */
   Predicate<Hash> shownAttachments(Hash space, Topic document);
 
   /** A message for each key that this device lacks in a space. */

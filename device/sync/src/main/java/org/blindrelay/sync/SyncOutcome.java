@@ -2,6 +2,7 @@ package org.blindrelay.sync;
 
 import java.time.Instant;
 import java.util.List;
+import org.blindrelay.sync.cluster.ClusterSync;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ public record SyncOutcome(
     List<String> warnings,
     List<LostItem> losses) {
   /** For a sync that never began. */
-  static SyncOutcome failed(List<SyncProblem> problems) {
+  public static SyncOutcome failed(List<SyncProblem> problems) {
     return new SyncOutcome(null, null, new Moved(0, 0, 0, 0), problems, List.of(), List.of());
   }
 

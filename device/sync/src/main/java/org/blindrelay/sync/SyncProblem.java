@@ -49,11 +49,11 @@ public record SyncProblem(
     return new SyncProblem(kind, null, null, message);
   }
 
-  static SyncProblem in(SyncHost host, Hash space, Kind kind, String message) {
+  public static SyncProblem in(SyncHost host, Hash space, Kind kind, String message) {
     return new SyncProblem(kind, space, host.describe(space), message);
   }
 
-  static SyncProblem noLink(String lastTried) {
+  public static SyncProblem noLink(String lastTried) {
     return of(Kind.NO_LINK, "no link to the cluster; last tried " + lastTried);
   }
 

@@ -17,11 +17,11 @@ public record SyncRequest(
     return new SyncRequest(null, false, true, new SyncObserver() {});
   }
 
-  SyncRequest withoutLeases() {
+  public SyncRequest withoutLeases() {
     return new SyncRequest(timeout, accessOnly, false, listener);
   }
 
-  SyncRequest withTimeout(Duration limit) {
+  public SyncRequest withTimeout(Duration limit) {
     return new SyncRequest(limit, accessOnly, leases, listener);
   }
 

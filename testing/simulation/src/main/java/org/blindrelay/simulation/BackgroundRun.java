@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.simulation.machine.TaskLoop;
-import org.blindrelay.sync.BackOff;
-import org.blindrelay.sync.Background;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.sync.SyncProblem;
+import org.blindrelay.sync.background.Background;
+import org.blindrelay.sync.link.BackOff;
 
 /** A device's background sync, until its process dies or its user closes it. */
 final class BackgroundRun implements Background.Host {

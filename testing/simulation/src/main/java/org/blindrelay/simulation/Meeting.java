@@ -7,8 +7,8 @@ import org.blindrelay.reconcile.Link;
 import org.blindrelay.reconcile.LoopListener;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.Moved;
-import org.blindrelay.sync.PeerSync;
 import org.blindrelay.sync.SyncRequest;
+import org.blindrelay.sync.shipmates.PeerSync;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 

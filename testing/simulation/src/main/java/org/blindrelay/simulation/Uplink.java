@@ -9,11 +9,11 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.sync.SyncTypes;
 import org.blindrelay.simulation.machine.TaskLoop;
 import org.blindrelay.sync.BothObservers;
-import org.blindrelay.sync.ClusterSync;
-import org.blindrelay.sync.LiveSync;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.sync.SyncOutcome;
 import org.blindrelay.sync.SyncRequest;
+import org.blindrelay.sync.background.LiveSync;
+import org.blindrelay.sync.cluster.ClusterSync;
 import org.jspecify.annotations.Nullable;
 
 /** A device's connection to the cluster: for one sync, or a subscription that carries them all. */

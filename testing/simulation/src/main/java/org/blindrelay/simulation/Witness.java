@@ -19,8 +19,8 @@ import org.blindrelay.simulation.check.Freshness;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Violation;
-import org.blindrelay.sync.ClusterSync;
 import org.blindrelay.sync.SyncProblem;
+import org.blindrelay.sync.cluster.ClusterSync;
 
 /** Records one connection's acks, and checks P4 at the very moment that a sync on it completes. */
 final class Witness implements SyncListener {

@@ -15,7 +15,7 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Socket;
-import org.blindrelay.sync.Lookups;
+import org.blindrelay.sync.download.Lookups;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Locate;
 import org.junit.jupiter.api.Test;

@@ -28,8 +28,8 @@ import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
-import org.blindrelay.sync.FileIntake;
-import org.blindrelay.sync.FileOutput;
+import org.blindrelay.sync.files.FileIntake;
+import org.blindrelay.sync.files.FileOutput;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.blindrelay.format.Hash;
 import org.blindrelay.simulation.machine.Socket;
-import org.blindrelay.sync.Background;
+import org.blindrelay.sync.background.Background;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

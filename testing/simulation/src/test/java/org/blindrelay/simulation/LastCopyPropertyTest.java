@@ -14,7 +14,7 @@ import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.check.Ledger;
 import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.simulation.machine.Scheduler;
-import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.state.Coverage;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;

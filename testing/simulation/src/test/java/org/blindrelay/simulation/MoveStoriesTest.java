@@ -43,7 +43,7 @@ import org.blindrelay.simulation.machine.Weather;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Store;
-import org.blindrelay.sync.FileReceipts;
+import org.blindrelay.sync.files.FileReceipts;
 import org.blindrelay.transport.ClusterMapJson;
 import org.blindrelay.wire.Frame;
 import org.blindrelay.wire.Read;

@@ -36,7 +36,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.Store;
-import org.blindrelay.sync.Frames;
+import org.blindrelay.sync.files.Frames;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 

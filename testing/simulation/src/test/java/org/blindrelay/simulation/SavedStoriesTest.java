@@ -27,8 +27,8 @@ import org.blindrelay.simulation.machine.Disk;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.FileOutput;
-import org.blindrelay.sync.FileReceipts;
+import org.blindrelay.sync.files.FileOutput;
+import org.blindrelay.sync.files.FileReceipts;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Test;
 

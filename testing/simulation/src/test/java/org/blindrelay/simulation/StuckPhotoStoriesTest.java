@@ -18,7 +18,7 @@ import org.blindrelay.simulation.check.Edits;
 import org.blindrelay.simulation.machine.Line;
 import org.blindrelay.simulation.machine.Socket;
 import org.blindrelay.store.PartUses;
-import org.blindrelay.sync.FileOutput;
+import org.blindrelay.sync.files.FileOutput;
 import org.blindrelay.wire.Frame;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

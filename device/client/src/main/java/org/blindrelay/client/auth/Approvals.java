@@ -37,7 +37,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,10 +16,10 @@ import org.blindrelay.format.Verifier;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Store;
-import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.Following;
-import org.blindrelay.sync.Outbox;
-import org.blindrelay.sync.RevocationStore;
+import org.blindrelay.sync.revocation.RevocationStore;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.Following;
+import org.blindrelay.sync.state.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,7 +8,7 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.client.auth.identity.Identity;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.Batch;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /**
  * Chooses among the credentials of a device that was enrolled more than once. It may be the last to

@@ -28,7 +28,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ContentKey;
-import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.state.Coverage;
 import org.jspecify.annotations.Nullable;
 
 /**

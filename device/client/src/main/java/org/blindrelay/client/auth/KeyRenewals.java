@@ -7,7 +7,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /**
  * Has an admin's sync start the new key that a revocation makes due in a large space. Otherwise

@@ -15,7 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Notice;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.Batch;
-import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.state.Outbox;
 
 /**
  * Calls back devices whose removal has failed after all, or whose work or grant was admitted. A

@@ -16,7 +16,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.KeyLock;
 import org.blindrelay.store.Batch;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /** Keeps a new organization's recovery key out of its founder's store, and says where it is. */
 public final class RecoveryFile implements RecoveryKit.Keeper {

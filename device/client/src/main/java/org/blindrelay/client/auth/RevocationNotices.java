@@ -12,7 +12,7 @@ import org.blindrelay.access.RevocationList;
 import org.blindrelay.client.auth.keys.Trust;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.Removals;
+import org.blindrelay.sync.revocation.Removals;
 
 /** Tells the user what revocations mean for this device, and what they leave to be done. */
 public final class RevocationNotices {

@@ -35,8 +35,8 @@ import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.store.Batch;
-import org.blindrelay.sync.PrivateRow;
-import org.blindrelay.sync.Removals;
+import org.blindrelay.sync.revocation.Removals;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

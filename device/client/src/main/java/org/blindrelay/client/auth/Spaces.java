@@ -28,8 +28,8 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
-import org.blindrelay.sync.Following;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.Following;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -27,10 +27,10 @@ import org.blindrelay.client.runtime.LeftOut;
 import org.blindrelay.client.sync.Online;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.sync.BackOff;
-import org.blindrelay.sync.Background;
 import org.blindrelay.sync.SyncObserver;
 import org.blindrelay.sync.SyncProblem;
+import org.blindrelay.sync.background.Background;
+import org.blindrelay.sync.link.BackOff;
 import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 

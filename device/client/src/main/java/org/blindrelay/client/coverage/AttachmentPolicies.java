@@ -3,8 +3,8 @@ package org.blindrelay.client.coverage;
 import org.blindrelay.client.AttachmentPolicy;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
-import org.blindrelay.sync.AttachmentCache;
 import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.attachments.AttachmentCache;
 
 /** Reads and sets a document's policy or, with {@link Topic#ACCESS}, a space's. */
 public final class AttachmentPolicies {

@@ -12,9 +12,9 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
-import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.Coverage.Bare;
 import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.Coverage.Bare;
 import org.jspecify.annotations.Nullable;
 
 /** Downloads attachments that were left on the cluster. Call it without the lock. */

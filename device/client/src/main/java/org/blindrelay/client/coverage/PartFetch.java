@@ -11,9 +11,9 @@ import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Part;
 import org.blindrelay.store.StoreException;
-import org.blindrelay.sync.DownloadRoom;
-import org.blindrelay.sync.Lookups;
 import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.download.DownloadRoom;
+import org.blindrelay.sync.download.Lookups;
 import org.jspecify.annotations.Nullable;
 
 /**

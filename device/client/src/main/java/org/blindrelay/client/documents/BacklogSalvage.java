@@ -38,9 +38,9 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.StoreException;
-import org.blindrelay.sync.AttachmentIndex;
-import org.blindrelay.sync.Outbox;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.state.Outbox;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

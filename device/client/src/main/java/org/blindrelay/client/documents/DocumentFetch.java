@@ -38,8 +38,8 @@ import org.blindrelay.merge.edit.Document;
 import org.blindrelay.reconcile.SnapshotIndex;
 import org.blindrelay.reconcile.Wire;
 import org.blindrelay.secrets.ContentKey;
-import org.blindrelay.sync.Lookups;
 import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.download.Lookups;
 import org.blindrelay.wire.Locate;
 import org.jspecify.annotations.Nullable;
 

@@ -48,9 +48,9 @@ import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.Outbox;
-import org.blindrelay.sync.PrivateRow;
 import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.state.Outbox;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /** One device's documents. But for {@link #document}, call its methods under the device's lock. */

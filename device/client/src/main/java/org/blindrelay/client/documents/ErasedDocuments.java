@@ -37,8 +37,8 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
-import org.blindrelay.sync.AttachmentIndex;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -25,7 +25,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.attachments.AttachmentIndex;
 import org.jspecify.annotations.Nullable;
 
 /** What one erasure of some documents would list. It reads each of their items once. */

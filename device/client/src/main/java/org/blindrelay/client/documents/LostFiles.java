@@ -1,8 +1,8 @@
 package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
-import static org.blindrelay.sync.PrivateRow.LOST_ATTACHMENT;
-import static org.blindrelay.sync.PrivateRow.LOST_FILE;
+import static org.blindrelay.sync.state.PrivateRow.LOST_ATTACHMENT;
+import static org.blindrelay.sync.state.PrivateRow.LOST_FILE;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -27,8 +27,8 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.AttachmentIndex;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.state.PrivateRow;
 
 /**
  * Tells which of a space's files are lost: they lack a chunk here, and are not saved. One that is

@@ -2,7 +2,7 @@ package org.blindrelay.client.documents;
 
 import static java.util.Objects.requireNonNull;
 import static org.blindrelay.store.Engine.Table.PRIVATE;
-import static org.blindrelay.sync.PrivateRow.RESCUED;
+import static org.blindrelay.sync.state.PrivateRow.RESCUED;
 
 import java.time.Instant;
 import java.util.ArrayList;

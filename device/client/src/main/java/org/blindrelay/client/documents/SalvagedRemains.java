@@ -12,7 +12,7 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Purge;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /** Deletes what salvages have kept of documents that are now erased. Needs the lock. */
 public final class SalvagedRemains {

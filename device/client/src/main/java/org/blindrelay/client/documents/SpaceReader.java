@@ -51,9 +51,9 @@ import org.blindrelay.store.Deletion;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
-import org.blindrelay.sync.AttachmentIndex;
-import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which of a space's documents may have changed, and what they show. Needs the lock. */

@@ -1,7 +1,7 @@
 package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
-import static org.blindrelay.sync.PrivateRow.LEFTOVERS;
+import static org.blindrelay.sync.state.PrivateRow.LEFTOVERS;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -33,7 +33,7 @@ import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.graph.History;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

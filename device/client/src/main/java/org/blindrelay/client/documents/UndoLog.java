@@ -26,7 +26,7 @@ import org.blindrelay.merge.crdt.PieceMark;
 import org.blindrelay.merge.crdt.UndoMark;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

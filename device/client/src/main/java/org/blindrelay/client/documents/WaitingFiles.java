@@ -1,8 +1,8 @@
 package org.blindrelay.client.documents;
 
 import static org.blindrelay.store.Engine.Table.PRIVATE;
-import static org.blindrelay.sync.PrivateRow.RESCUED;
-import static org.blindrelay.sync.PrivateRow.WAITING_FILE;
+import static org.blindrelay.sync.state.PrivateRow.RESCUED;
+import static org.blindrelay.sync.state.PrivateRow.WAITING_FILE;
 
 import java.util.ArrayList;
 import java.util.Collections;

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.NewerFormatException;
 import org.blindrelay.reconcile.Link;
-import org.blindrelay.sync.Frames;
+import org.blindrelay.sync.files.Frames;
 import org.blindrelay.wire.Frame;
 import org.jspecify.annotations.Nullable;
 

@@ -13,8 +13,8 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.StoreException;
-import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.PrivateRow;
 
 /**
  * Brings under the budget the files that 0.4.0 fetched in freed spaces, of which it kept no list.

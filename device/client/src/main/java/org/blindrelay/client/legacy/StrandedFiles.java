@@ -12,7 +12,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.crdt.ChangeSummary;
 import org.blindrelay.reconcile.VerifiedStore;
-import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.attachments.AttachmentIndex;
 
 /**
  * Finds the whole files that this device attached, and that have lost their headers, as a salvage

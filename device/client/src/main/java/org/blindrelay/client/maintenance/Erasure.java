@@ -25,11 +25,11 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Statement;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.AttachmentCache;
-import org.blindrelay.sync.Following;
-import org.blindrelay.sync.PrivateRow;
-import org.blindrelay.sync.Restores;
-import org.blindrelay.sync.Saved;
+import org.blindrelay.sync.attachments.AttachmentCache;
+import org.blindrelay.sync.revocation.Restores;
+import org.blindrelay.sync.state.Following;
+import org.blindrelay.sync.state.PrivateRow;
+import org.blindrelay.sync.state.Saved;
 
 /**
  * Deletes a space from a device that was removed from it. The ids of its removals stay, so that the

@@ -12,8 +12,8 @@ import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.LogOrder;
 import org.blindrelay.store.Store;
-import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /** Puts logs in order, with all that names their positions. See {@link LogOrder}. */

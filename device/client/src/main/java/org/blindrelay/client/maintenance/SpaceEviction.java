@@ -25,10 +25,10 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.LogEntry;
 import org.blindrelay.store.PartUses;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.Heads;
-import org.blindrelay.sync.PrivateRow;
-import org.blindrelay.sync.Saved;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.Heads;
+import org.blindrelay.sync.state.PrivateRow;
+import org.blindrelay.sync.state.Saved;
 import org.jspecify.annotations.Nullable;
 
 /**

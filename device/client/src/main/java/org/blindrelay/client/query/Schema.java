@@ -24,7 +24,7 @@ import org.blindrelay.merge.TooLargeException;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /** A catalog's indexes, numbered: first the built-in ones, then the declared ones in order. */
 record Schema(List<Index> declared, boolean isOfAllSpaces) {

@@ -51,11 +51,11 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.Following;
-import org.blindrelay.sync.Outbox;
-import org.blindrelay.sync.Removals;
-import org.blindrelay.sync.RevocationStore;
 import org.blindrelay.sync.SyncActivity;
+import org.blindrelay.sync.revocation.Removals;
+import org.blindrelay.sync.revocation.RevocationStore;
+import org.blindrelay.sync.state.Following;
+import org.blindrelay.sync.state.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /**

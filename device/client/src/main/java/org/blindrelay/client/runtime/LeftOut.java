@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.blindrelay.format.Hash;
-import org.blindrelay.sync.AttachmentIndex;
-import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.state.Coverage;
 
 /** Names what one sync, whole or partial, has left on the cluster. Needs the lock. */
 public final class LeftOut {

@@ -25,8 +25,8 @@ import org.blindrelay.client.sync.TimeLimit;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
-import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.Lookups;
+import org.blindrelay.sync.download.Lookups;
+import org.blindrelay.sync.state.Coverage;
 import org.blindrelay.transport.Daemons;
 
 /**

@@ -22,9 +22,9 @@ import org.blindrelay.client.names.Names;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Topic;
-import org.blindrelay.sync.AttachmentIndex;
-import org.blindrelay.sync.Outbox;
-import org.blindrelay.sync.Saved;
+import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.state.Outbox;
+import org.blindrelay.sync.state.Saved;
 
 /** Tells the user of removals, held edits, disputes and missing keys. */
 public final class StatusReporter {

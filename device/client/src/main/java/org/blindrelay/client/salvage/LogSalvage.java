@@ -30,9 +30,9 @@ import org.blindrelay.store.PositionSet;
 import org.blindrelay.store.SpaceStore;
 import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
-import org.blindrelay.sync.AttachmentIndex;
-import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -31,11 +31,11 @@ import org.blindrelay.store.Engine;
 import org.blindrelay.store.ForwardingEngine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.StoreException;
-import org.blindrelay.sync.AttachmentIndex;
-import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.PrivateRow;
-import org.blindrelay.sync.PrivateRow.Repair;
-import org.blindrelay.sync.RevocationStore;
+import org.blindrelay.sync.attachments.AttachmentIndex;
+import org.blindrelay.sync.revocation.RevocationStore;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow.Repair;
 import org.jspecify.annotations.Nullable;
 
 /**

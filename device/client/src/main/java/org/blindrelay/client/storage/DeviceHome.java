@@ -29,7 +29,7 @@ import org.blindrelay.store.Store;
 import org.blindrelay.store.StoreException;
 import org.blindrelay.store.sqlite.LogFile;
 import org.blindrelay.store.sqlite.SqliteEngine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
 import org.blindrelay.reconcile.Loop;
-import org.blindrelay.sync.ClusterSync;
-import org.blindrelay.sync.Coverage;
+import org.blindrelay.sync.cluster.ClusterSync;
+import org.blindrelay.sync.state.Coverage;
 import org.jspecify.annotations.Nullable;
 
 /**

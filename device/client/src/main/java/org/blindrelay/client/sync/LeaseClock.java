@@ -8,7 +8,7 @@ import java.time.Instant;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.blindrelay.client.Platform;
-import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.sync.cluster.ClusterSync;
 import org.jspecify.annotations.Nullable;
 
 /**

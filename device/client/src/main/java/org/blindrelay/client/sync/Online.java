@@ -13,8 +13,8 @@ import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.storage.DeviceLock;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.reconcile.Dialer;
-import org.blindrelay.sync.LiveSync;
 import org.blindrelay.sync.SyncObserver;
+import org.blindrelay.sync.background.LiveSync;
 import org.blindrelay.transport.Daemons;
 import org.jspecify.annotations.Nullable;
 

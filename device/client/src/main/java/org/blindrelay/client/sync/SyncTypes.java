@@ -8,10 +8,10 @@ import org.blindrelay.client.PeerSyncResult;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
 import org.blindrelay.client.storage.DeviceLock;
-import org.blindrelay.sync.ClusterSync;
 import org.blindrelay.sync.Moved;
 import org.blindrelay.sync.SyncOutcome;
 import org.blindrelay.sync.SyncRequest;
+import org.blindrelay.sync.cluster.ClusterSync;
 
 /** Converts between the public API's types and the sync's own. */
 public final class SyncTypes {

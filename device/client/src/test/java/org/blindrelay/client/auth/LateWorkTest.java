@@ -12,7 +12,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.store.Batch;
-import org.blindrelay.sync.Removals;
+import org.blindrelay.sync.revocation.Removals;
 import org.junit.jupiter.api.Test;
 
 /** What a member shows of a lost device's work, while no removal has settled that. */

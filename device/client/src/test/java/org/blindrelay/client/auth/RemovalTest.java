@@ -25,7 +25,7 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine.Table;
 import org.blindrelay.store.MemoryEngine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -20,7 +20,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
-import org.blindrelay.sync.RevocationStore;
+import org.blindrelay.sync.revocation.RevocationStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

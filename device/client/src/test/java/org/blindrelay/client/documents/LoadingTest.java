@@ -19,7 +19,7 @@ import org.blindrelay.format.Topic;
 import org.blindrelay.merge.Json;
 import org.blindrelay.merge.Transaction;
 import org.blindrelay.store.Batch;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -22,8 +22,8 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.merge.crdt.Attachments;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.Coverage;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.Coverage;
+import org.blindrelay.sync.state.PrivateRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

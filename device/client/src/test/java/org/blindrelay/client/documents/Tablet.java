@@ -10,7 +10,7 @@ import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.MemoryEngine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /** A writer whose disk a test can crash, copy and damage. */
 final class Tablet {

@@ -28,7 +28,7 @@ import org.blindrelay.merge.Transaction;
 import org.blindrelay.merge.UndoRefusedException;
 import org.blindrelay.merge.UndoRefusedException.Reason;
 import org.blindrelay.store.Batch;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;

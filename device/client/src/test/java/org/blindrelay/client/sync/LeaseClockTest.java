@@ -7,7 +7,7 @@ import java.time.Instant;
 import java.util.Random;
 import java.util.function.LongSupplier;
 import org.blindrelay.client.auth.Office;
-import org.blindrelay.sync.ClusterSync;
+import org.blindrelay.sync.cluster.ClusterSync;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

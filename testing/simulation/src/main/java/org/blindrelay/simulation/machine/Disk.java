@@ -18,7 +18,7 @@ import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.MemoryEngine;
 import org.blindrelay.store.StoreException;
-import org.blindrelay.sync.DownloadRoom;
+import org.blindrelay.sync.download.DownloadRoom;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,7 +4,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.ClusterMap;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.NodeKeys;
+import org.blindrelay.sync.receipts.NodeKeys;
 import org.blindrelay.transport.ClusterMapJson;
 import org.jspecify.annotations.Nullable;
 

@@ -16,7 +16,7 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DeviceSecrets;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /** Who this device is and whom it trusts. Reads come from the engine, so nothing goes stale. */

@@ -10,7 +10,7 @@ import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.ValidKeys;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /**
  * The public keys that this device last used and has fully validated, in one row, so that a later

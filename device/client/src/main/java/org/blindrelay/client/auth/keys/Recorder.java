@@ -23,7 +23,7 @@ import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.store.Batch;
-import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.state.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /** Signs, stores and queues this device's access records. */

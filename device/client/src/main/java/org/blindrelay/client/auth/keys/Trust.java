@@ -17,7 +17,7 @@ import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.VerifiedStore;
-import org.blindrelay.sync.RevocationStore;
+import org.blindrelay.sync.revocation.RevocationStore;
 import org.jspecify.annotations.Nullable;
 
 /** Which spaces and devices the revocation list leaves this device to trust. */

@@ -8,7 +8,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /**
  * Remembers the bundles that each record keeps: those that it names, and their authors' earlier.

@@ -22,8 +22,8 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Cursor;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.Outbox;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.Outbox;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,7 +10,7 @@ import org.blindrelay.format.Encoder;
 import org.blindrelay.format.FormatException;
 import org.blindrelay.format.Hash;
 import org.blindrelay.secrets.ChunkCipher;
-import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.attachments.AttachmentIndex;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,7 +10,7 @@ import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.documents.changes.LogView;
 import org.blindrelay.format.Hash;
 import org.blindrelay.merge.edit.Document;
-import org.blindrelay.sync.AttachmentIndex;
+import org.blindrelay.sync.attachments.AttachmentIndex;
 import org.jspecify.annotations.Nullable;
 
 /**

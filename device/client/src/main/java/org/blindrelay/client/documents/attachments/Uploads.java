@@ -20,7 +20,7 @@ import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
 import org.blindrelay.store.Keys;
 import org.blindrelay.store.PartUses;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /**
  * The stored chunks that no change names yet. A row lists each batch of them, so those of an

@@ -32,7 +32,7 @@ import org.blindrelay.secrets.ContentKey;
 import org.blindrelay.secrets.DocumentKey;
 import org.blindrelay.store.LogOrder;
 import org.blindrelay.store.SpaceStore;
-import org.blindrelay.sync.Outbox;
+import org.blindrelay.sync.state.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /** All that a device has stored of one document: its bundles, unsealed changes and keys. */

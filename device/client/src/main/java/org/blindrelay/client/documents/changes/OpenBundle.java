@@ -21,8 +21,8 @@ import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.DamagedException;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.Outbox;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.Outbox;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

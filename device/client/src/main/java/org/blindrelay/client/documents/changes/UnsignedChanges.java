@@ -18,8 +18,8 @@ import org.blindrelay.merge.Footprint;
 import org.blindrelay.reconcile.VerifiedStore;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.Outbox;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.Outbox;
+import org.blindrelay.sync.state.PrivateRow;
 
 /** The device's unsealed changes, as one {@link OpenBundle} for each space. */
 public final class UnsignedChanges {

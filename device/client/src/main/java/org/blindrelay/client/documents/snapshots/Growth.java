@@ -15,7 +15,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.Topic;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /**
  * Notices which documents have grown by about two thousand changes, across syncs and restarts.

@@ -10,7 +10,7 @@ import org.blindrelay.merge.Footprint;
 import org.blindrelay.merge.edit.DeadValueFilter;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 
 /**
  * Remembers that a document outgrew the heap, so that no call fills the memory to find that again.

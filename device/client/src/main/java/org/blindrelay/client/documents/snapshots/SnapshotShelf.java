@@ -21,7 +21,7 @@ import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.snapshot.Snapshot;
 import org.blindrelay.store.Batch;
 import org.blindrelay.store.Engine;
-import org.blindrelay.sync.PrivateRow;
+import org.blindrelay.sync.state.PrivateRow;
 import org.jspecify.annotations.Nullable;
 
 /**

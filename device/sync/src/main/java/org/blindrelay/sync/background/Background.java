@@ -1,0 +1,423 @@
+package org.blindrelay.sync.background;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.blindrelay.format.AttachmentHeader;
+import org.blindrelay.format.Item;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.ReceiptDigests;
+import org.blindrelay.sync.SyncObserver;
+import org.blindrelay.sync.SyncOutcome;
+import org.blindrelay.sync.SyncProblem;
+import org.blindrelay.sync.link.BackOff;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a device that syncs in the background connects, syncs, hangs up and waits. Call it
+ * from its loop, unless a method says otherwise. The loop need not hold the device's lock.
+ */
+public final class Background {
+  /**
+   * At first. It is under the time after which a connection syncs by itself, with no result to
+   * show.
+   */
+  private static final int RENEW_MILLIS = 25_000;
+
+  /** Lets a burst of edits share a bundle, and a burst of arrivals a report. */
+  private static final int GATHER_MILLIS = 10;
+
+  /** Lets a run of pushes share the sync that confirms them. */
+  private static final int MIN_CONFIRM_MILLIS = 500;
+
+  private static final int MAX_CONFIRM_MILLIS = 5000;
+
+  /** On a slow link or a busy cluster, that sync waits this many times as long as the last took. */
+  private static final int CONFIRM_PAUSE_FACTOR = 5;
+
+  /** Twice round a space's replicas. */
+  private static final int MAX_FAILED_DIALS = 6;
+
+  /**
+   * The search for a newer map begins only with the last of those dials. So each attempt that finds
+   * no link lets the next go on for longer.
+   */
+  private static final int FIRST_SEARCH_MILLIS = 1000;
+
+  private static final int MAX_SEARCH_MILLIS = 16_000;
+
+  /** What it is doing. */
+  public enum State {
+    /** No connection and no timer. */
+    OFFLINE,
+    /** A sync is running, and the device is not known to be up to date. */
+    SYNCING,
+    /** Connected, with no sync running. An edit, a push, a lost link or a timer starts one. */
+    UP_TO_DATE,
+    /** A sync is running, though nothing has happened since the last. */
+    RENEWING,
+    /** After a failure. It has no connection, and only its timer or the user ends the wait. */
+    WAITING
+  }
+
+  /**
+   * What to show the user.
+   *
+   * @param currentAsOf later than {@code asOf} after a renewal, or if the link is too slow for
+   *     leases
+   * @param nextAttempt when the wait ends, while it is {@link State#WAITING}
+   * @param problems why the latest sync failed, until one completes
+   */
+  public record Status(
+      State state,
+      @Nullable Instant asOf,
+      @Nullable Instant currentAsOf,
+      @Nullable Instant nextAttempt,
+      List<SyncProblem> problems) {}
+
+  /** What it needs from the device. */
+  public interface Host {
+    /** Whether the user wants it to sync. */
+    boolean isOnline();
+
+    /** Whether there is a reason to sync at once, such as an edit. */
+    boolean hasUnsent();
+
+    /** Whether anything is not saved, such as what one replica has pushed. */
+    boolean hasUnsaved();
+
+    /** The time to show the user. */
+    Instant now();
+
+    Connection connect(SyncObserver observer);
+  }
+
+  /** A {@link LiveSync}, wherever it runs. */
+  public interface Connection {
+    /** Starts a whole sync, and tells the ending how it went. */
+    void sync(boolean leases, Ending ending);
+
+    /** See {@link LiveSync#syncPartly}. {@code done} may be called on any thread. */
+    void syncPartly(boolean confirmPushes, Consumer<Boolean> done);
+
+    /** See {@link LiveSync#edited}. */
+    void edited();
+
+    boolean isOpen();
+
+    void close();
+  }
+
+  /** Hears once how a sync ended, on any thread. */
+  public interface Ending {
+    /** See {@link SyncOutcome}. {@code asOf} is null unless the device is up to date. */
+    void ended(@Nullable Instant asOf, @Nullable Instant currentAsOf, List<SyncProblem> problems);
+  }
+
+  private final Host host;
+  private final Loop loop;
+  private final BackOff backOff;
+  private final Renewals renewals = new Renewals(RENEW_MILLIS);
+  private final SyncObserver listener;
+  private final AtomicLong changesSent = new AtomicLong();
+  private final AtomicLong changesReceived = new AtomicLong();
+  private final AtomicBoolean reviewDue = new AtomicBoolean();
+  private volatile Status status = new Status(State.OFFLINE, null, null, null, List.of());
+  private @Nullable Session session;
+  private Loop.Timer timer = () -> {};
+
+  /** Whether a whole sync was asked for that must start later than the running one did. */
+  private boolean again;
+
+  /** Whether an access record has come since the last whole sync, which may call for an erasure. */
+  private volatile boolean accessChanged;
+
+  /** Whether the whole sync that is running takes no lease. */
+  private boolean renewsUnleased;
+
+  private long movedBeforeSync;
+  private long searchMillis;
+  private long syncStartedAt;
+
+  /** How long a push now waits for the sync that confirms it. */
+  private long confirmMillis;
+
+  private long confirmAt = Long.MAX_VALUE;
+
+  /** It does nothing before {@link #syncNow}. */
+  public Background(Host host, Loop loop, BackOff backOff, SyncObserver listener) {
+    this.host = host;
+    this.loop = loop;
+    this.backOff = backOff;
+    this.listener = listener;
+  }
+
+  /** Any thread may call. */
+  public Status status() {
+    return status;
+  }
+
+  /** Any thread may call. */
+  public long changesSent() {
+    return changesSent.get();
+  }
+
+  /** Any thread may call. */
+  public long changesReceived() {
+    return changesReceived.get();
+  }
+
+  /** Cuts any wait short. If the device is not online, it hangs up instead. */
+  public void syncNow() {
+    backOff.reset();
+    start();
+  }
+
+  /** Hangs up, and forgets its problems. */
+  public void goOffline() {
+    hangUp();
+    timer.cancel();
+    status = new Status(State.OFFLINE, status.asOf, status.currentAsOf, null, List.of());
+  }
+
+  /** An edit starts a sync, but does not cut a wait short. Any thread may call. */
+  public void written() {
+    if (reviewDue.compareAndSet(false, true)) {
+      loop.execute(() -> loop.after(GATHER_MILLIS, this::review));
+    }
+  }
+
+  /** Hangs up and waits. Whoever runs the loop calls this if one of its tasks throws. */
+  public void failed(List<SyncProblem> problems) {
+    if (!host.isOnline()) {
+      goOffline();
+      return;
+    }
+    hangUp();
+    if (moved() != movedBeforeSync) {
+      backOff.reset();
+    }
+    long wait = backOff.nextMillis();
+    status =
+        new Status(
+            State.WAITING, status.asOf, status.currentAsOf, host.now().plusMillis(wait), problems);
+    startAfter(wait);
+  }
+
+  private void review() {
+    reviewDue.set(false);
+    if (session != null && status.state != State.UP_TO_DATE) {
+      session.connection.edited(); // It may be waiting only for attachments, over another link.
+    }
+    if (status.state == State.UP_TO_DATE) {
+      carryOn();
+    } else if (status.state == State.RENEWING && host.hasUnsent()) {
+      enter(State.SYNCING);
+    }
+  }
+
+  /** With no sync running, starts the one that is due, or sets the timer for the next. */
+  private void carryOn() {
+    long now = loop.nowMillis();
+    boolean unsent = host.hasUnsent();
+    if (!unsent && confirmAt == Long.MAX_VALUE && host.hasUnsaved()) {
+      confirmAt = now + confirmMillis;
+    }
+    long untilRenewal = renewals.millisLeft(now, moved());
+    Session over = requireNonNull(session);
+    if (!again && !unsent && untilRenewal > 0 && now < confirmAt) {
+      enter(State.UP_TO_DATE);
+      timer.cancel();
+      timer = loop.after(Math.min(now + untilRenewal, confirmAt) - now, this::carryOn);
+    } else if (!host.isOnline() || !over.connection.isOpen()) {
+      start();
+    } else if (again || accessChanged || untilRenewal == 0) {
+      // A renewal proves nothing new, so it holds up no writer. A slow link tries again to prove
+      // it.
+      boolean leases = again || accessChanged || !status.problems.isEmpty();
+      sync(over, again || unsent ? State.SYNCING : State.RENEWING, leases);
+    } else {
+      syncPartly(over, unsent ? State.SYNCING : State.RENEWING, now >= confirmAt);
+    }
+  }
+
+  /** A running sync goes on over the next link. */
+  private void linkLost() {
+    if (status.state == State.UP_TO_DATE) {
+      start();
+    }
+    doubtLink();
+  }
+
+  /**
+   * The link may no longer be one over which it can be up to date, so it has to prove that anew.
+   */
+  private void doubtLink() {
+    again |= renewsUnleased;
+    if (status.state == State.RENEWING) {
+      enter(State.SYNCING);
+    }
+  }
+
+  private void start() {
+    if (!host.isOnline()) {
+      goOffline();
+    } else if (session == null || !session.connection.isOpen()) {
+      hangUp();
+      session = new Session();
+      sync(session, State.SYNCING, true);
+    } else if (status.state == State.UP_TO_DATE) {
+      sync(session, State.RENEWING, true);
+    } else {
+      again = true;
+    }
+  }
+
+  private void begin(State state) {
+    timer.cancel();
+    movedBeforeSync = moved();
+    syncStartedAt = loop.nowMillis();
+    enter(state);
+  }
+
+  /** The status keeps the times of the last whole sync. */
+  private void syncPartly(Session over, State state, boolean confirmPushes) {
+    begin(state);
+    if (confirmPushes) {
+      confirmAt = Long.MAX_VALUE;
+    }
+    over.connection.syncPartly(
+        confirmPushes,
+        sufficed ->
+            over.decide(
+                () -> {
+                  again |= !sufficed;
+                  afterSync();
+                }));
+  }
+
+  private void sync(Session over, State state, boolean leases) {
+    begin(state);
+    again = false;
+    renewsUnleased = !leases;
+    confirmAt = Long.MAX_VALUE;
+    if (state == State.RENEWING || !leases) {
+      timer = loop.after(ReceiptDigests.LEASE_CAP_MILLIS, this::doubtLink);
+    }
+    over.connection.sync(
+        leases, (asOf, current, problems) -> over.decide(() -> ended(asOf, current, problems)));
+  }
+
+  private void ended(
+      @Nullable Instant asOf, @Nullable Instant currentAsOf, List<SyncProblem> problems) {
+    renewsUnleased = false;
+    if (currentAsOf == null) {
+      failed(problems);
+      return;
+    }
+    backOff.reset();
+    searchMillis = 0;
+    accessChanged = false;
+    renewals.renewed(loop.nowMillis(), moved());
+    status =
+        new Status(status.state, asOf != null ? asOf : status.asOf, currentAsOf, null, problems);
+    afterSync();
+  }
+
+  private void afterSync() {
+    long pause = CONFIRM_PAUSE_FACTOR * (loop.nowMillis() - syncStartedAt);
+    confirmMillis = Math.max(MIN_CONFIRM_MILLIS, Math.min(pause, MAX_CONFIRM_MILLIS));
+    carryOn();
+  }
+
+  private void enter(State state) {
+    status = new Status(state, status.asOf, status.currentAsOf, null, status.problems);
+  }
+
+  private void hangUp() {
+    if (session != null) {
+      session.connection.close();
+      session = null;
+    }
+  }
+
+  private void startAfter(long millis) {
+    timer.cancel();
+    timer = loop.after(millis, this::start);
+  }
+
+  private long moved() {
+    return changesSent.get() + changesReceived.get();
+  }
+
+  /** One connection, which it hears from that connection's thread. */
+  private final class Session implements SyncObserver {
+    final Connection connection = host.connect(this);
+    private int failedDials;
+    private long giveUpAt;
+
+    /** What a connection says after it has been hung up on counts for nothing. */
+    void decide(Runnable decision) {
+      loop.execute(
+          () -> {
+            if (equals(session)) {
+              decision.run();
+            }
+          });
+    }
+
+    @Override
+    public void acked(Item item) {
+      changesSent.addAndGet(item.changeCount());
+      listener.acked(item);
+    }
+
+    @Override
+    public void stored(Item item) {
+      changesReceived.addAndGet(item.changeCount());
+      if (!item.isContent() && !item.isCache()) {
+        accessChanged = true;
+      }
+      written();
+      listener.stored(item);
+    }
+
+    @Override
+    public void downloaded(AttachmentHeader attachment) {
+      listener.downloaded(attachment);
+    }
+
+    @Override
+    public void warning(String message) {
+      listener.warning(message);
+    }
+
+    @Override
+    public void connected() {
+      decide(() -> failedDials = 0);
+      listener.connected();
+    }
+
+    @Override
+    public void disconnected(String reason) {
+      decide(() -> dialFailed(reason));
+      listener.disconnected(reason);
+    }
+
+    private void dialFailed(String reason) {
+      if (++failedDials == MAX_FAILED_DIALS) {
+        giveUpAt = loop.nowMillis() + searchMillis;
+      }
+      if (failedDials < MAX_FAILED_DIALS || loop.nowMillis() < giveUpAt) {
+        linkLost();
+      } else {
+        searchMillis = Math.min(Math.max(FIRST_SEARCH_MILLIS, 2 * searchMillis), MAX_SEARCH_MILLIS);
+        failed(List.of(SyncProblem.noLink(reason)));
+      }
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package org.blindrelay.sync.cluster;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Quorums;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.SyncProblem;
+import org.blindrelay.sync.Tally;
+import org.blindrelay.sync.link.Connector;
+import org.blindrelay.sync.link.SignaturePreverifier;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
+
+/**
+ * What one round's upload and download share: their requests, their timers, and what went wrong.
+ * Ending a round silences all of it, and the next starts again from what is on disk.
+ */
+public final class Round {
+  private static final int MAX_RETRY_MILLIS = 30_000;
+  private static final int PATIENCE_MILLIS = 2000;
+
+  /**
+   * Counted in checks rather than time, so that a slow or paused device does not blame its link.
+   */
+  private static final int SLOW_LINK_CHECKS = 4;
+
+  private static final int LINK_CHECK_MILLIS = 500;
+
+  public final SyncHost host;
+  public final Tally tally;
+  public final Calls.Group calls;
+  public final SignaturePreverifier signaturePreverifier;
+  public final int gateway;
+  public final long roundTripMillis;
+  public final long startedAt;
+  public final boolean isMetered;
+  private final long bytesBefore;
+
+  /** Why this round falls short, in words for the user. */
+  public final Set<SyncProblem> troubles = new LinkedHashSet<>();
+
+  /** Whether the gateway could not reach enough replicas, so that another might do better. */
+  public boolean gatewayCutOff;
+
+  /** Whether a space had no quorum while the gateway could not reach one of its replicas. */
+  boolean missedReplica;
+
+  /** Whether the gateway has shown that it has the round's requests. */
+  boolean reachedGateway;
+
+  /** Whether the gateway has said that some of them were waiting their turn. */
+  boolean wasHeld;
+
+  /** Whether it took 2 s or more to reach the gateway. Only {@link #timeLink} sets it. */
+  boolean linkIsSlow;
+
+  /** Whether it is to start again without its download if the disk fills, rather than fail. */
+  public boolean yieldsWhenFull;
+
+  /** Whether it has begun to send or fetch attachments. */
+  public boolean movesAttachments;
+
+  /** Whether it has begun to fetch some, so that the acks of its own uploads wait behind them. */
+  public boolean fetchesAttachments;
+
+  /** The notices and access records that it uploads. */
+  public final Set<Hash> offeredAccess = new HashSet<>();
+
+  /** The spaces that it leaves out of any {@code BriefRead}. */
+  public Predicate<Hash> asksInFull = space -> false;
+
+  /** The spaces that a brief read left to be read after it. */
+  public List<Hash> readSecond = List.of();
+
+  /** How long its brief read took, if a second read had to follow. */
+  public long briefReadMillis = Long.MAX_VALUE;
+
+  public long retryAfterMillis;
+  boolean metQuota;
+
+  private final Loop loop;
+  private final Connector connector;
+  private final Set<Integer> unreachable = new LinkedHashSet<>();
+  private final List<IntConsumer> unreachableListeners = new ArrayList<>();
+  private final List<Loop.Timer> timers = new ArrayList<>();
+  private final Map<Integer, Quorums> used = new HashMap<>();
+  private Runnable onEnd = () -> {};
+  private boolean ended;
+
+  Round(SyncHost host, Loop loop, Tally tally, Connector connector) {
+    this.host = host;
+    this.loop = loop;
+    this.tally = tally;
+    this.connector = connector;
+    this.calls = connector.calls.group(connector::send);
+    this.signaturePreverifier = connector.signaturePreverifier;
+    this.gateway = connector.gateway();
+    this.startedAt = loop.nowMillis();
+    this.isMetered = host.following().coverage().isMetered();
+    this.bytesBefore = bytesOnLink();
+    this.roundTripMillis = connector.roundTripMillis();
+  }
+
+  /** About that long, within reason, and spread so that devices do not return together. */
+  public static long retryDelay(long millis, Random random) {
+    int delay = (int) Math.max(1, Math.min(millis, MAX_RETRY_MILLIS));
+    return delay / 2L + random.nextInt(delay);
+  }
+
+  void end() {
+    ended = true;
+    calls.forget();
+    timers.forEach(Loop.Timer::cancel);
+    onEnd.run();
+  }
+
+  /** Call it once the requests have been sent. */
+  void timeLink() {
+    checkLink(SLOW_LINK_CHECKS);
+  }
+
+  private void checkLink(int checksLeft) {
+    if (checksLeft == 0) {
+      linkIsSlow = !reachedGateway;
+    } else if (!reachedGateway) {
+      after(LINK_CHECK_MILLIS, () -> checkLink(checksLeft - 1));
+    }
+  }
+
+  LongSupplier leaseTimer() {
+    return loop.leaseTimer();
+  }
+
+  public long nowMillis() {
+    return loop.nowMillis();
+  }
+
+  /** What the link has carried either way since the round began, or has yet to. */
+  long bytes() {
+    return bytesOnLink() - bytesBefore;
+  }
+
+  private long bytesOnLink() {
+    return connector.bytesSent() + connector.unsentBytes() + connector.bytesReceived();
+  }
+
+  /** About how much is waiting for the link to carry it. */
+  public long unsentBytes() {
+    return connector.unsentBytes();
+  }
+
+  public boolean linksAreShort() {
+    return connector.linksAreShort();
+  }
+
+  /** Sends a frame that gets no reply. */
+  void tell(Frame.Builder frame) {
+    connector.send(frame);
+  }
+
+  /** Returns the trouble in words. The fault may be in the device's own map. */
+  public String wronglySigned(int node, String what) {
+    connector.doubtMap();
+    return "node " + node + ": its " + what + " is wrongly signed";
+  }
+
+  void onEnd(Runnable task) {
+    onEnd = task;
+  }
+
+  /** Runs a task later, unless the round has ended by then. */
+  public Loop.Timer after(long millis, Runnable task) {
+    Loop.Timer timer = loop.after(millis, () -> ifRunning(task));
+    timers.add(timer);
+    return timer;
+  }
+
+  /** Runs a task once a count of replies has stood still for a while. */
+  public void whenSilent(IntSupplier replies, Runnable task) {
+    int before = replies.getAsInt();
+    after(
+        PATIENCE_MILLIS + 2 * roundTripMillis,
+        () -> {
+          if (replies.getAsInt() == before) {
+            task.run();
+          } else {
+            whenSilent(replies, task);
+          }
+        });
+  }
+
+  /** Runs a task once the current one is over, unless the round has ended by then. */
+  public void soon(Runnable task) {
+    loop.execute(() -> ifRunning(task));
+  }
+
+  private void ifRunning(Runnable task) {
+    if (!ended) {
+      task.run();
+    }
+  }
+
+  /** The same for as long as the round lasts. */
+  public Quorums quorums(Hash space) {
+    ClusterMap map = host.map();
+    return used.computeIfAbsent(map.partitionNumber(space), number -> new Quorums(map, number));
+  }
+
+  public List<Integer> replicas(Hash space) {
+    return quorums(space).members();
+  }
+
+  /** Whether the device's map no longer agrees with what this round has asked. */
+  boolean isOutdated() {
+    return used.entrySet().stream().anyMatch(e -> !e.getValue().holdsIn(host.map(), e.getKey()));
+  }
+
+  public void onUnreachable(IntConsumer listener) {
+    unreachableListeners.add(listener);
+  }
+
+  /** The gateway says that requests to a node may have been lost. */
+  void unreachable(int node) {
+    unreachable.add(node);
+    new ArrayList<>(unreachableListeners).forEach(each -> ifRunning(() -> each.accept(node)));
+  }
+
+  public String refused(int node, Refusal refusal) {
+    retryAfterMillis = Math.max(retryAfterMillis, refusal.getRetryAfterMs());
+    metQuota |= refusal.getAtQuota();
+    return "node " + node + ": " + Wire.detail(refusal);
+  }
+
+  /** Records that a space had no quorum. */
+  public void noQuorum(Hash space, String toDo, Set<String> refusals) {
+    noQuorum(space, SyncProblem.Kind.NO_QUORUM, toDo, refusals);
+  }
+
+  public void noQuorum(Hash space, SyncProblem.Kind kind, String toDo, Set<String> refusals) {
+    List<Integer> lost = new ArrayList<>(replicas(space));
+    lost.retainAll(unreachable);
+    missedReplica |= !lost.isEmpty();
+    Quorums quorums = quorums(space);
+    gatewayCutOff |=
+        quorums.canForm(slot -> true)
+            && !quorums.canForm(slot -> !lost.contains(quorums.members().get(slot)));
+    List<String> causes = new ArrayList<>(refusals);
+    lost.forEach(node -> causes.add("node " + node + " is unreachable"));
+    String cause = causes.isEmpty() ? "no two agreed in time" : String.join("; ", causes);
+    troubles.add(
+        SyncProblem.in(
+            host,
+            space,
+            kind,
+            "no two replicas could " + toDo + " space " + host.describe(space) + ": " + cause));
+  }
+}

@@ -1,0 +1,5 @@
+/** Reading spaces from their replicas. */
+@NullMarked
+package org.blindrelay.sync.download;
+
+import org.jspecify.annotations.NullMarked;

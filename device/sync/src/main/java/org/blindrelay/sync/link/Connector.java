@@ -1,0 +1,340 @@
+package org.blindrelay.sync.link;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.FormatException;
+import org.blindrelay.format.Hash;
+import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.sync.SyncHost;
+import org.blindrelay.sync.cluster.Round;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.Refusal;
+import org.blindrelay.wire.Release;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a link to some gateway. From its start until it is stopped, it has a link, or is {@link
+ * Dialling}, or both while the link is in {@link #doubt}. It handles the frames that concern the
+ * link itself, and passes on the rest.
+ */
+public final class Connector implements Link.Listener {
+  /** Longer than TCP takes to recover from a loss behind a queue of 10 s. */
+  private static final int MAX_DOUBT_MILLIS = 45_000;
+
+  /** TCP and TLS. */
+  private static final int ROUND_TRIPS_TO_OPEN = 2;
+
+  public interface Events {
+    void connected();
+
+    void received(Frame frame);
+
+    /** A link was lost, or could not be opened. Another is on its way. */
+    void lost(String reason, boolean notEnrolled);
+  }
+
+  /** What may be wrong with the open link, for as long as it {@code stands}. */
+  private record Doubt(String reason, BooleanSupplier stands, Loop.Timer limit) {}
+
+  public final Calls calls = new Calls();
+  public final LinkMonitor monitor;
+  public final SignaturePreverifier signaturePreverifier;
+  private final SyncHost host;
+  private final Loop loop;
+  private final Dialling dialling;
+  private final MapNews news;
+  private final ShortLinks shortLinks = new ShortLinks();
+  private Runnable onMapChange = () -> {};
+  private @Nullable Events events;
+  private @Nullable Link link;
+  private @Nullable Doubt doubt;
+  private int gateway = -1;
+  private int failedRivals;
+  private boolean wasServed;
+  private boolean endedByGateway;
+  private long earlierBytesSent;
+  private long earlierBytesReceived;
+
+  public Connector(SyncHost host, Loop loop, Dialer dialer) {
+    this.host = host;
+    this.loop = loop;
+    this.monitor = new LinkMonitor(loop, this::fellSilent);
+    this.signaturePreverifier =
+        new SignaturePreverifier(loop, host.verifiedStore().verifier(), this);
+    this.news = new MapNews(host, new NewsEvents());
+    this.dialling = new Dialling(host, loop, dialer, signaturePreverifier, this::retire);
+  }
+
+  /** Sets the one task to run when the device's map may have changed under an open link. */
+  public void onMapChange(Runnable task) {
+    onMapChange = task;
+  }
+
+  public void doubtMap() {
+    news.doubt();
+  }
+
+  private final class NewsEvents implements MapNews.Events {
+    @Override
+    public void send(Frame.Builder frame) {
+      Connector.this.send(frame);
+    }
+
+    @Override
+    public void drop(String reason) {
+      Connector.this.drop(reason);
+    }
+
+    @Override
+    public void mapChanged() {
+      ClusterMap map = host.map();
+      if (gateway < map.nodes().size() && !map.isGone(gateway)) {
+        onMapChange.run();
+      } else {
+        drop("it has left the cluster");
+      }
+    }
+  }
+
+  /** Starts to connect, and keeps reconnecting until stopped. */
+  public void start(Events listener) {
+    events = listener;
+    dialling.start();
+  }
+
+  /** Dials any gateway but this one. -1 is none. */
+  public void avoid(int node) {
+    dialling.rotation.avoid(node);
+  }
+
+  public boolean isConnected() {
+    return link != null;
+  }
+
+  /** Whether the link that was just lost had worked, until its gateway died or sent it on. */
+  public boolean lostWorkingGateway() {
+    return wasServed && endedByGateway;
+  }
+
+  /**
+   * Tells the gateway that the sync is over. It then pulses less, and is checked less often.
+   *
+   * @param alone whether no other link brings the same pushes
+   */
+  public void rest(boolean alone) {
+    monitor.rest(alone);
+    dialling.setResting(true);
+    send(Frame.newBuilder().setRelease(Release.newBuilder().setIdle(true)));
+  }
+
+  /** A sync is about to start. */
+  public void wake() {
+    monitor.wake();
+    dialling.setResting(false);
+  }
+
+  public long bytesSent() {
+    return earlierBytesSent + (link == null ? 0 : link.bytesSent());
+  }
+
+  public long bytesReceived() {
+    return earlierBytesReceived + (link == null ? 0 : link.bytesReceived());
+  }
+
+  private void retire(Link ended) {
+    earlierBytesSent += ended.bytesSent();
+    earlierBytesReceived += ended.bytesReceived();
+  }
+
+  public int gateway() {
+    return gateway;
+  }
+
+  public long roundTripMillis() {
+    return monitor.roundTripMillis();
+  }
+
+  public void send(Frame.Builder frame) {
+    monitor.send(linksAreShort() ? shortLinks.askingForSmallReplies(frame) : frame);
+  }
+
+  /** Whether links keep breaking too soon for large frames. */
+  public boolean linksAreShort() {
+    return shortLinks.isLikelyShort(bytesOnLink());
+  }
+
+  private long bytesOnLink() {
+    return link == null ? 0 : link.bytesSent() + link.bytesReceived();
+  }
+
+  public long unsentBytes() {
+    return monitor.unsentBytes();
+  }
+
+  /** Gives up on this gateway, and moves to the next. */
+  public void drop(String reason) {
+    drop(reason, false, 0);
+  }
+
+  private void fellSilent() {
+    long heard = bytesReceivedOnLink();
+    doubt("it has gone silent", () -> bytesReceivedOnLink() == heard);
+  }
+
+  private long bytesReceivedOnLink() {
+    return link == null ? 0 : link.bytesReceived();
+  }
+
+  /**
+   * Dials another gateway, and gives this one up only if the doubt still stands when that has
+   * opened. A handshake goes twice through whatever queue holds this link up, so a slow link wins.
+   */
+  public void doubt(String reason, BooleanSupplier stands) {
+    if (doubt != null && !doubt.stands.getAsBoolean()) {
+      settleDoubt();
+    }
+    if (link != null && doubt == null) {
+      doubt = new Doubt(reason, stands, loop.after(MAX_DOUBT_MILLIS, this::settleDoubt));
+      failedRivals = 0;
+      dialling.start();
+    }
+  }
+
+  private void settleDoubt() {
+    if (doubt != null && doubt.stands.getAsBoolean()) {
+      dialling.symptoms.stalled(gateway);
+      shortLinks.broke(bytesOnLink());
+      drop(doubt.reason);
+    } else if (doubt != null) {
+      endDoubt();
+      dialling.stop();
+      dialling.symptoms.forget();
+    }
+  }
+
+  private void endDoubt() {
+    if (doubt != null) {
+      doubt.limit.cancel();
+      doubt = null;
+    }
+  }
+
+  private void drop(String reason, boolean notEnrolled, long retryMillis) {
+    if (link != null) {
+      endDoubt();
+      monitor.stop();
+      link.abort();
+      retire(link);
+      link = null;
+      dialling.restart(retryMillis);
+      requireNonNull(events).lost("node " + gateway + ": " + reason, notEnrolled);
+      wasServed = false;
+      endedByGateway = false;
+    }
+  }
+
+  public void madeProgress() {
+    dialling.madeProgress();
+  }
+
+  /** What the user might do about a sync that gets nowhere. */
+  public List<String> advice() {
+    return dialling.advice();
+  }
+
+  public void stop() {
+    endDoubt();
+    monitor.stop();
+    dialling.stop();
+    if (link != null) {
+      link.finish();
+      retire(link);
+      link = null;
+    }
+  }
+
+  @Override
+  public void opened(Link opened, Hash tlsPin) {
+    if (dialling.isAttempt(opened)) {
+      settleDoubt();
+    }
+    Dialling.Attempt attempt = dialling.opened(opened);
+    if (attempt != null) {
+      link = opened;
+      gateway = attempt.node();
+      news.connected();
+      monitor.start(opened, (loop.nowMillis() - attempt.startedAt()) / ROUND_TRIPS_TO_OPEN);
+      requireNonNull(events).connected();
+    }
+  }
+
+  @Override
+  public void received(Link from, Frame frame) {
+    if (!from.equals(link)) {
+      return;
+    }
+    monitor.received(frame);
+    if (doubt != null && !doubt.stands.getAsBoolean()) {
+      settleDoubt();
+    }
+    dialling.answered();
+    if (frame.hasRefusal() && frame.getRefusal().getReason() == Refusal.Reason.UNAUTHENTICATED) {
+      host.revocations().turnedAway(frame.getRefusal());
+      drop(Wire.detail(frame.getRefusal()), true, 0);
+    } else if (frame.getRefusal().getReason() == Refusal.Reason.GO_ELSEWHERE) {
+      dialling.sentOnBy(gateway);
+      endedByGateway = true;
+      drop(Wire.detail(frame.getRefusal()));
+    } else if (frame.hasRefusal() && frame.getRequest() == 0) {
+      long wait = Round.retryDelay(frame.getRefusal().getRetryAfterMs(), host.random());
+      drop(Wire.detail(frame.getRefusal()), false, wait);
+    } else if (frame.hasMapUpdate()) {
+      news.updated(frame);
+    } else if (frame.hasRefusal() && frame.getMapVersion() != 0) {
+      if (calls.awaits(frame)) {
+        news.refused(frame.getMapVersion());
+      }
+    } else {
+      dialling.accepted();
+      if (frame.getRequest() != 0) {
+        dialling.served();
+        wasServed = true;
+      }
+      passOn(frame);
+    }
+  }
+
+  private void passOn(Frame frame) {
+    Frame whole;
+    try {
+      whole = calls.awaits(frame) ? shortLinks.reassembled(frame) : frame;
+    } catch (FormatException e) {
+      drop("it sent a malformed reply: " + e.getMessage());
+      return;
+    }
+    requireNonNull(events).received(whole);
+  }
+
+  @Override
+  public void closed(Link closed, String reason) {
+    Dialling.Attempt attempt = dialling.closed(closed);
+    if (attempt != null && link != null) {
+      if (++failedRivals == ClusterMap.REPLICAS) {
+        settleDoubt();
+      }
+    } else if (attempt != null) {
+      requireNonNull(events).lost("node " + attempt.node() + ": " + reason, false);
+    } else if (closed.equals(link)) {
+      shortLinks.broke(bytesOnLink());
+      endedByGateway = true;
+      drop(reason);
+    }
+  }
+}

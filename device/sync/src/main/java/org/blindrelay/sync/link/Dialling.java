@@ -1,0 +1,314 @@
+package org.blindrelay.sync.link;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.reconcile.ClusterDiscovery;
+import org.blindrelay.reconcile.Dialer;
+import org.blindrelay.reconcile.Hellos;
+import org.blindrelay.reconcile.Link;
+import org.blindrelay.reconcile.Loop;
+import org.blindrelay.sync.SyncHost;
+import org.blindrelay.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens a link to some gateway. If one is slow to connect, it tries the next as well, and the first
+ * to open wins. If none does, or one sends the device on although it insists, a {@link
+ * ClusterDiscovery} looks for another map meanwhile.
+ */
+final class Dialling {
+  private static final int HEDGE_MILLIS = 300;
+  private static final int MAX_DOUBLINGS = 5;
+  private static final int MAX_ATTEMPTS_AT_ONCE = 3;
+  private static final int ATTEMPTS_BEFORE_SCOUTING = 5;
+  private static final int SCOUT_EVERY_MILLIS = 250;
+  private static final int MIN_RETRY_MILLIS = 25;
+  private static final int MAX_RETRY_MILLIS = 500;
+  private static final int OUTAGE_FRACTION = 32;
+  private static final int MAX_RESUMED_OUTAGE_MILLIS = 10_000;
+  private static final Duration MAX_WAIT_AFTER_DROP = Duration.ofSeconds(16);
+
+  /** A pass of the search dials many nodes, so it rests for so many of those waits. */
+  private static final int WAITS_BETWEEN_SEARCHES = 8;
+
+  record Attempt(Rotation.Turn turn, long startedAt, Frame hello) {
+    int node() {
+      return turn.node();
+    }
+  }
+
+  final Rotation rotation;
+  final Symptoms symptoms = new Symptoms();
+  private final SyncHost host;
+  private final Loop loop;
+  private final Dialer dialer;
+  private final Link.Listener listener;
+  private final Consumer<Link> retire;
+  private final ClusterDiscovery clusterDiscovery;
+  private final BackOff afterDrops;
+  private final Map<Link, Attempt> attempts = new LinkedHashMap<>();
+
+  /** The nodes that it has insisted on in vain since one last took it. */
+  private final Set<Integer> refusers = new HashSet<>();
+
+  private Loop.@Nullable Timer timer;
+  private int unopened;
+  private int hedges;
+  private int failuresInARow;
+  private int drops;
+  private long waitAfterDrop;
+  private long offlineSince;
+  private long syncingSince;
+  private boolean hasLink;
+  private boolean isAnswered;
+  private boolean isInsisting;
+  private boolean isResting;
+  private boolean hasRested;
+  private boolean wasServed;
+
+  /** {@code listener} hears every link, and {@code retire} is given each that does not win. */
+  Dialling(SyncHost host, Loop loop, Dialer dialer, Link.Listener listener, Consumer<Link> retire) {
+    this.host = host;
+    this.loop = loop;
+    this.dialer = dialer;
+    this.listener = listener;
+    this.retire = retire;
+    this.rotation = new Rotation(host);
+    this.syncingSince = loop.nowMillis();
+    this.afterDrops =
+        new BackOff(Duration.ofMillis(MAX_RETRY_MILLIS), MAX_WAIT_AFTER_DROP, host.random());
+    this.clusterDiscovery = new ClusterDiscovery(new Search(), loop, dialer, SCOUT_EVERY_MILLIS);
+  }
+
+  /** Dials now, and goes on until a link opens or it is stopped. */
+  void start() {
+    hasLink = false;
+    offlineSince = loop.nowMillis();
+    dial();
+  }
+
+  /** The same after a link was lost, once it has waited at least this long. */
+  void restart(long leastMillis) {
+    hasLink = false;
+    offlineSince = loop.nowMillis();
+    // A handshake ends for the device before it does for the node, so an open link proves little.
+    dialIn(Math.max(isAnswered ? leastMillis : countDrop(), countFailure()));
+  }
+
+  void stop() {
+    endSearch();
+    endAttempts();
+  }
+
+  private void endSearch() {
+    refusers.clear();
+    clusterDiscovery.stop();
+  }
+
+  private void endAttempts() {
+    cancelTimer();
+    new ArrayList<>(attempts.keySet()).forEach(this::abandon);
+    unopened = 0;
+    hedges = 0;
+  }
+
+  /** The gateway has sent a frame, whatever it says. */
+  void answered() {
+    isAnswered = true;
+    drops = 0;
+    waitAfterDrop = 0;
+    afterDrops.reset();
+  }
+
+  /**
+   * A connection was made, and ended with no answer. A swamped node drops one to make room for the
+   * next, so a fleet that came straight back would never let a handshake finish. Returns the wait.
+   */
+  private long countDrop() {
+    waitAfterDrop = ++drops > ClusterMap.REPLICAS ? afterDrops.nextMillis() : 0;
+    return waitAfterDrop;
+  }
+
+  boolean isAttempt(Link link) {
+    return attempts.containsKey(link);
+  }
+
+  /**
+   * Stops dialling, and returns the attempt that has won, unless that link had been given up. Once
+   * a node has refused, an open link proves nothing, so the search goes on until one takes the
+   * device.
+   */
+  @Nullable Attempt opened(Link link) {
+    Attempt attempt = attempts.remove(link);
+    if (attempt != null) {
+      endAttempts();
+      if (refusers.isEmpty()) {
+        endSearch();
+      }
+      hasLink = true;
+      isAnswered = false;
+      isInsisting = attempt.turn.insists();
+      rotation.won(attempt.turn);
+      greet(link, attempt);
+    }
+    return attempt;
+  }
+
+  /** Not before the link is open, since a handshake with a swamped node is part of the wait. */
+  private void greet(Link link, Attempt attempt) {
+    long now = loop.nowMillis();
+    Frame.Builder hello = attempt.hello.toBuilder();
+    hello.setHello(
+        hello.getHello().toBuilder()
+            .setInsist(attempt.turn.insists())
+            .setResumes(wasServed && hasRested && now - offlineSince < MAX_RESUMED_OUTAGE_MILLIS)
+            .setWaitedMs(isResting ? 0 : (int) Math.min(now - syncingSince, Integer.MAX_VALUE)));
+    link.send(hello.setMapVersion(host.map().version()).build());
+  }
+
+  /** If that link was an attempt, returns it, and dials the next node soon. */
+  @Nullable Attempt closed(Link link) {
+    Attempt attempt = attempts.get(link);
+    if (attempt != null) {
+      abandon(link);
+      waitAfterDrop = link.bytesSent() > 0 ? countDrop() : 0;
+      // One that never connected costs little, and waiting should add only a fraction to an outage.
+      long fraction = (loop.nowMillis() - offlineSince) / OUTAGE_FRACTION;
+      dialIn(Math.max(waitAfterDrop, Math.min(countFailure(), MIN_RETRY_MILLIS + fraction)));
+    }
+    return attempt;
+  }
+
+  /** The gateway has told the device to take another. */
+  void sentOnBy(int node) {
+    rotation.sentOnBy(node);
+    if (isInsisting) {
+      refusers.add(node);
+    }
+  }
+
+  /** The gateway has taken the device, if only into its line, which no search would shorten. */
+  void accepted() {
+    isInsisting = false;
+    if (!refusers.isEmpty()) {
+      endSearch();
+    }
+  }
+
+  /** The device has had its wait in line. If it stays online, it asks to skip the next. */
+  void served() {
+    wasServed = true;
+  }
+
+  /** A sync's age is its place in every line, however many links it takes. */
+  void setResting(boolean now) {
+    syncingSince = isResting ? loop.nowMillis() : syncingSince;
+    isResting = now;
+    hasRested |= now;
+  }
+
+  /** The sync got somewhere, so the next failure is retried at once. */
+  void madeProgress() {
+    failuresInARow = 0;
+    rotation.forgetReferrer();
+    symptoms.forget();
+  }
+
+  /** What the user might do about the trouble so far, if it points to anything. */
+  List<String> advice() {
+    attempts.forEach(this::examine);
+    return symptoms.advice(unopened > ATTEMPTS_BEFORE_SCOUTING);
+  }
+
+  private void dial() {
+    if (attempts.size() == MAX_ATTEMPTS_AT_ONCE) {
+      abandon(attempts.keySet().iterator().next());
+    }
+    if (++unopened > ATTEMPTS_BEFORE_SCOUTING || !refusers.isEmpty()) {
+      clusterDiscovery.start();
+    }
+    Rotation.Turn turn = rotation.next();
+    ClusterMap.Node target = host.map().nodes().get(turn.node());
+    Link link = dialer.dial(target.address(), target.tlsPin(), listener);
+    Frame hello = Hellos.ofDevice(host.credential(), host.signer(), target.tlsPin());
+    attempts.put(link, new Attempt(turn, loop.nowMillis(), hello));
+    cancelTimer();
+    timer = loop.after(doubled(HEDGE_MILLIS, hedges), this::hedge);
+  }
+
+  private void hedge() {
+    hedges++;
+    dial();
+  }
+
+  private void dialIn(long millis) {
+    cancelTimer();
+    timer = loop.after(millis, this::dial);
+  }
+
+  /** Returns the wait. The replicas of the busiest space are tried back to back. */
+  private long countFailure() {
+    int waits = ++failuresInARow - ClusterMap.REPLICAS;
+    return waits < 0 ? 0 : Math.min(doubled(MIN_RETRY_MILLIS, waits), MAX_RETRY_MILLIS);
+  }
+
+  private static long doubled(long millis, int times) {
+    return millis << Math.min(times, MAX_DOUBLINGS);
+  }
+
+  private void abandon(Link link) {
+    examine(link, requireNonNull(attempts.remove(link)));
+    link.abort();
+    retire.accept(link);
+  }
+
+  private void examine(Link link, Attempt attempt) {
+    symptoms.unopened(attempt.node(), link, loop.nowMillis() - attempt.startedAt);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private final class Search implements ClusterDiscovery.Seeker {
+    @Override
+    public ClusterMap map() {
+      return host.map();
+    }
+
+    @Override
+    public Random random() {
+      return host.random();
+    }
+
+    @Override
+    public long extraRestMillis() {
+      return WAITS_BETWEEN_SEARCHES * waitAfterDrop;
+    }
+
+    @Override
+    public void found(ClusterMap map, int node) {
+      boolean needsAnyNode = unopened > ATTEMPTS_BEFORE_SCOUTING && !refusers.contains(node);
+      if (hasLink || (map.equals(host.map()) && !needsAnyNode)) {
+        return;
+      }
+      host.adopt(map.withLaterEndorsementsOf(host.map()));
+      endSearch();
+      rotation.goOnFrom(node);
+      unopened = 0;
+      dial();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package org.blindrelay.sync.receipts;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Hash;
+import org.blindrelay.format.PublicKey;
+import org.blindrelay.reconcile.Calls;
+import org.blindrelay.reconcile.Responder;
+import org.blindrelay.reconcile.Source;
+import org.blindrelay.reconcile.Wire;
+import org.blindrelay.store.PositionSet;
+import org.blindrelay.sync.SyncHost;
+import org.blindrelay.wire.AskReceipts;
+import org.blindrelay.wire.Frame;
+import org.blindrelay.wire.KeptReceipts;
+import org.blindrelay.wire.Listing;
+import org.blindrelay.wire.ReceiptQuorum;
+
+/**
+ * Passes kept receipts between shipmates, behind the items that they prove. As the source of one
+ * pull, it learns from the listings for how many items the shipmate keeps any.
+ */
+public final class ReceiptExchange implements Source {
+  private final SyncHost host;
+  private final Calls.Group shipmate;
+  private final Hash space;
+  private long provedThere;
+
+  public ReceiptExchange(SyncHost host, Calls.Group shipmate, Hash space) {
+    this.host = host;
+    this.shipmate = shipmate;
+    this.space = space;
+  }
+
+  /** Adds that number to a reply, if it is a listing for a member. */
+  public static Frame.Builder announce(SyncHost host, Frame request, Frame.Builder reply) {
+    Listing.Status status = reply.getListing().getStatus();
+    if (!reply.hasListing()
+        || status == Listing.Status.NO_GRANT
+        || status == Listing.Status.REMOVED) {
+      return reply;
+    }
+    long proved = host.outbox().receipts().proved.in(Responder.spaceOf(request)).size();
+    return reply.setListing(reply.getListing().toBuilder().setProved(proved));
+  }
+
+  @Override
+  public void ask(Frame.Builder request, Consumer<Frame> replies) {
+    shipmate.ask(
+        request,
+        reply -> {
+          provedThere = Math.max(provedThere, reply.getListing().getProved());
+          replies.accept(reply);
+        });
+  }
+
+  /**
+   * Asks about the unproved items that the pull has listed, and then runs {@code done}. At sea most
+   * shipmates keep receipts for the same items, and are not asked.
+   */
+  public void fetch(Runnable done) {
+    ProvedItems proved = host.outbox().receipts().proved;
+    boolean mayHaveMore = provedThere != 0 && provedThere != proved.in(space).size();
+    List<Hash> items = mayHaveMore ? proved.unproved(space, new PositionSet()) : List.of();
+    if (items.isEmpty()) {
+      done.run();
+      return;
+    }
+    AskReceipts.Builder request = AskReceipts.newBuilder().setSpace(Wire.bytes(space));
+    shipmate.ask(
+        Frame.newBuilder().setAskReceipts(request.setItems(Wire.bytes(items))),
+        reply -> {
+          take(host, space, reply.getKeptReceipts().getReceiptsList());
+          if (!reply.getKeptReceipts().getMore()) {
+            shipmate.forget();
+            done.run();
+          }
+        });
+  }
+
+  /** Throws {@code Refused} unless the asker is a member. */
+  public static void answer(
+      SyncHost host, PublicKey asker, AskReceipts request, Consumer<Frame.Builder> reply) {
+    Hash space = Wire.hash(request.getSpace());
+    host.verifiedStore().requireMember(space, asker);
+    for (List<ReceiptQuorum> some : toPassOn(host, space, Wire.hashes(request.getItems()))) {
+      KeptReceipts.Builder page = KeptReceipts.newBuilder().addAllReceipts(some).setMore(true);
+      reply.accept(Frame.newBuilder().setKeptReceipts(page));
+    }
+    reply.accept(Frame.newBuilder().setKeptReceipts(KeptReceipts.getDefaultInstance()));
+  }
+
+  public static List<List<ReceiptQuorum>> toPassOn(SyncHost host, Hash space, List<Hash> items) {
+    ClusterMap map = host.mapForProofs();
+    return map == null ? List.of() : host.outbox().receipts().toPassOn(space, items, map);
+  }
+
+  public static void take(SyncHost host, Hash space, List<ReceiptQuorum> quorums) {
+    ClusterMap map = quorums.isEmpty() ? null : host.mapForProofs();
+    if (map != null) {
+      host.outbox().receipts().takeFromShipmate(space, quorums, map);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package org.blindrelay.sync.revocation;
+
+import static org.blindrelay.store.Engine.Table.PRIVATE;
+
+import org.blindrelay.format.ClusterMap;
+import org.blindrelay.format.Decoder;
+import org.blindrelay.format.Encoder;
+import org.blindrelay.store.Batch;
+import org.blindrelay.store.Engine;
+import org.blindrelay.sync.state.PrivateRow;
+import org.blindrelay.wire.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a revoked device whether the cluster may have lost anything since its last complete sync.
+ * It can ask no replica what is still there, so it then may hold the last copy of saved work.
+ */
+public final class Restores {
+  private final Engine engine;
+
+  public Restores(Engine engine) {
+    this.engine = engine;
+  }
+
+  /** A sync that fell short may have brought the device's map. */
+  public boolean anySinceLastSync(@Nullable ClusterMap map) {
+    long newest = Math.max(get(PrivateRow.GENERATION_HEARD), map == null ? 0 : map.generation());
+    return newest > get(PrivateRow.GENERATION_SYNCED) || get(PrivateRow.RESTORE_HEARD) != 0;
+  }
+
+  public void synced(long generation, long mapVersion) {
+    put(PrivateRow.MAP_SYNCED, mapVersion > 1 ? mapVersion : 0);
+    put(PrivateRow.GENERATION_SYNCED, generation);
+    put(PrivateRow.GENERATION_HEARD, 0);
+    put(PrivateRow.RESTORE_HEARD, 0);
+  }
+
+  /** A gateway with an older map takes back nothing that another has said. */
+  void turnedAway(Refusal refusal) {
+    long generation = Math.max(0, refusal.getGeneration());
+    boolean restoring =
+        refusal.getRestoring() || refusal.getLossVersion() > get(PrivateRow.MAP_SYNCED);
+    if (restoring) {
+      put(PrivateRow.RESTORE_HEARD, 1);
+    }
+    if (generation >= get(PrivateRow.GENERATION_HEARD)) {
+      put(PrivateRow.GENERATION_HEARD, generation);
+    }
+    if (!restoring && generation >= get(PrivateRow.GENERATION_SYNCED)) {
+      put(PrivateRow.RESTORE_HEARD, 0);
+    }
+  }
+
+  private long get(PrivateRow row) {
+    byte[] value = engine.get(PRIVATE, row.key());
+    return value == null ? 0 : new Decoder(value).varint();
+  }
+
+  private void put(PrivateRow row, long generation) {
+    if (generation != get(row)) {
+      engine.write(new Batch().put(PRIVATE, row.key(), new Encoder().varint(generation).toBytes()));
+    }
+  }
+}
