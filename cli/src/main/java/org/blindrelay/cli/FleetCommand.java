@@ -27,7 +27,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 
 /** Drives the fleet simulator, on this machine or on many. */
-@Command(name = "fleet", description = "Put a cluster under a simulated fleet's reconnect storm.")
+@Command(
+    name = "fleet",
+    subcommands = FleetShipCommand.class,
+    description = "Put a cluster under a simulated fleet's reconnect storm.")
 final class FleetCommand {
   private static final PrintStream PROGRESS = new PrintStream(System.err, true, UTF_8);
 

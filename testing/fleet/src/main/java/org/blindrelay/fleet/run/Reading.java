@@ -16,7 +16,7 @@ import org.blindrelay.fleet.record.Fingerprints;
 import org.blindrelay.fleet.workload.Names;
 
 /** A whole document as a device read it, photos included. Boiling it down is a separate step. */
-record Reading(int space, long number, JsonObject value, long photos, List<Integer> unsent) {
+public record Reading(int space, long number, JsonObject value, long photos, List<Integer> unsent) {
   private static final Set<String> NOT_FIELDS = Set.of(Names.TEXT, Names.LIST, Names.COUNTER);
 
   /** Before the last reading, a photo may be missing if the device says that it was not sent. */
@@ -36,6 +36,12 @@ record Reading(int space, long number, JsonObject value, long photos, List<Integ
       photos += Fingerprints.of(name, photo.toByteArray());
     }
     return new Reading(space, number, value, photos, unsent);
+  }
+
+  /** Stands for a document's name, value and photos. */
+  public static long fingerprint(Space from, int space, String name) {
+    Reading reading = read(from, space, Names.documentNumber(name), false);
+    return Fingerprints.of(name + reading.value) + reading.photos;
   }
 
   Read digest(int mark) {
