@@ -60,6 +60,12 @@ final class FleetShipCommand implements Callable<Integer> {
       description = "For the nodes' 'ip route'. Default: ${DEFAULT-VALUE}.")
   String route = Networks.USUAL_ROUTE;
 
+  @Option(names = "--lan", paramLabel = "MBIT", description = "Give the crew a local network.")
+  @Nullable Double lan;
+
+  @Option(names = "--waiting", description = "Have tablets open, and on it, before they arrive.")
+  boolean waiting;
+
   @Option(
       names = "--crew",
       paramLabel = "N",
@@ -112,7 +118,7 @@ final class FleetShipCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Trial trial = new Trial(variant(), tablets, loss, queue, route, cold, slow, kill);
+    Trial trial = new Trial(variant(), tablets, loss, queue, route, lan, waiting, cold, slow, kill);
     Rig rig = new Rig(dir);
     List<Build> builds =
         launchers.isEmpty() ? List.of(Build.own()) : launchers.stream().map(Build::of).toList();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +35,18 @@ final class Audit {
   /** Returns the violations. */
   static List<String> of(Stage stage, Survey survey, List<Synced> crew) {
     Audit audit = new Audit(stage, survey);
-    crew.forEach(one -> one.problems().forEach(problem -> audit.fail(one, problem)));
+    crew.forEach(one -> one.problems().forEach(problem -> audit.fail(one.tablet(), problem)));
     if (audit.violations.isEmpty()) {
       Tasks.forEach(crew, one -> audit.checkStore(one, crew));
       audit.held.forEach(audit::checkSaved);
-      Tasks.forEach(crew, audit::checkDocuments);
+      List<Integer> byCompletion =
+          crew.stream()
+              .sorted(Comparator.comparingLong(Synced::completed))
+              .map(Synced::tablet)
+              .toList();
+      Tasks.forEach(
+          Survey.readers(stage.kit().fleet(), byCompletion).entrySet(),
+          reader -> audit.checkDocuments(reader.getKey(), reader.getValue()));
     }
     return audit.violations.stream().sorted().toList();
   }
@@ -52,10 +60,10 @@ final class Audit {
       }
       List<Integer> spaces = stage.kit().fleet().follows(one.tablet());
       lacks(survey, one, crew, Holdings.of(entries), spaces)
-          .forEach(what -> fail(one, "it was up to date without " + what));
+          .forEach(what -> fail(one.tablet(), "it was up to date without " + what));
       AttachmentProgress photos = device.attachmentProgress();
       if (photos.toFetch() + photos.toSend() > 0) {
-        fail(one, "it was up to date with photos to move: " + photos);
+        fail(one.tablet(), "it was up to date with photos to move: " + photos);
       }
     }
   }
@@ -85,18 +93,18 @@ final class Audit {
   }
 
   /** One more sync brings what later shipmates saved. */
-  private void checkDocuments(Synced one) {
-    try (Device device = stage.open(one.tablet())) {
+  private void checkDocuments(int tablet, Set<Integer> spaces) {
+    try (Device device = stage.open(tablet)) {
       Stage.catchUp(device);
-      for (int space : stage.kit().fleet().follows(one.tablet())) {
+      for (int space : spaces) {
         if (Survey.read(device, space) != requireNonNull(survey.readings().get(space))) {
-          fail(one, "it reads space " + space + " wrongly");
+          fail(tablet, "it reads space " + space + " wrongly");
         }
       }
     }
   }
 
-  private void fail(Synced one, String problem) {
-    violations.add("tablet " + one.tablet() + ": " + problem);
+  private void fail(int tablet, String problem) {
+    violations.add("tablet " + tablet + ": " + problem);
   }
 }

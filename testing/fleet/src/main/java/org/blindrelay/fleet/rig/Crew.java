@@ -19,6 +19,7 @@ import org.blindrelay.fleet.host.Programs;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.kit.Kit;
 import org.blindrelay.fleet.rig.guest.TabletMain;
+import org.blindrelay.fleet.rig.guest.TabletMain.Call;
 import org.blindrelay.fleet.rig.guest.TabletMain.Synced;
 import org.blindrelay.format.BlindrelayException;
 
@@ -130,30 +131,36 @@ final class Crew implements AutoCloseable {
       background.start(() -> HalfSpeed.until(process.pid(), Long.MAX_VALUE));
     }
 
-    /** Returns once the tablet has closed again. */
-    Synced sync(int tablet, double limitSeconds) {
-      try {
-        synchronized (this) {
-          String line = tablet + " " + (long) Math.ceil(limitSeconds) + "\n";
-          process.getOutputStream().write(line.getBytes(UTF_8));
-          process.getOutputStream().flush();
-        }
-      } catch (IOException e) {
-        throw new BlindrelayException("the process of tablet " + tablet + " has ended", e);
-      }
-      return answer(tablet).applyToEither(ended, synced -> synced).join();
+    Synced sync(Call call) {
+      tell(new Gson().toJson(call));
+      return answer(call.tablet()).applyToEither(ended, synced -> synced).join();
     }
 
-    /** Syncs a few at a time, untimed, and throws unless all get up to date. */
-    void catchUp(Collection<Integer> tablets) {
+    private synchronized void tell(String line) {
+      try {
+        process.getOutputStream().write((line + "\n").getBytes(UTF_8));
+        process.getOutputStream().flush();
+      } catch (IOException e) {
+        throw new BlindrelayException("a tablet's process has ended", e);
+      }
+    }
+
+    /**
+     * Syncs a few at a time, untimed, and throws unless all get up to date.
+     *
+     * @param crew as in a {@link Call}
+     */
+    void catchUp(Collection<Integer> tablets, Map<Integer, String> crew) {
       Tasks.forEach(
           tablets,
           tablet -> {
-            List<String> problems = sync(tablet, PATIENT_SECONDS).problems();
-            if (!problems.isEmpty()) {
-              throw new BlindrelayException("tablet " + tablet + " cannot sync: " + problems);
+            Synced synced = sync(new Call(tablet, System.nanoTime(), PATIENT_SECONDS, crew));
+            if (!synced.problems().isEmpty()) {
+              throw new BlindrelayException(
+                  "tablet " + tablet + " cannot sync: " + synced.problems());
             }
           });
+      tell(TabletMain.LEAVE);
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upToDate until tablets said so
  * @param text until they had the receipts and the news of all but photos
+ * @param lanBytes null unless the crew synced together
  * @param relayLateMillis how much the relay added to a packet's delay, on average
  */
 public record Outcome(
@@ -24,6 +25,7 @@ public record Outcome(
     Waits text,
     Way up,
     Way down,
+    @Nullable Long lanBytes,
     @Nullable Double killedAt,
     double tabletCpu,
     double nodeCpu,
@@ -107,6 +109,7 @@ public record Outcome(
         Waits.of(timed, Synced::text, new LinkFloor(link, text.up(), text.down())),
         Way.of(timed, link.upMbit(), all.up(), Counts::bytesUp, Counts::dropsUp),
         Way.of(timed, link.downMbit(), all.down(), Counts::bytesDown, Counts::dropsDown),
+        timed.arrivals().stream().anyMatch(one -> one.synced().inCrew()) ? timed.lanBytes() : null,
         killed == null ? null : round(timed.secondsAfterStart(killed)),
         round(timed.tabletCpuSeconds()),
         round(timed.nodeCpuSeconds()),
@@ -122,6 +125,11 @@ public record Outcome(
     lines.add("  text        " + text.line());
     lines.add("  up          " + up.line());
     lines.add("  down        " + down.line());
+    lines.add(
+        "  crew        "
+            + (lanBytes == null
+                ? "each synced by itself"
+                : format("synced together, with %.2f MB on the local network", lanBytes / 1e6)));
     if (killedAt != null) {
       lines.add(format("  killed      the busiest gateway, at %.2f s", killedAt));
     }

@@ -7,6 +7,7 @@ import java.security.Security;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,6 +17,7 @@ import org.blindrelay.fleet.host.Clock;
 import org.blindrelay.fleet.host.Progress;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.rig.Timed.Arrival;
+import org.blindrelay.fleet.rig.guest.TabletMain.Call;
 import org.blindrelay.fleet.rig.wire.Counts;
 import org.blindrelay.fleet.rig.wire.Networks;
 import org.blindrelay.fleet.rig.wire.Relay;
@@ -41,11 +43,15 @@ public final class RunMain {
   /** Lets threads reach their first sleep before the first arrival. */
   private static final long LEAD_NANOS = 100_000_000;
 
+  /** Lets tablets open and find each other. */
+  private static final long WAITING_NANOS = 8_000_000_000L;
+
   record Job(Trial trial, Build build, String states) {}
 
   private final Trial trial;
   private final Build build;
   private final Path scratch;
+  private final Networks networks = Networks.create();
   private final Progress progress = new Progress(System.err);
 
   private RunMain(Job job, Path scratch) {
@@ -86,7 +92,7 @@ public final class RunMain {
   }
 
   private Outcome run(Path states) {
-    Networks networks = Networks.create();
+
     SavedState state = SavedState.of(trial, build, states, scratch, progress);
     progress.say("starting the nodes of " + build.version());
     try (Stage stage = Stage.open(state.fleet(), build, scratch)) {
@@ -95,8 +101,9 @@ public final class RunMain {
         progress.say("warming them with " + trial.forerunners().size() + " earlier tablets");
         Crew.Host shared = crew.shared();
         try (Relay unused = networks.connect(Shape.OPEN, Networks.USUAL_ROUTE)) {
-          shared.catchUp(trial.forerunners());
+          shared.catchUp(trial.forerunners(), lan(trial.forerunners()));
         }
+        Optional.ofNullable(trial.lanMbit()).ifPresent(networks::limitLan);
         Tasks.forEach(trial.timed(), stage::copyUp);
         if (trial.cold()) {
           shared.close();
@@ -113,6 +120,10 @@ public final class RunMain {
           Audit.of(stage, state.survey(), timed.arrivals().stream().map(Arrival::synced).toList());
       return Outcome.of(build, trial.shape().link(), state.survey(), timed, violations);
     }
+  }
+
+  private Map<Integer, String> lan(List<Integer> crew) {
+    return trial.lanMbit() == null ? Map.of() : Networks.lanAddresses(crew);
   }
 
   private Crew.Host slowed(Crew.Host host) {
@@ -133,7 +144,10 @@ public final class RunMain {
     progress.say("the crew of " + seconds.size() + " arrives");
     double tabletCpu = crew.cpuSeconds();
     double nodeCpu = cpuSeconds(stage.cluster());
-    long zero = System.nanoTime() + LEAD_NANOS;
+    long lanBytes = networks.lanBytes();
+    Map<Integer, String> lan = lan(trial.timed());
+    double limit = fleet.workload().deadlineSeconds();
+    long zero = System.nanoTime() + (trial.waiting() ? WAITING_NANOS : LEAD_NANOS);
     try (Tasks killer = Tasks.unbounded()) {
       Double percent = trial.killPercent();
       if (percent != null) {
@@ -149,16 +163,18 @@ public final class RunMain {
           seconds.entrySet(),
           tablet -> {
             long due = zero + Workload.nanos(tablet.getValue() - first);
-            Clock.sleepUntil(Clock.fromNanoTime(due));
+            if (!trial.waiting()) {
+              Clock.sleepUntil(Clock.fromNanoTime(due));
+            }
             Crew.Host host = hosts.apply(tablet.getKey());
-            arrivals.add(
-                new Arrival(due, host.sync(tablet.getKey(), fleet.workload().deadlineSeconds())));
+            arrivals.add(new Arrival(due, host.sync(new Call(tablet.getKey(), due, limit, lan))));
           });
     }
     return Timed.of(
         List.copyOf(arrivals),
         relay::at,
         killed.get(),
+        networks.lanBytes() - lanBytes,
         crew.cpuSeconds() - tabletCpu,
         cpuSeconds(stage.cluster()) - nodeCpu);
   }

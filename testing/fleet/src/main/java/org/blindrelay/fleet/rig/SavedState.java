@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.blindrelay.fleet.host.Folders;
 import org.blindrelay.fleet.host.Programs;
 import org.blindrelay.fleet.host.Progress;
@@ -68,7 +69,7 @@ record SavedState(Path fleet, Survey survey) {
       progress.say("syncing the " + trial.inPort().size() + " tablets that came earlier");
       build.cluster("up", fleet.resolve("cluster"));
       try (Crew crew = new Crew(build, Kit.open(fleet.resolve("kit")), homes, List.of(), scratch)) {
-        crew.shared().catchUp(trial.inPort());
+        crew.shared().catchUp(trial.inPort(), Map.of());
       }
       build.cluster("down", fleet.resolve("cluster"));
       trial.inPort().forEach(tablet -> Disk.deleteTree(homes.resolve(String.valueOf(tablet))));
@@ -81,7 +82,7 @@ record SavedState(Path fleet, Survey survey) {
     progress.say("finding what the crew must send and fetch");
     try (Stage stage = Stage.open(fleet, build, scratch);
         Crew crew = new Crew(build, stage.kit(), stage.homes(), List.of(), scratch)) {
-      crew.shared().catchUp(trial.forerunners());
+      crew.shared().catchUp(trial.forerunners(), Map.of());
       return Survey.take(stage, trial.timed());
     }
   }

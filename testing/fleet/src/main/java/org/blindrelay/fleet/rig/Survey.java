@@ -3,6 +3,7 @@ package org.blindrelay.fleet.rig;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Space;
 import org.blindrelay.fleet.host.Tasks;
 import org.blindrelay.fleet.run.Reading;
+import org.blindrelay.fleet.workload.Fleet;
 import org.blindrelay.fleet.workload.Names;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.format.Hash;
@@ -50,15 +53,14 @@ record Survey(
         });
     Set<Entry> after = ConcurrentHashMap.newKeySet();
     Map<Integer, Long> readings = new ConcurrentHashMap<>();
+    Map<Integer, Set<Integer>> readers = readers(stage.kit().fleet(), crew);
     Tasks.forEach(
-        crew,
-        tablet -> {
-          try (Device device = stage.open(tablet)) {
+        readers.entrySet(),
+        reader -> {
+          try (Device device = stage.open(reader.getKey())) {
             Stage.catchUp(device);
-            after.addAll(Entry.in(stage.kit(), tablet, device, Map.of()));
-            for (int space : stage.kit().fleet().follows(tablet)) {
-              readings.merge(space, read(device, space), Survey::same);
-            }
+            after.addAll(Entry.in(stage.kit(), reader.getKey(), device, Map.of()));
+            reader.getValue().forEach(n -> readings.merge(n, read(device, n), Survey::same));
           }
         });
 
@@ -102,6 +104,23 @@ record Survey(
               unsaved.addAll(nowhere);
             });
     return unsaved;
+  }
+
+  /**
+   * The spaces that each tablet reads whole. That takes longer than a sync, so only the first and
+   * the last of a space's followers do.
+   */
+  static Map<Integer, Set<Integer>> readers(Fleet fleet, List<Integer> crew) {
+    Map<Integer, Integer> first = new HashMap<>();
+    Map<Integer, Integer> last = new HashMap<>();
+    for (int tablet : crew) {
+      for (int space : fleet.follows(tablet)) {
+        first.putIfAbsent(space, tablet);
+        last.put(space, tablet);
+      }
+    }
+    return Stream.concat(first.entrySet().stream(), last.entrySet().stream())
+        .collect(groupingBy(Map.Entry::getValue, mapping(Map.Entry::getKey, toSet())));
   }
 
   /** Reads every document of a space, with its photos. */

@@ -19,6 +19,7 @@ record Timed(
     List<Arrival> arrivals,
     List<Counts> counts,
     @Nullable Long killed,
+    long lanBytes,
     double tabletCpuSeconds,
     double nodeCpuSeconds) {
   private static final long SECOND = 1_000_000_000;
@@ -29,6 +30,7 @@ record Timed(
       List<Arrival> arrivals,
       LongFunction<Counts> link,
       @Nullable Long killed,
+      long lanBytes,
       double tabletCpuSeconds,
       double nodeCpuSeconds) {
     List<Arrival> sorted =
@@ -41,7 +43,7 @@ record Timed(
       counts.add(link.apply(at));
     }
     counts.add(link.apply(end));
-    return new Timed(sorted, counts, killed, tabletCpuSeconds, nodeCpuSeconds);
+    return new Timed(sorted, counts, killed, lanBytes, tabletCpuSeconds, nodeCpuSeconds);
   }
 
   double secondsAfterStart(long moment) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param json the workload, with any changes
  * @param tablets how many of its crew are timed: the last ones. Null for all.
  * @param route options of the nodes' route to the ship
+ * @param waiting whether tablets are open and on the local network before they arrive
  * @param killPercent the share of the distinct bytes after which the busiest gateway is killed
  */
 public record Trial(
@@ -26,6 +27,8 @@ public record Trial(
     double lossPercent,
     @Nullable Double queueMillis,
     String route,
+    @Nullable Double lanMbit,
+    boolean waiting,
     boolean cold,
     boolean slow,
     @Nullable Double killPercent) {
@@ -43,6 +46,7 @@ public record Trial(
     require(fleet.workload().drops() == null, "real TCP has no \"drops\"; give --set drops=null");
     require(tablets == null || (tablets > 0 && tablets <= crew), "the crew has only " + crew);
     require(lossPercent >= 0 && lossPercent < 100, "the loss must be from 0 to below 100%");
+    require(lanMbit == null || lanMbit > 0, "a local network must be above 0 Mbit/s");
     require(queueMillis == null || queueMillis >= 0, "the queue must be 0 ms or more");
     require(
         killPercent == null || (killPercent > 0 && killPercent <= 100),

@@ -6,6 +6,9 @@ import com.google.gson.Gson;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.lang.reflect.Method;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.security.Security;
 import java.sql.SQLException;
@@ -15,8 +18,13 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.DeviceOptions;
+import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncOptions;
 import org.blindrelay.client.SyncResult;
@@ -28,19 +36,30 @@ import org.conscrypt.Conscrypt;
 
 /**
  * A process for one tablet or many. It takes the folder of their homes, and their key. Each line of
- * its input is a tablet's number and the seconds that it may take: that tablet then opens, syncs
- * and closes, and its {@link Synced} is printed.
+ * its input is a {@link Call}, for which it prints a {@link Synced}, or else {@link #LEAVE}.
  */
 public final class TabletMain {
+  /** Closes the tablets that have stayed on the local network for their shipmates. */
+  public static final String LEAVE = "leave";
+
+  /**
+   * Has a tablet open at once, and sync when it is due by {@link System#nanoTime}.
+   *
+   * @param crew each shipmate's address on the local network, and its own. Empty without one.
+   */
+  public record Call(int tablet, long due, double limitSeconds, Map<Integer, String> crew) {}
+
   /**
    * How a sync went. Moments are by {@link System#nanoTime}.
    *
+   * @param inCrew whether it had joined its crew on the local network
    * @param text when it last reported a bundle acked or stored
    * @param completed the moment of completion that it claims
    * @param items how many each space held when it returned, by id
    */
   public record Synced(
       int tablet,
+      boolean inCrew,
       long text,
       long completed,
       long returned,
@@ -49,6 +68,7 @@ public final class TabletMain {
 
   private final Path homes;
   private final Unlock unlock;
+  private final Queue<Runnable> staying = new ConcurrentLinkedQueue<>();
 
   private TabletMain(String[] args) {
     homes = Path.of(args[0]);
@@ -62,10 +82,12 @@ public final class TabletMain {
     TabletMain main = new TabletMain(args);
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String line; (line = input.readLine()) != null; ) {
-      String[] words = line.split(" ", -1);
-      int tablet = Integer.parseInt(words[0]);
-      Duration limit = Duration.ofSeconds(Long.parseLong(words[1]));
-      new Thread(() -> main.report(tablet, limit), "tablet-" + tablet).start();
+      if (line.equals(LEAVE)) {
+        main.leave();
+      } else {
+        Call call = new Gson().fromJson(line, Call.class);
+        new Thread(() -> main.report(call), "tablet-" + call.tablet).start();
+      }
     }
     System.exit(0);
   }
@@ -78,21 +100,52 @@ public final class TabletMain {
     }
   }
 
-  private void report(int tablet, Duration limit) {
+  private void report(Call call) {
     Synced synced;
-    try (Device device =
-        Device.open(homes.resolve(String.valueOf(tablet)), unlock, DeviceOptions.defaults())) {
-      synced = sync(tablet, device, limit);
-    } catch (RuntimeException | Error e) {
+    try {
+      Device device =
+          Device.open(homes.resolve(String.valueOf(call.tablet)), unlock, DeviceOptions.defaults());
+      boolean joined = !call.crew.isEmpty() && join(device, call);
+      TimeUnit.NANOSECONDS.sleep(call.due - System.nanoTime());
+      synced = sync(call, device, joined);
+      if (joined) {
+        staying.add(device::close);
+      } else {
+        device.close();
+      }
+    } catch (ReflectiveOperationException | InterruptedException | RuntimeException | Error e) {
       e.printStackTrace();
       long now = System.nanoTime();
-      synced = new Synced(tablet, now, now, now, Map.of(), List.of(e.toString()));
+      synced = new Synced(call.tablet, false, now, now, now, Map.of(), List.of(e.toString()));
     }
     System.out.println(new Gson().toJson(synced));
   }
 
-  private Synced sync(int tablet, Device device, Duration limit) {
+  /** Returns false in a build whose crews cannot sync together, such as 0.5.0. */
+  private boolean join(Device device, Call call) throws ReflectiveOperationException {
+    for (Method method : Device.class.getMethods()) {
+      if (method.getName().equals("joinCrew") && method.getParameterCount() == 2) {
+        List<String> addresses = List.copyOf(call.crew.values());
+        Supplier<List<String>> shipmates = () -> addresses;
+        URI own = URI.create("//" + call.crew.get(call.tablet));
+        Object crew =
+            method.invoke(device, new InetSocketAddress(own.getHost(), own.getPort()), shipmates);
+        staying.add(((PeerServer) crew)::close);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void leave() {
+    for (Runnable close; (close = staying.poll()) != null; ) {
+      close.run();
+    }
+  }
+
+  private static Synced sync(Call call, Device device, boolean joined) {
     TextWatch watch = new TextWatch();
+    Duration limit = Duration.ofNanos(Math.round(call.limitSeconds * 1e9));
     SyncResult result = device.sync(SyncOptions.defaults().withTimeout(limit).withListener(watch));
     long returned = System.nanoTime();
     Map<String, Long> items = new HashMap<>();
@@ -103,7 +156,8 @@ public final class TabletMain {
     }
     result.leftOut().forEach(what -> problems.add("it left out " + what));
     result.losses().forEach(loss -> problems.add("the host lost " + loss.item()));
-    return new Synced(tablet, watch.last, result.completedNanos(), returned, items, problems);
+    return new Synced(
+        call.tablet, joined, watch.last, result.completedNanos(), returned, items, problems);
   }
 
   private static final class TextWatch implements SyncListener {

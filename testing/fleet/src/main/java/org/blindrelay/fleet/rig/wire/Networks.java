@@ -1,10 +1,14 @@
 package org.blindrelay.fleet.rig.wire;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.blindrelay.fleet.host.Programs;
 import org.blindrelay.format.BlindrelayException;
+import org.blindrelay.server.Disk;
 
 /** The shore, which is this process's network namespace, and a ship in another. */
 public final class Networks {
@@ -17,6 +21,11 @@ public final class Networks {
   /** Starts a process as the only one of new namespaces. Those that it starts end with it. */
   private static final List<String> UNSHARE =
       List.of("unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child");
+
+  /** Tablets listen below the ports that the kernel gives to those who dial. */
+  private static final int FIRST_PORT = 10_000;
+
+  private static final int PORTS = 20_000;
 
   private final String shipProcess;
 
@@ -33,6 +42,7 @@ public final class Networks {
             "taskset util-linux",
             "mount mount",
             "ip iproute2",
+            "tc iproute2",
             "sysctl procps",
             "python3 python3")) {
       String[] words = need.split(" ", 2);
@@ -78,6 +88,29 @@ public final class Networks {
     Programs.run(with(side, "ip link set lo up"));
     Programs.run(with(side, "ip address add " + address + "/32 dev lo"));
     Programs.run(with(side, "sysctl -q net.ipv4.tcp_no_metrics_save=1"));
+  }
+
+  /** Makes all traffic within the ship take turns at one speed, as on one wireless channel. */
+  public void limitLan(double megabits) {
+    Programs.run(with(aboard(), "ip link set lo mtu 1500"));
+    Programs.run(
+        with(aboard(), "ip route replace local " + SHIP + " dev lo table local " + USUAL_ROUTE));
+    String rate = Math.round(megabits * 1e6) + "bit";
+    Programs.run(
+        with(aboard(), "tc qdisc add dev lo root tbf burst 128kb latency 200ms rate " + rate));
+  }
+
+  /** What the local network has carried so far. */
+  public long lanBytes() {
+    String devices = Disk.read(Path.of("/proc", shipProcess, "net/dev"));
+    return Long.parseLong(devices.replaceFirst("(?s).*\\slo: *(\\d+).*", "$1"));
+  }
+
+  /** Gives each of these tablets an address on the local network. */
+  public static Map<Integer, String> lanAddresses(List<Integer> tablets) {
+    Map<Integer, String> addresses = new TreeMap<>();
+    tablets.forEach(tablet -> addresses.put(tablet, SHIP + ":" + (FIRST_PORT + tablet % PORTS)));
+    return addresses;
   }
 
   /** Wraps a command, so that it runs on the ship. */
