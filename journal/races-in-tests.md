@@ -77,3 +77,11 @@ None of 24 probes lost its tap, so that cause is inferred. The test now waits fo
 `StatusTest` demanded that nothing is decrypted during a sync, though someone watches a query. Since listeners no longer wait for a sync, that held only if the sync was over before the listener ran.
 It passed twice and then failed, with 507 changes decrypted. It now demands that of a device with no listener, and of one with a listener that its totals only rise until they are complete.
 So a device with a listener does index during a sync of text. What that costs it was not timed.
+
+## Typing before the new report had opened
+
+`WebAppTest.aDoubleTapOnNewReportMakesOneReport` failed once in CI, with two untitled reports. It looked like a failure of the guard against double taps, and was none.
+"New report" asks the device for the forms before it opens anything. The test typed "Tank check" at once, while the button still had the focus, and the space pressed it again.
+Delaying every call of the page by 60 to 260 ms gave the same message, and failed two more of the app's 304 tests. One had the same race, and all such tests now wait for the empty title.
+
+The other was the page's fault. If a tablet was removed and added again while the page had no event stream, a refused edit waited for "Try again". The page now retries when the stream returns.

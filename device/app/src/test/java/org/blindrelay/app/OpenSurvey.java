@@ -79,6 +79,17 @@ abstract class OpenSurvey {
     browser.awaitText(".state", "On this device only");
   }
 
+  /** Waits for a new report to open, with the caret in its title. The page first asks for forms. */
+  static WebElement newTitle() {
+    eventually(
+        () -> {
+          WebElement focused = browser.driver.switchTo().activeElement();
+          assertThat(focused.getDomAttribute("name")).isEqualTo("/title");
+          assertThat(value(focused)).isEmpty();
+        });
+    return browser.driver.switchTo().activeElement();
+  }
+
   /** Edits are stored in order, so afterwards every earlier one is. */
   void typeAndAwait() {
     browser.field("/notes").sendKeys("!");

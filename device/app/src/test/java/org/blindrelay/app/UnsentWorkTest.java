@@ -350,7 +350,7 @@ class UnsentWorkTest extends OpenSurvey {
     browser.awaitText(".rows", "Deleted");
     ship.stop();
     browser.press("New report");
-    browser.field("/title").sendKeys("Keel check");
+    newTitle().sendKeys("Keel check");
     browser.awaitText(".rows", "Keel check");
   }
 }

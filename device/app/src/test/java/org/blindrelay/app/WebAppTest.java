@@ -54,7 +54,7 @@ class WebAppTest extends OpenSurvey {
   @Test
   void anInspectorWritesAReportAndFindsItAgain() throws IOException {
     browser.press("New report");
-    browser.driver.switchTo().activeElement().sendKeys("Tank check");
+    newTitle().sendKeys("Tank check");
     browser.rate("Ballast tanks", "defect");
     browser.press("Add finding");
     browser.driver.switchTo().activeElement().sendKeys("Blistered coating");
@@ -173,7 +173,7 @@ class WebAppTest extends OpenSurvey {
   @Test
   void aDoubleTapOnNewReportMakesOneReport() {
     browser.doubleTap(".list .primary");
-    browser.driver.switchTo().activeElement().sendKeys("Tank check");
+    newTitle().sendKeys("Tank check");
     browser.awaitText(".list", "Tank check");
     assertThat(ship.tablet.space(Ship.SPACE).documents()).hasSize(2);
   }

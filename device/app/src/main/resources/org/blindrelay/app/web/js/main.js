@@ -198,7 +198,7 @@ function refresh(event) {
   const isShown = (editor) => editor === view?.editor || editor.remarks.length > 0;
   editors.filter((each) => isShown(each) && concerns(each)).forEach((each) => each.refresh());
   // What the device refused may have lacked only this news, as after the space was downloaded again.
-  editors.filter((each) => each.outbox.isRefused && event && concerns(each)).forEach((each) => each.outbox.flush());
+  editors.filter((each) => each.outbox.isRefused && concerns(each)).forEach((each) => each.outbox.flush());
   forgetErased(concerns).then(update);
 }
 
