@@ -85,3 +85,4 @@ So a device with a listener does index during a sync of text. What that costs it
 Delaying every call of the page by 60 to 260 ms gave the same message, and failed two more of the app's 304 tests. One had the same race, and all such tests now wait for the empty title.
 
 The other was the page's fault. If a tablet was removed and added again while the page had no event stream, a refused edit waited for "Try again". The page now retries when the stream returns.
+A second such run found one more. A draft did not note that its report was erased, so just after a reload "Save a copy" gave an empty report, and not the unsent edits. It now does.
