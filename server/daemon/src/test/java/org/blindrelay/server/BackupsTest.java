@@ -75,6 +75,18 @@ class BackupsTest {
   }
 
   @Test
+  void aRestoredFolderHasTheFileThatStopsANodeOf050UntilItHasCaughtUp() {
+    backUp(1);
+    node.store().moveOut();
+    backups.restore(node, null);
+    assertThat(node.path().resolve("restored")).exists();
+
+    takeUpAndCatchUp();
+
+    assertThat(node.path().resolve("restored")).doesNotExist();
+  }
+
+  @Test
   void aStoreThatOnceStoodInForTheRealOneCountsAsLostWhenItShowsAgain() throws IOException {
     Path disk = dir.resolve("disk");
     Path bare = dir.resolve("bare");

@@ -223,7 +223,9 @@ class StoreTrustTest {
     node.storeFiles().upgrade(0);
 
     assertThat(node.storeFiles().holdsOwn(state)).isTrue();
-    assertThat(node.path().resolve(mark)).doesNotExist();
+    assertThat(Files.exists(node.path().resolve(mark))).isEqualTo(mark.equals("restored"));
+    assertThat(Files.exists(node.path().resolve("restored")))
+        .isEqualTo(state == State.RESTORED || state == State.EMPTY);
     Disk.delete(node.data().resolve("label"));
     node.storeFiles().upgrade(0);
     assertThat(start().look()).isEqualTo(Holding.OTHER);

@@ -25,10 +25,23 @@ record EarlierMarks(Path folder, Path store) {
     return Files.exists(folder.resolve(name)) || Files.exists(store.resolve(name));
   }
 
-  void delete() {
+  /** Keeps a node that still runs 0.5.0, and reads no other file, from serving with this store. */
+  void setRestored() {
+    Disk.write(restored(), "This node's store has yet to catch up.\n");
+  }
+
+  void clearRestored() {
+    Disk.delete(restored());
+  }
+
+  private Path restored() {
+    return folder.resolve("restored");
+  }
+
+  void deleteOthers() {
     Stream.of("started", "novice", "restored", "unproven", "unexplained", "lost-rows")
         .flatMap(name -> Stream.of(folder.resolve(name), store.resolve(name)))
-        .filter(Files::exists)
+        .filter(file -> Files.exists(file) && !file.equals(restored()))
         .forEach(Disk::delete);
   }
 }

@@ -107,8 +107,14 @@ public record StoreFiles(Path folder, StoreFolder store) implements Premises {
             own.usedConfirmation(),
             own.backup().gone(),
             own.backup().held());
+    if (own.isReplacement()) {
+      earlierMarks().setRestored();
+    }
     Disk.write(file(), GSON.toJson(text) + "\n");
-    earlierMarks().delete();
+    earlierMarks().deleteOthers();
+    if (!own.isReplacement()) {
+      earlierMarks().clearRestored();
+    }
   }
 
   @Override
@@ -146,6 +152,7 @@ public record StoreFiles(Path folder, StoreFolder store) implements Premises {
   /** Leaves the folder like one that never had a store. */
   public void forget() {
     Disk.delete(file());
-    earlierMarks().delete();
+    earlierMarks().deleteOthers();
+    earlierMarks().clearRestored();
   }
 }
