@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One direction of one connection. Bytes come out in order, once they have had their turn on the
- * line and then crossed it. The writer blocks as it would on a full socket buffer.
+ * line and then crossed it. The writer blocks as it would on a full socket buffer, and until TCP's
+ * window has grown.
  */
 final class DelayPipe extends OutputStream {
   private static final int SEGMENT_BYTES = 8 * 1024;
@@ -37,6 +38,7 @@ final class DelayPipe extends OutputStream {
 
   private final Pacer pacer;
   private final long delayNanos;
+  private final SlowStart slowStart;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
@@ -49,6 +51,7 @@ final class DelayPipe extends OutputStream {
   DelayPipe(Pacer pacer, long delayNanos) {
     this.pacer = pacer;
     this.delayNanos = delayNanos;
+    this.slowStart = new SlowStart(2 * delayNanos);
   }
 
   @Override
@@ -65,13 +68,17 @@ final class DelayPipe extends OutputStream {
         if (ended) {
           throw new SocketException("Socket closed");
         }
-        long ahead = lastDeparture - System.nanoTime();
+        long now = System.nanoTime();
+        long ahead = lastDeparture - now;
+        long room = slowStart.room(now);
         if (ahead > pacer.nanosFor(QUEUE_BYTES + QUEUE_SWING_BYTES)) {
           await(ahead - pacer.nanosFor(QUEUE_BYTES - QUEUE_SWING_BYTES));
         } else if (heldBytes >= WINDOW_BYTES) {
           await(Long.MAX_VALUE);
+        } else if (room <= 0) {
+          await(slowStart.nextAcknowledgement() - now);
         } else {
-          int to = Math.min(end, from + SEGMENT_BYTES);
+          int to = from + (int) Math.min(room, Math.min(end - from, SEGMENT_BYTES));
           enqueue(Arrays.copyOfRange(bytes, from, to));
           from = to;
         }
@@ -162,6 +169,7 @@ final class DelayPipe extends OutputStream {
 
   private void enqueue(byte[] bytes) {
     lastDeparture = pacer.reserve(bytes.length, System.nanoTime());
+    slowStart.sent(bytes.length, lastDeparture);
     heldBytes += bytes.length;
     segments.add(new Segment(ByteBuffer.wrap(bytes), lastDeparture + delayNanos));
     if (segments.size() == 1 || ended) {
