@@ -36,6 +36,8 @@ class FleetRunTest {
     assertThat(count(json, "new")).isEqualTo(1);
     assertThat(count(json, "returning_second_sync")).isEqualTo(12);
     assertThat(count(json, "returning_core_wait")).isEqualTo(12);
+    assertThat(maxMillis(json, "returning_link_floor"))
+        .isStrictlyBetween(50.0, maxMillis(json, "returning_link_alone"));
     assertThat(count(json.getAsJsonObject("live"), "acked")).isPositive();
     assertThat(count(json.getAsJsonObject("board"), "acked")).isPositive();
     assertThat(count(json.getAsJsonObject("board"), "stored_on_follower")).isPositive();
@@ -90,6 +92,10 @@ class FleetRunTest {
             () -> FleetRun.run(Workloads.SMOKE, new FleetRun.Options(null, false, dir), System.err))
         .hasMessageContaining("is not empty");
     assertThat(notes).hasContent("mine");
+  }
+
+  private static double maxMillis(JsonObject json, String key) {
+    return json.getAsJsonObject(key).get("max_ms").getAsDouble();
   }
 
   private static int count(JsonObject json, String key) {

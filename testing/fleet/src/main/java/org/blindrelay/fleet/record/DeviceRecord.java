@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param losses what any of its syncs said that the host had lost
  * @param readsDone when it finished the reads that follow its first sync, or 0
  * @param firstUsage the part of {@code usage} up to the end of its first sync
+ * @param distinct its part of what had to cross its link in that sync
  * @param cpuNanos spent in the timed phase, on the thread that called the client
  * @param coreWaitNanos how long that thread waited for a core, from its arrival to up to date
  * @param firstCpuNanos how long it ran meanwhile
@@ -26,6 +27,7 @@ public record DeviceRecord(
     long readsDone,
     DeviceNetwork.Usage usage,
     DeviceNetwork.Usage firstUsage,
+    DistinctBytes.Part distinct,
     long cpuNanos,
     long coreWaitNanos,
     long firstCpuNanos) {

@@ -25,6 +25,7 @@ public final class FleetReport {
 
   private final Violations violations;
   private final List<String> restarts;
+  private final boolean hasLinks;
   private final JsonObject json = new JsonObject();
 
   /** Checks all of a run's records, and computes its results. */
@@ -45,6 +46,7 @@ public final class FleetReport {
     int arrivals = returning.count() + fresh.count();
     ServerResults servers = new ServerResults(records);
     restarts = servers.restarts();
+    hasLinks = fleet.workload().link() != null;
     long zero = records.get(0).zero();
     json.add("returning", returning.upToDate());
     if (fleet.workload().voyage().photoShips().ships() > 0) {
@@ -56,7 +58,9 @@ public final class FleetReport {
     json.add("server_work", servers.work(Math.max(1, arrivals)));
     json.add("faults", faults(records, returning, zero));
     addSteps("returning", returning);
-    json.add("returning_link_alone", LinkAlone.of(fleet, devices(fleet, records, Role.RETURNING)));
+    List<DeviceRecord> returned = devices(fleet, records, Role.RETURNING);
+    json.add("returning_link_alone", LinkResults.alone(fleet, returned));
+    json.add("returning_link_floor", LinkResults.floor(fleet, returned));
     json.add("new", fresh.upToDate());
     addSteps("new", fresh);
     LiveResults.addTo(json, fleet, records);
@@ -97,6 +101,9 @@ public final class FleetReport {
         .filter(kind -> kind.getValue() > 0)
         .forEach(kind -> text.append("  " + kind.getKey() + ": " + kind.getValue() + "\n"));
     text.append(line("returning devices, to up to date", json.get("returning")));
+    if (hasLinks) {
+      text.append(line("  their links' floor", json.get("returning_link_floor")));
+    }
     for (JsonElement element : json.getAsJsonArray("faults")) {
       JsonObject fault = element.getAsJsonObject();
       String name = fault.get("kind").getAsString() + " of server " + fault.get("server");

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.Space;
 import org.blindrelay.fleet.kit.Kit;
+import org.blindrelay.fleet.record.DistinctBytes;
 import org.blindrelay.fleet.workload.Names;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
@@ -32,14 +33,13 @@ record Entry(Hash id, int space, int author, int changes, long bytes, boolean is
             if (left[0]-- <= 0) {
               return;
             }
-            long bytes = item.encoded().length;
+            long bytes = DistinctBytes.size(item);
             if (item instanceof Bundle bundle) {
               int author = requireNonNull(authors.get(bundle.context().author()));
               entries.add(new Entry(item.id(), number, author, item.changeCount(), bytes, false));
             } else if (item instanceof AttachmentHeader photo) {
               int author = requireNonNull(authors.get(photo.author()));
-              entries.add(
-                  new Entry(item.id(), number, author, 0, bytes + photo.contentBytes(), true));
+              entries.add(new Entry(item.id(), number, author, 0, bytes, true));
             }
           });
     }

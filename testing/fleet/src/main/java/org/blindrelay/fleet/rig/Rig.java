@@ -21,9 +21,26 @@ public final class Rig {
   /** Keeps saved states in that folder. Throws if this machine lacks a program or a right. */
   public Rig(Path dir) {
     states = Disk.attempt("create", dir, () -> Files.createDirectories(dir).toRealPath());
-    if (states.toString().matches(".*[,:\\\\].*")) {
+    requireOverlay();
+  }
+
+  /** Some file systems, such as a container's own overlay, cannot hold one. */
+  private void requireOverlay() {
+    Path probe = Disk.attempt("write in", states, () -> Files.createTempDirectory(states, "probe"));
+    try {
+      Disk.createFolder(probe.resolve("lower"));
+      List<String> command = new ArrayList<>(isolation);
+      command.addAll(Stage.overlay(probe.resolve("lower"), probe));
+      Programs.run(command);
+    } catch (BlindrelayException e) {
       throw new BlindrelayException(
-          "an overlay cannot be mounted in " + states + "; name a folder without , : or \\");
+          "a ship's link needs to mount an overlay in "
+              + states
+              + "; name a folder on ext4 or XFS, without , or : in its path. "
+              + e.getMessage(),
+          e);
+    } finally {
+      Disk.deleteTree(probe);
     }
   }
 

@@ -36,14 +36,19 @@ final class Stage implements AutoCloseable {
   /** Keeps the overlay in a new folder within {@code scratch}. */
   static Stage open(Path fleet, Build build, Path scratch) {
     Path layers = Disk.attempt("write in", scratch, () -> Files.createTempDirectory(scratch, "o"));
-    Disk.createFolder(layers.resolve("upper"));
-    Disk.createFolder(layers.resolve("work"));
-    String options =
-        "lowerdir=%s,upperdir=%s/upper,workdir=%s/work".formatted(fleet, layers, layers);
-    Programs.run("mount", "-t", "overlay", "-o", options, "overlay", fleet.toString());
+    Programs.run(overlay(fleet, layers));
     forgetMarks();
     build.cluster("up", fleet.resolve("cluster"));
     return new Stage(fleet);
+  }
+
+  /** The command that covers a folder, so that what is written there goes to {@code layers}. */
+  static List<String> overlay(Path folder, Path layers) {
+    Disk.createFolder(layers.resolve("upper"));
+    Disk.createFolder(layers.resolve("work"));
+    String options =
+        "lowerdir=%s,upperdir=%s/upper,workdir=%s/work".formatted(folder, layers, layers);
+    return List.of("mount", "-t", "overlay", "-o", options, "overlay", folder.toString());
   }
 
   /** Nodes keep a mark in shared memory, which would be ahead of their saved stores. */

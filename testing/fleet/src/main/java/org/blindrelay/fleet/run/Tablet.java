@@ -29,6 +29,7 @@ import org.blindrelay.fleet.record.DeviceRecord.Purpose;
 import org.blindrelay.fleet.record.DeviceRecord.Read;
 import org.blindrelay.fleet.record.DeviceRecord.Sync;
 import org.blindrelay.fleet.record.DeviceRecord.Times;
+import org.blindrelay.fleet.record.DistinctBytes;
 import org.blindrelay.fleet.record.Fingerprints;
 import org.blindrelay.fleet.record.SpaceLog;
 import org.blindrelay.fleet.record.SpaceRecord;
@@ -52,6 +53,7 @@ final class Tablet implements AutoCloseable {
   private final int number;
   private final Path home;
   private final DeviceNetwork network;
+  private final Ship ship;
   private final Map<Hash, SpaceLog> logs = new LinkedHashMap<>();
   private final Map<Integer, Space> spaces = new HashMap<>();
   private final Map<Integer, Set<String>> acked = new ConcurrentHashMap<>();
@@ -69,11 +71,12 @@ final class Tablet implements AutoCloseable {
   private DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
   private DeviceNetwork.Usage firstUsage = usage;
 
-  Tablet(Kit kit, int number, Path home, DeviceNetwork network) {
+  Tablet(Kit kit, int number, Path home, DeviceNetwork network, Ship ship) {
     this.kit = kit;
     this.number = number;
     this.home = home;
     this.network = network;
+    this.ship = ship;
     for (int space : kit.fleet().follows(number)) {
       logs.put(kit.roster().spaceId(space), new SpaceLog(space));
     }
@@ -148,7 +151,7 @@ final class Tablet implements AutoCloseable {
   /** Syncs until up to date, or until the deadline. Returns which it was. */
   boolean sync(Purpose purpose, long due) {
     int before = mark();
-    Watcher watcher = new Watcher();
+    Watcher watcher = new Watcher(purpose == Purpose.FIRST && role() == Fleet.Role.RETURNING);
     long started = Clock.now();
     long left = due + Workload.nanos(kit.fleet().workload().deadlineSeconds()) - started;
     Duration timeout = Duration.ofNanos(Math.max(1_000_000, left));
@@ -256,6 +259,7 @@ final class Tablet implements AutoCloseable {
         readsDone,
         usage,
         firstUsage,
+        ship.distinct.of(number),
         cpuNanos,
         coreWaitNanos,
         firstCpuNanos);
@@ -331,15 +335,24 @@ final class Tablet implements AutoCloseable {
     /** Also for a subscriber, since a sync opens a link of its own while that has none. */
     private final SyncListener notes = new Notes();
 
+    private final boolean returning;
+
     long lastAck;
     long lastStore;
     long textAcked;
     long textStored;
 
+    Watcher(boolean returning) {
+      this.returning = returning;
+    }
+
     @Override
     public void acked(Item item) {
       notes.acked(item);
       if (item.isContent()) {
+        if (returning) {
+          ship.distinct.acked(number, Fingerprints.of(item.id()), DistinctBytes.size(item));
+        }
         lastAck = Clock.now();
         textAcked = item instanceof Bundle ? lastAck : textAcked;
       }
@@ -348,6 +361,9 @@ final class Tablet implements AutoCloseable {
     @Override
     public void stored(Item item) {
       notes.stored(item);
+      if (returning && item.isContent()) {
+        ship.distinct.stored(number, Fingerprints.of(item.id()), DistinctBytes.size(item));
+      }
       lastStore = Clock.now();
       textStored = item instanceof Bundle ? lastStore : textStored;
     }

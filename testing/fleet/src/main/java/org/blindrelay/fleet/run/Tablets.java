@@ -47,10 +47,12 @@ final class Tablets implements AutoCloseable {
     this.fleet = kit.fleet();
     this.progress = progress;
     Lines lines = new Lines(fleet, fleet.workload().link());
+    Map<Integer, Ship> ships = new HashMap<>();
     for (int device = 0; device < fleet.devices(); device++) {
       if (share.has(fleet.ship(device)) && fleet.role(device) != Role.IDLE) {
+        Ship ship = ships.computeIfAbsent(fleet.ship(device), unused -> new Ship(fleet));
         Path home = dir.resolve(String.valueOf(device));
-        all.add(new Tablet(kit, device, home, new DeviceNetwork(traffic, lines.of(device))));
+        all.add(new Tablet(kit, device, home, new DeviceNetwork(traffic, lines.of(device)), ship));
       }
     }
   }

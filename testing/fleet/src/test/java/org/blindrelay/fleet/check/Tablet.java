@@ -11,6 +11,7 @@ import org.blindrelay.fleet.record.DeviceRecord.Purpose;
 import org.blindrelay.fleet.record.DeviceRecord.Read;
 import org.blindrelay.fleet.record.DeviceRecord.Sync;
 import org.blindrelay.fleet.record.DeviceRecord.Times;
+import org.blindrelay.fleet.record.DistinctBytes;
 import org.blindrelay.fleet.record.SpaceLog;
 import org.blindrelay.fleet.record.Violation;
 import org.blindrelay.fleet.workload.Edit.Kind;
@@ -99,7 +100,19 @@ final class Tablet {
     }
     DeviceNetwork.Usage usage = new DeviceNetwork.Usage(0, 0, 0);
     return new DeviceRecord(
-        number, List.of(audit.finish()), syncs, meetings, reads, losses, 1, usage, usage, 0, 0, 0);
+        number,
+        List.of(audit.finish()),
+        syncs,
+        meetings,
+        reads,
+        losses,
+        1,
+        usage,
+        usage,
+        DistinctBytes.Part.NONE,
+        0,
+        0,
+        0);
   }
 
   private int mark() {
