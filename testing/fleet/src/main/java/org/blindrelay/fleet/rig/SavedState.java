@@ -56,7 +56,7 @@ record SavedState(Path fleet, Survey survey) {
   private static void setUp(Trial trial, Build build, Path fleet, Path scratch, Progress progress) {
     Path workload = fleet.resolveSibling("workload.json");
     Disk.write(workload, trial.history());
-    Stage.forgetMarks();
+    Stage.loadMarks(fleet);
     List<String> command = new ArrayList<>(build.onFull(SetUpMain.class, scratch));
     command.addAll(List.of(workload.toString(), fleet.toString(), Networks.SHORE));
     ProcessBuilder setUp =
@@ -74,6 +74,7 @@ record SavedState(Path fleet, Survey survey) {
       build.cluster("down", fleet.resolve("cluster"));
       trial.inPort().forEach(tablet -> Disk.deleteTree(homes.resolve(String.valueOf(tablet))));
     }
+    Stage.saveMarks(fleet);
     Folders.force(fleet);
   }
 

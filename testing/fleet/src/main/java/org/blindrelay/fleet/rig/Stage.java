@@ -23,6 +23,8 @@ import org.blindrelay.server.LocalCluster;
  * forgotten. A plain copy would not do: each device would notice that it is one.
  */
 final class Stage implements AutoCloseable {
+  private static final String MEMORY = "/dev/shm";
+
   private final Path fleet;
   private final Kit kit;
   private final LocalCluster cluster;
@@ -37,7 +39,7 @@ final class Stage implements AutoCloseable {
   static Stage open(Path fleet, Build build, Path scratch) {
     Path layers = Disk.attempt("write in", scratch, () -> Files.createTempDirectory(scratch, "o"));
     Programs.run(overlay(fleet, layers));
-    forgetMarks();
+    loadMarks(fleet);
     build.cluster("up", fleet.resolve("cluster"));
     return new Stage(fleet);
   }
@@ -51,9 +53,17 @@ final class Stage implements AutoCloseable {
     return List.of("mount", "-t", "overlay", "-o", options, "overlay", folder.toString());
   }
 
-  /** Nodes keep a mark in shared memory, which would be ahead of their saved stores. */
-  static void forgetMarks() {
-    Programs.run("mount", "-t", "tmpfs", "tmpfs", "/dev/shm");
+  /**
+   * Gives the nodes the shared memory that belongs to their stores, as if they had not rebooted.
+   */
+  static void loadMarks(Path fleet) {
+    Disk.attempt("write in", fleet, () -> Files.createDirectories(fleet.resolve("marks")));
+    Programs.run("mount", "-t", "tmpfs", "tmpfs", MEMORY);
+    Programs.run("cp", "-a", fleet + "/marks/.", MEMORY);
+  }
+
+  static void saveMarks(Path fleet) {
+    Programs.run("cp", "-a", MEMORY + "/.", fleet + "/marks");
   }
 
   Kit kit() {
