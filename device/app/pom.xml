@@ -39,4 +39,28 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <profile>
+      <id>checks</id>
+      <build>
+        <plugins>
+          <!-- The tablet's app runs these routes too. -->
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>animal-sniffer-maven-plugin</artifactId>
+            <configuration>
+              <skip>false</skip>
+              <annotations>
+                <annotation>org.blindrelay.app.http.DesktopOnly</annotation>
+              </annotations>
+              <ignores combine.children="append">
+                <!-- R8 supplies its newer methods. -->
+                <ignore>java.util.Optional</ignore>
+              </ignores>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

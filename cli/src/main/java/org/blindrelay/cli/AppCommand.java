@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import org.blindrelay.app.App;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.SyncState;
+import org.blindrelay.discovery.NearbySync;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,7 +53,7 @@ final class AppCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler(AppCommand::threadDied);
     App.Options options = new App.Options(port, !offline, List.of());
     try (Device device = home.open();
-        NearbySync unused = nearby == null ? null : NearbySync.start(device, nearby);
+        NearbySync unused = nearby == null ? null : NearbySync.start(device, nearby, Output::warn);
         App app = new App(device, home.dir().resolve("app"), options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(app, device)));
       if (!offline && app.sync().state().phase() == SyncState.Phase.OFFLINE) {

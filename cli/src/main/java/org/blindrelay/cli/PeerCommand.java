@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.PeerServer;
+import org.blindrelay.discovery.NearbySync;
 import org.blindrelay.discovery.Shipmates;
 import org.blindrelay.format.BlindrelayException;
 import picocli.CommandLine.Command;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Parameters;
 /** The listening side of a sync between two devices. */
 @Command(name = "peer", description = "Let other devices sync with this one.")
 final class PeerCommand {
-  static final Duration SEARCH_TIME = Duration.ofSeconds(3);
+  static final Duration SEARCH_TIME = NearbySync.SEARCH_TIME;
 
   private final Home home;
 

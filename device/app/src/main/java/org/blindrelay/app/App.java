@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.blindrelay.app.api.LocalApi;
+import org.blindrelay.app.http.DesktopOnly;
 import org.blindrelay.app.http.LocalServer;
 import org.blindrelay.app.http.Pages;
 import org.blindrelay.app.http.UnixDoor;
@@ -13,6 +14,7 @@ import org.blindrelay.format.BlindrelayException;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a device's web app and JSON API on loopback, and keeps it in sync, until closed. */
+@DesktopOnly
 public final class App implements AutoCloseable {
   /**
    * How to serve.

@@ -16,10 +16,12 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.blindrelay.app.http.Credentials;
+import org.blindrelay.app.http.DesktopOnly;
 import org.blindrelay.app.http.LocalServer;
 import org.blindrelay.format.BlindrelayException;
 
 /** The files through which a user's own programs find a server. Only that user can read them. */
+@DesktopOnly
 public final class AppFolder {
   private static final Pattern PAGE_PORT = Pattern.compile("(?m)^(\\d{1,5}) (\\S+)$");
 

@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.blindrelay.app.http.Call;
+import org.blindrelay.app.http.DesktopOnly;
 import org.blindrelay.app.http.HttpError;
 import org.blindrelay.app.http.LocalServer;
 import org.blindrelay.app.http.Pages;
@@ -21,6 +22,7 @@ import org.blindrelay.app.http.Routes;
  * Serves the ports that pages ran on before, for as long as a page asks for that. A browser keeps
  * drafts by port, and gives them only to a page from there. {@code js/ports.js} is the other half.
  */
+@DesktopOnly
 final class FormerPorts implements AutoCloseable {
   private static final long LEASE_SECONDS = 10;
 

@@ -80,7 +80,7 @@ final class AttachmentRoutes {
     int length =
         call.parameters(PREVIEW_BYTES).number(PREVIEW_BYTES, 0, Document.MAX_PREVIEW_BYTES, 0);
     InputStream content = call.body(Document.MAX_ATTACHMENT_BYTES + length);
-    byte[] preview = content.readNBytes(length);
+    byte[] preview = Call.readUpTo(content, length);
     if (preview.length < length) {
       throw new HttpError(Code.BAD_REQUEST, "the body is shorter than " + PREVIEW_BYTES);
     }

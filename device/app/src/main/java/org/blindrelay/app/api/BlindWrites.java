@@ -1,5 +1,7 @@
 package org.blindrelay.app.api;
 
+import static java.util.stream.Collectors.toList;
+
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -29,8 +31,9 @@ final class BlindWrites {
   static HttpError refusal(String why, String heads, String latest) {
     return new HttpError(
         Code.REFUSED,
-        "%s, so say which version this write is for: add %s with the heads that were read, or %s for whatever is there now"
-            .formatted(why, heads, latest));
+        String.format(
+            "%s, so say which version this write is for: add %s with the heads that were read, or %s for whatever is there now",
+            why, heads, latest));
   }
 
   /** A step to run before the patch. What is malformed is left for the patch to refuse. */
@@ -44,7 +47,7 @@ final class BlindWrites {
                           step instanceof JsonObject object && !text(object, "op").equals("test"))
                   .map(JsonElement::getAsJsonObject)
                   .filter(BlindWrites::mayNamePosition)
-                  .toList();
+                  .collect(toList());
       JsonElement value = steps.isEmpty() ? null : before.get("").orElse(null);
       if (value == null || value.equals(new JsonObject())) {
         return;

@@ -1,5 +1,6 @@
 package org.blindrelay.app.api;
 
+import static java.util.stream.Collectors.toList;
 import static org.blindrelay.app.api.Targets.DOCUMENT;
 
 import com.google.gson.JsonElement;
@@ -269,17 +270,21 @@ final class DocumentRoutes {
   private Admitted admit(Call call) throws IOException {
     Fields body = call.fields("bundles", "other_documents");
     body.required("bundles");
-    List<Hash> seen = body.texts("bundles").orElseThrow().stream().map(Hash::fromHex).toList();
+    List<Hash> seen =
+        body.texts("bundles").orElseThrow().stream().map(Hash::fromHex).collect(toList());
     List<Held> held =
-        held(targets.document(call)).stream().filter(each -> seen.contains(each.bundle())).toList();
+        held(targets.document(call)).stream()
+            .filter(each -> seen.contains(each.bundle()))
+            .collect(toList());
     Space space = targets.space(call);
-    Set<Hash> needed = space.neededToAdmit(held.stream().map(Held::bundle).toList());
+    Set<Hash> needed = space.neededToAdmit(held.stream().map(Held::bundle).collect(toList()));
     if (!body.flag("other_documents")) {
-      List<String> edits = needed.stream().flatMap(each -> space.inspect(each).stream()).toList();
+      List<String> edits =
+          needed.stream().flatMap(each -> space.inspect(each).stream()).collect(toList());
       if (edits.size() > held.stream().mapToInt(Held::changes).sum()) {
         throw new BlindrelayException(
             "nothing was admitted, since other edits would take effect too: "
-                + edits.stream().distinct().toList()
+                + edits.stream().distinct().collect(toList())
                 + "; see 'space held --show', and then send \"other_documents\": true");
       }
     }
@@ -290,7 +295,7 @@ final class DocumentRoutes {
   private static List<Held> held(Document document) {
     return document.held().stream()
         .map(edits -> new Held(edits.bundle(), edits.author(), edits.changes()))
-        .toList();
+        .collect(toList());
   }
 
   private Written undo(Call call) throws IOException {

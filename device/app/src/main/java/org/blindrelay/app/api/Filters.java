@@ -69,6 +69,6 @@ final class Filters {
   }
 
   private static Filter[] array(List<Filter> filters) {
-    return filters.toArray(Filter[]::new);
+    return filters.toArray(new Filter[0]);
   }
 }

@@ -2,6 +2,7 @@ package org.blindrelay.app.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.blindrelay.app.http.Load;
 import org.blindrelay.app.http.Routes;
@@ -14,6 +15,8 @@ public final class LocalApi implements AutoCloseable {
   private final Routes routes = new Routes();
   private final EventStreams events;
   private final BackgroundSync sync;
+  private final Device device;
+  private final List<Runnable> stateListeners = new CopyOnWriteArrayList<>();
 
   /**
    * The status shows the notices, as they are then, beside the device's own. {@code keepMetered}
@@ -25,23 +28,20 @@ public final class LocalApi implements AutoCloseable {
       List<String> notices,
       Consumer<Boolean> keepMetered,
       Consumer<Boolean> keepOnline) {
+    this.device = device;
     events = new EventStreams(device);
+    stateListeners.add(events::statusChanged);
     SyncWatcher watcher = new SyncWatcher(this::sync);
     sync =
         device.syncInBackground(
             BackgroundOptions.defaults()
                 .withOnline(online)
                 .withListener(watcher)
-                .withStateListener(state -> events.statusChanged()));
+                .withStateListener(state -> stateListeners.forEach(Runnable::run)));
     Targets targets = new Targets(device);
     SyncRoutes syncRoutes =
         new SyncRoutes(
-            device,
-            sync,
-            watcher,
-            notices,
-            keepMetered.andThen(device::setMetered).andThen(unused -> events.statusChanged()),
-            keepOnline);
+            device, sync, watcher, notices, keepMetered.andThen(this::setMetered), keepOnline);
     syncRoutes.addTo(routes);
     new DocumentRoutes(targets).addTo(routes.with(Load.DOCUMENT));
     new HistoryRoutes(targets).addTo(routes.with(Load.HISTORY));
@@ -62,6 +62,17 @@ public final class LocalApi implements AutoCloseable {
 
   public BackgroundSync sync() {
     return sync;
+  }
+
+  /** Runs the listener after each change of {@link BackgroundSync#state}. */
+  public void onSyncState(Runnable listener) {
+    stateListeners.add(listener);
+  }
+
+  /** Tells the device and the pages, and does not remember it. */
+  public void setMetered(boolean metered) {
+    device.setMetered(metered);
+    events.statusChanged();
   }
 
   @Override

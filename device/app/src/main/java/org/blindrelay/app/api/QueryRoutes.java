@@ -68,7 +68,7 @@ final class QueryRoutes {
     String name = call.name("index");
     space.declare(
         text.isPresent()
-            ? Index.text(name, text.get().toArray(String[]::new))
+            ? Index.text(name, text.get().toArray(new String[0]))
             : Index.field(name, body.requiredText("field")));
     return indexes(space);
   }

@@ -1,5 +1,7 @@
 package org.blindrelay.app.api;
 
+import static java.util.stream.Collectors.toList;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -89,12 +91,12 @@ final class SyncRoutes {
         device.organization().level().toString(),
         device.spaces().stream()
             .map(space -> new SpaceInfo(space.name(), space.role(), space.maySign()))
-            .toList(),
+            .collect(toList()),
         status.unackedChanges(),
         status.unackedItems(),
         device.attachmentProgress(),
         status.heldChanges(),
-        Stream.concat(status.notices().stream(), notices.stream().distinct()).toList(),
+        Stream.concat(status.notices().stream(), notices.stream().distinct()).collect(toList()),
         watcher.warnings(),
         sync.state(),
         device.isMetered(),

@@ -3,8 +3,8 @@ package org.blindrelay.app.api;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -12,6 +12,7 @@ import org.blindrelay.client.BackgroundSync;
 import org.blindrelay.client.SyncListener;
 import org.blindrelay.client.SyncState;
 import org.blindrelay.format.Item;
+import org.blindrelay.transport.Daemons;
 
 /**
  * Hears the background sync, and keeps its latest warnings for the user to see.
@@ -21,7 +22,8 @@ import org.blindrelay.format.Item;
  */
 final class SyncWatcher implements SyncListener {
   private static final int MAX_WARNINGS = 10;
-  private static final Executor SOON = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+  private static final ScheduledExecutorService TIMER =
+      Executors.newSingleThreadScheduledExecutor(Daemons.named("blindrelay-sync-watcher"));
 
   private final Supplier<BackgroundSync> sync;
   private final AtomicBoolean due = new AtomicBoolean();
@@ -34,7 +36,7 @@ final class SyncWatcher implements SyncListener {
   @Override
   public void stored(Item item) {
     if (due.compareAndSet(false, true)) {
-      SOON.execute(this::confirm);
+      var unused = TIMER.schedule(this::confirm, 1, TimeUnit.SECONDS);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.blindrelay.app.api;
 
+import static java.util.stream.Collectors.toList;
+
 import java.text.Normalizer;
 import java.util.List;
 import org.blindrelay.app.http.Call;
@@ -22,7 +24,7 @@ record Targets(Device device) {
     if (!ids.stream().allMatch(id -> id.matches("[0-9a-f]{64}"))) {
       throw HttpError.badRequest("a change's id is 64 hex digits; take it from heads or history");
     }
-    return ids.stream().map(Hash::fromHex).toList();
+    return ids.stream().map(Hash::fromHex).collect(toList());
   }
 
   Space space(Call call) {
@@ -45,7 +47,8 @@ record Targets(Device device) {
     }
     String quoted = "document '" + document.name() + "'";
     if (!document.isDeleted()) {
-      String warnings = String.join("", document.warnings().stream().map(w -> "; " + w).toList());
+      String warnings =
+          String.join("", document.warnings().stream().map(w -> "; " + w).collect(toList()));
       throw new HttpError(Code.NOT_FOUND, "this device has no " + quoted + warnings);
     }
     throw new HttpError(Code.DELETED, quoted + " is deleted; restore it, or put a new value");

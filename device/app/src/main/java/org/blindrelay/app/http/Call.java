@@ -5,15 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import com.sun.net.httpserver.HttpExchange;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.io.UnsupportedEncodingException;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,13 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class Call {
   public static final int MAX_JSON_BYTES = 4 << 20;
 
-  private final HttpExchange exchange;
+  private final Exchange exchange;
   private final Map<String, String> names;
   private byte @Nullable [] received;
 
   private boolean mayOmitLength;
 
-  Call(HttpExchange exchange, Map<String, String> names) {
+  Call(Exchange exchange, Map<String, String> names) {
     this.exchange = exchange;
     this.names = names;
   }
@@ -44,7 +46,7 @@ public final class Call {
   /** The query string, which may have only these keys. */
   public Fields parameters(String... keys) {
     JsonObject given = new JsonObject();
-    String query = exchange.getRequestURI().getRawQuery();
+    String query = exchange.target().getRawQuery();
     if (query != null && !query.isEmpty()) {
       for (String pair : query.split("&", -1)) {
         String[] sides = pair.split("=", 2);
@@ -90,7 +92,7 @@ public final class Call {
   }
 
   private boolean isChunked() {
-    return exchange.getRequestHeaders().containsKey("Transfer-Encoding");
+    return exchange.requestHeader("Transfer-Encoding") != null;
   }
 
   /** The JDK's server takes a request that is cut off among its headers for one without a body. */
@@ -105,8 +107,7 @@ public final class Call {
     if (declaredLength().orElse(0L) > maxBytes) {
       throw tooLarge(maxBytes);
     }
-    InputStream in =
-        received == null ? exchange.getRequestBody() : new ByteArrayInputStream(received);
+    InputStream in = received == null ? exchange.requestBody() : new ByteArrayInputStream(received);
     return new InputStream() {
       private long count;
 
@@ -129,19 +130,18 @@ public final class Call {
   }
 
   private Optional<Long> declaredLength() {
-    return Optional.ofNullable(exchange.getRequestHeaders().getFirst("Content-Length"))
-        .map(Long::parseLong);
+    return Optional.ofNullable(exchange.requestHeader("Content-Length")).map(Long::parseLong);
   }
 
   /** Reads a JSON body ahead of its use, once there is room. Close the result after that use. */
   Budget.Share receive() throws IOException {
     InputStream in = bounded(MAX_JSON_BYTES);
-    byte[] start = in.readNBytes(Load.SMALL_BYTES);
+    byte[] start = readUpTo(in, Load.SMALL_BYTES);
     long rest =
         start.length < Load.SMALL_BYTES ? 0 : declaredLength().orElse((long) MAX_JSON_BYTES);
     Budget.Share room = Load.BODIES.take(rest);
     try {
-      received = new SequenceInputStream(new ByteArrayInputStream(start), in).readAllBytes();
+      received = readAll(new SequenceInputStream(new ByteArrayInputStream(start), in));
       return room;
     } catch (IOException | RuntimeException | Error e) {
       room.close();
@@ -175,11 +175,11 @@ public final class Call {
       }
 
       private OutputStream started() throws IOException {
-        if (exchange.getResponseCode() < 0) {
-          headers.forEach(exchange.getResponseHeaders()::set);
-          exchange.sendResponseHeaders(200, 0);
+        if (!exchange.hasResponded()) {
+          headers.forEach(exchange::setResponseHeader);
+          exchange.respond(200, 0);
         }
-        return exchange.getResponseBody();
+        return exchange.responseBody();
       }
     };
   }
@@ -192,12 +192,30 @@ public final class Call {
 
   private String text(long maxBytes) throws IOException {
     requireLength();
-    return utf8(received != null ? received : bounded(maxBytes).readAllBytes());
+    return utf8(received != null ? received : readAll(bounded(maxBytes)));
   }
 
   /** The server has checked the escapes, and gives each other byte as one character. */
   private static String decode(String escaped) {
-    return utf8(URLDecoder.decode(escaped, ISO_8859_1).getBytes(ISO_8859_1));
+    try {
+      return utf8(URLDecoder.decode(escaped, ISO_8859_1.name()).getBytes(ISO_8859_1));
+    } catch (UnsupportedEncodingException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static byte[] readAll(InputStream in) throws IOException {
+    return ByteString.readFrom(in).toByteArray();
+  }
+
+  /** Android has {@code readNBytes} only from version 13. */
+  public static byte[] readUpTo(InputStream in, int limit) throws IOException {
+    byte[] bytes = new byte[limit];
+    int length = 0;
+    for (int count; length < limit && (count = in.read(bytes, length, limit - length)) >= 0; ) {
+      length += count;
+    }
+    return Arrays.copyOf(bytes, length);
   }
 
   private static String utf8(byte[] bytes) {

@@ -17,6 +17,7 @@ import javax.crypto.spec.SecretKeySpec;
  * the port, and work out the new token. Both are bound to the port, so neither can be relayed.
  * {@code js/session.js} is the other half.
  */
+@DesktopOnly
 public final class Credentials {
   private static final String HMAC = "HmacSHA256";
 

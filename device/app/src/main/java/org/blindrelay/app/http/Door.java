@@ -22,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
  * That server takes the end of a stream for the end of the headers, and hides which of the two it
  * saw.
  */
+@DesktopOnly
 final class Door implements AutoCloseable {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int PAUSE_MILLIS = 100;

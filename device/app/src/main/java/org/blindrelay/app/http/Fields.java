@@ -1,5 +1,7 @@
 package org.blindrelay.app.http;
 
+import static java.util.stream.Collectors.toList;
+
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -68,7 +70,8 @@ public final class Fields {
   }
 
   public <E extends Enum<E>> E constant(String key, Class<E> type) {
-    List<String> words = Arrays.stream(type.getEnumConstants()).map(Replies::word).toList();
+    List<String> words =
+        Arrays.stream(type.getEnumConstants()).map(Replies::word).collect(toList());
     int index = words.indexOf(requiredText(key));
     if (index < 0) {
       throw mustBe(key, "one of " + words);
@@ -83,7 +86,7 @@ public final class Fields {
               if (!(value instanceof JsonArray array)) {
                 throw mustBe(key, "a list");
               }
-              return array.asList().stream().map(item).toList();
+              return array.asList().stream().map(item).collect(toList());
             });
   }
 

@@ -4,26 +4,22 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.blindrelay.app.http.HttpError.Code;
 import org.blindrelay.format.BlindrelayException;
-import org.blindrelay.format.FormatException;
-import org.blindrelay.store.UnknownOutcomeException;
 
 /**
  * Serves pages and an API on 127.0.0.1. No route is reached except through the {@link Guard}.
  * Callers come through a {@link Door}, behind which the JDK's server has a port of its own.
  */
+@DesktopOnly
 public final class LocalServer implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
   static final int MAX_CONNECTIONS = 256;
@@ -43,8 +39,6 @@ public final class LocalServer implements AutoCloseable {
             MAX_CONNECTIONS)
         .forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));
   }
-
-  private record Failure(Code error, String message) {}
 
   private final ServerSocketChannel listener;
   private final Door door;
@@ -125,7 +119,9 @@ public final class LocalServer implements AutoCloseable {
    */
   private void handle(HttpExchange exchange, Pages pages, Routes routes) throws IOException {
     try {
-      answerOrRefuse(exchange, pages, routes);
+      JdkExchange shared = new JdkExchange(exchange);
+      // If this throws, the server drops the connection, without the mark that ends a body.
+      Failure.answerOrRefuse(shared, () -> answer(shared, pages, routes));
       exchange.getResponseBody().flush();
       exchange.getRequestBody().close();
       exchange.getResponseBody().close();
@@ -134,23 +130,9 @@ public final class LocalServer implements AutoCloseable {
     }
   }
 
-  private void answerOrRefuse(HttpExchange exchange, Pages pages, Routes routes)
-      throws IOException {
-    Guard.markAsData(exchange.getResponseHeaders());
-    try {
-      answer(exchange, pages, routes);
-    } catch (RuntimeException | Error e) {
-      if (exchange.getResponseCode() >= 0) {
-        throw e; // The server then drops the connection, without the mark that ends a body.
-      }
-      Failure failure = describe(e, exchange.getRequestMethod().equals("GET"));
-      Replies.sendJson(exchange, failure.error.status, failure);
-    }
-  }
-
-  private void answer(HttpExchange exchange, Pages pages, Routes routes) throws IOException {
-    Headers request = exchange.getRequestHeaders();
-    String path = exchange.getRequestURI().getRawPath();
+  private void answer(JdkExchange exchange, Pages pages, Routes routes) throws IOException {
+    Headers request = exchange.http().getRequestHeaders();
+    String path = exchange.target().getRawPath();
     guard.requireOurHost(request);
     if (!path.startsWith("/v1/")) {
       pages.serve(exchange, path);
@@ -163,33 +145,11 @@ public final class LocalServer implements AutoCloseable {
       return;
     }
     guard.requireToken(request);
-    if (path.equals("/v1/key") && exchange.getRequestMethod().equals("GET")) {
+    if (path.equals("/v1/key") && exchange.method().equals("GET")) {
       Replies.sendJson(exchange, 200, Map.of("key", credentials.key));
       return;
     }
-    AtomicBoolean end = ends.get(exchange.getRemoteAddress());
+    AtomicBoolean end = ends.get(exchange.http().getRemoteAddress());
     routes.dispatch(exchange, path, end == null || end.get());
-  }
-
-  private static Failure describe(Throwable e, boolean isRead) {
-    String message = Objects.requireNonNullElse(e.getMessage(), "");
-    if (e instanceof OutOfMemoryError) {
-      return isRead
-          ? new Failure(Code.BUSY, "the app ran out of memory; try again")
-          : new Failure(
-              Code.UNKNOWN_OUTCOME,
-              "the app ran out of memory; see whether the call took effect, and try again");
-    }
-    if (e instanceof HttpError error) {
-      return new Failure(error.code, message);
-    }
-    if (e instanceof UnknownOutcomeException) {
-      return new Failure(Code.UNKNOWN_OUTCOME, message);
-    }
-    if (e instanceof BlindrelayException) {
-      return new Failure(e instanceof FormatException ? Code.BAD_REQUEST : Code.REFUSED, message);
-    }
-    System.getLogger(LocalServer.class.getName()).log(Level.ERROR, "a request failed", e);
-    return new Failure(Code.BUG, "this is a bug; please report it with what the app has logged");
   }
 }

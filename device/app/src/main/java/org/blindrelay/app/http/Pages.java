@@ -1,7 +1,6 @@
 package org.blindrelay.app.http;
 
 import com.google.protobuf.ByteString;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -27,13 +26,13 @@ public record Pages(List<String> folders, List<String> parents, List<String> fra
       Map.of(
           "html", "text/html", "js", "text/javascript", "css", "text/css", "svg", "image/svg+xml");
 
-  void serve(HttpExchange exchange, String path) throws IOException {
+  void serve(Exchange exchange, String path) throws IOException {
     Matcher file = FILE.matcher(path.equals("/") ? "/index.html" : path);
-    if (file.matches() && exchange.getRequestMethod().equals("GET")) {
+    if (file.matches() && exchange.method().equals("GET")) {
       for (String folder : folders) {
         try (InputStream in = Pages.class.getResourceAsStream(folder + file.group())) {
           if (in != null) {
-            Guard.markAsPage(exchange.getResponseHeaders(), parents, frames);
+            Policies.markAsPage(exchange, parents, frames);
             String type = Objects.requireNonNull(TYPES.get(file.group(1)));
             Replies.send(exchange, 200, type, ByteString.readFrom(in));
             return;

@@ -8,7 +8,6 @@ import com.google.gson.GsonBuilder;
 import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSerializer;
 import com.google.protobuf.ByteString;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,7 +52,7 @@ public final class Replies {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
-  static void sendJson(HttpExchange exchange, int status, Object value) throws IOException {
+  static void sendJson(Exchange exchange, int status, Object value) throws IOException {
     send(exchange, status, JSON, line(value));
   }
 
@@ -74,18 +73,17 @@ public final class Replies {
     }
   }
 
-  static void send(HttpExchange exchange, int status, String type, ByteString body)
-      throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.getRequestBody().close(); // The next call would swallow a failure of this.
-      exchange.sendResponseHeaders(status, -1);
+  static void send(Exchange exchange, int status, String type, ByteString body) throws IOException {
+    exchange.setResponseHeader("Content-Type", type + "; charset=utf-8");
+    if (exchange.method().equals("HEAD")) {
+      exchange.requestBody().close(); // The next call would swallow a failure of this.
+      exchange.respond(status, -1);
     } else {
-      exchange.sendResponseHeaders(status, body.size());
+      exchange.respond(status, body.size());
       InputStream in = body.newInput();
       byte[] piece = new byte[Math.min(MAX_WRITE_BYTES, body.size())];
       for (int count = in.read(piece); count > 0; count = in.read(piece)) {
-        exchange.getResponseBody().write(piece, 0, count);
+        exchange.responseBody().write(piece, 0, count);
       }
     }
   }

@@ -1,7 +1,6 @@
 package org.blindrelay.app.http;
 
 import com.google.protobuf.ByteString;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -92,12 +91,12 @@ public final class Routes {
     routes.add(new Route(method, parts(path), load, action));
   }
 
-  void dispatch(HttpExchange exchange, String path, boolean mayBeCutOff) throws IOException {
+  void dispatch(Exchange exchange, String path, boolean mayBeCutOff) throws IOException {
     List<String> parts = parts(path);
     List<String> allowed = new ArrayList<>();
     for (Route route : routes) {
       Optional<Map<String, String>> names = route.match(parts);
-      if (names.isPresent() && route.method.equals(exchange.getRequestMethod())) {
+      if (names.isPresent() && route.method.equals(exchange.method())) {
         Call call = new Call(exchange, names.get());
         if (mayBeCutOff && !route.onlyReads()) {
           call.requireBody();
@@ -110,14 +109,14 @@ public final class Routes {
     if (allowed.isEmpty()) {
       throw new HttpError(Code.NOT_FOUND, "the API has no such path; see docs/guides/local-api.md");
     }
-    exchange.getResponseHeaders().set("Allow", String.join(", ", allowed));
+    exchange.setResponseHeader("Allow", String.join(", ", allowed));
     throw new HttpError(Code.WRONG_METHOD, "this path takes " + String.join(", ", allowed));
   }
 
   /**
    * A slow caller holds no turn while its JSON comes or goes, nor does a read that waits for one.
    */
-  private static void run(Route route, HttpExchange exchange, Call call) throws IOException {
+  private static void run(Route route, Exchange exchange, Call call) throws IOException {
     Budget.Share room = Load.ANSWERS.take(0);
     try {
       ByteString answer;

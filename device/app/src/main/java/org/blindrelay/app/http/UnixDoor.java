@@ -14,6 +14,7 @@ import org.blindrelay.format.BlindrelayException;
  * A Unix socket that leads to a server. Unlike a port, one in a private folder cannot be taken by
  * another user once this process has died. The JDK's server cannot listen on one, so this relays.
  */
+@DesktopOnly
 public final class UnixDoor implements AutoCloseable {
 
   /** Of a socket's path, on macOS. Linux allows a few more. */

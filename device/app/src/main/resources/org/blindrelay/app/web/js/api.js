@@ -1,6 +1,7 @@
 // Calls to the local JSON API. Every failure is an ApiError.
 
-import { ApiError, authorization, lostTouch } from './session.js';
+import { ApiError, lostTouch } from './session.js';
+import { connect } from './transport.js';
 
 const BUSY_MS = 500;
 /** An event stream has a heartbeat every 5 s. */
@@ -57,9 +58,9 @@ async function send(method, target, body, signal) {
   if (/\/\.\.?(\/|$)/.test(target)) {
     throw new ApiError('refused', 'A browser cannot address the name "." or "..".');
   }
-  const headers = { Authorization: await authorization() };
+  const request = await connect();
   const content = body === undefined || body instanceof Blob ? body : JSON.stringify(body);
-  const response = await whole(fetch(target, { method, headers, body: content, signal }));
+  const response = await whole(request(target, { method, body: content, signal }));
   if (response.status === 401) throw lostTouch();
   if (!response.ok) {
     const { error, message } = await whole(response.json());

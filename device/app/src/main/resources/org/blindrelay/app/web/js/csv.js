@@ -1,7 +1,8 @@
 // Rows from and to a spreadsheet. The device reads the file, first only for a preview.
 import { call, download, path } from './api.js';
-import { button, count, fill, h, link, reportSheet, saveAs, sentence, sheet } from './dom.js';
+import { button, count, fill, h, link, reportSheet, sentence, sheet } from './dom.js';
 import { formsOnOffer, loadForms } from './forms.js';
+import { saveAs } from './host.js';
 import { wordsOf } from './layout.js';
 import { keys } from './patch.js';
 

@@ -121,12 +121,6 @@ export function closeReportSheets() {
   document.querySelectorAll('dialog.of-report').forEach((dialog) => dialog.close());
 }
 
-export function saveAs(name, blob) {
-  const href = URL.createObjectURL(blob);
-  h('a', { href, download: name }).click();
-  setTimeout(() => URL.revokeObjectURL(href), 60_000);
-}
-
 export function count(number, noun) {
   return `${number.toLocaleString()} ${noun}${number === 1 ? '' : 's'}`;
 }

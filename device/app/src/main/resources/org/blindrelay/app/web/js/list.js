@@ -2,7 +2,8 @@
 
 import { call, path } from './api.js';
 import { reportImporter } from './csv.js';
-import { button, count, h, icon, keyed, redraw, saveAs, sentence } from './dom.js';
+import { button, count, h, icon, keyed, redraw, sentence } from './dom.js';
+import { saveAs } from './host.js';
 import { asText, openFindings, titleOf } from './layout.js';
 import { openManagement } from './manage.js';
 import { exportFound, search as find } from './search.js';

@@ -6,6 +6,7 @@ import { fill, h, icon, redraw } from './dom.js';
 import { forgetErased, resumeDrafts } from './drafts.js';
 import { Editor } from './editor.js';
 import { chooseForm, loadBuiltInForm, loadForms } from './forms.js';
+import { resumeCamera, settingsButton } from './host.js';
 import { indexingNotice } from './indexing.js';
 import { blankReport } from './layout.js';
 import { reportList } from './list.js';
@@ -232,9 +233,16 @@ async function showFirstStatus() {
   const place = await lastPlace();
   showStatus(await call('GET', '/v1/status'));
   sync.element.hidden = false;
-  if (!status.spaces.some((each) => each.name === place?.space)) return;
+  if (place) goTo(place);
+  resumeCamera(goTo);
+}
+
+/** Returns the editor of the report, unless its space has gone. */
+function goTo(place) {
+  if (!status.spaces.some((each) => each.name === place.space)) return undefined;
   spaces.value = space = place.space;
   open(place.name);
+  return view?.editor;
 }
 
 /** The keeper comes first, since the calls that follow may take every connection to a busy app. */
@@ -289,7 +297,7 @@ async function follow() {
 sync.element.hidden = true;
 const brand = h('span.brand', {}, h('img', { src: '/icon.svg', alt: '' }), device);
 document.body.append(
-  h('header.top', {}, brand, spaces, sync.element),
+  h('header.top', {}, brand, spaces, sync.element, settingsButton()),
   unsent.element,
   indexingNotice(() => connecting || list.isLoading()),
   h('div.panes', {}, list.element, pane),

@@ -1,7 +1,8 @@
 // A report's attachments. They are only ever shown in an <img>, or saved as files.
 
 import { call, download } from './api.js';
-import { button, count, enabledButton, fill, h, icon, keyed, reportSheet, saveAs, sentence } from './dom.js';
+import { button, count, enabledButton, fill, h, icon, keyed, reportSheet, sentence } from './dom.js';
+import { cameraButton, saveAs } from './host.js';
 import { captionOf } from './layout.js';
 import { openPhotoStorage } from './photo-storage.js';
 import { photoProgress } from './status.js';
@@ -22,6 +23,7 @@ export function photosSection(editor) {
   const show = keyed(grid, (key) => tile(editor, JSON.parse(key)[0]));
   const picker = photoPicker(editor, problem);
   const adder = button('add', 'Add photo', () => picker.click(), 'camera');
+  const camera = cameraButton(editor, problem, uniqueName);
   const progress = h('p.muted', { role: 'status' });
   const sendFirst = () =>
     call('POST', editor.path('send-first')).then(
@@ -58,7 +60,7 @@ export function photosSection(editor) {
   };
   const heading = h('h2', {}, 'Photos');
   return {
-    element: h('section.card', {}, heading, grid, problem, adder, tools, progress, picker),
+    element: h('section.card', {}, heading, grid, problem, camera, adder, tools, progress, picker),
     update,
     loadAll: () => tiles.reduce((before, each) => before.then(each.load), Promise.resolve()),
     dispose: () => {
@@ -78,7 +80,7 @@ function whereIs({ status, downloaded }) {
 
 /** A hidden input that attaches the files that are chosen, and first tells `onName` of each. */
 export function photoPicker(editor, problem, onName) {
-  const attach = (file) => editor.attach(uniqueName(file), file, onName);
+  const attach = (file) => editor.attach(uniqueName(file.name), file, onName);
   const onchange = ({ target: picker }) => {
     const files = [...picker.files];
     const large = files.find((file) => file.size > MAX_FILE_BYTES);
@@ -90,8 +92,8 @@ export function photoPicker(editor, problem, onName) {
 }
 
 /** Cameras reuse names, and a second attachment of one name would replace the first. */
-function uniqueName(file) {
-  const name = file.name
+export function uniqueName(fileName) {
+  const name = fileName
     .replace(/\p{Cc}/gu, ' ')
     .slice(-100)
     .toWellFormed()

@@ -7,6 +7,7 @@ import { reportForm } from './form.js';
 import { formOf } from './forms.js';
 import { heldNotice } from './held.js';
 import { showHistory } from './history.js';
+import { printPage } from './host.js';
 import { photosSection } from './photos.js';
 import { signOffSection } from './signoff.js';
 import { badge } from './status.js';
@@ -30,7 +31,7 @@ export function reportView(editor, { onBack, canWrite, isAdmin, statusOf }) {
     () => confirm('Delete this report for everyone?') && editor.delete(),
     'trash',
   );
-  const printer = button('plain', 'Print', () => photos.loadAll().then(() => print()), 'printer');
+  const printer = button('plain', 'Print', () => photos.loadAll().then(printPage), 'printer');
   const back = button('back', 'Reports', onBack, 'back');
   const past = iconButton('History', 'clock', () => showHistory(editor, mayEdit));
   const undo = iconButton('Undo', 'undo', () => editor.reverse('undo'));

@@ -1,8 +1,9 @@
 // A report's sign-offs: who signed, what was amended since, and signing and issuing it.
 import { call, download } from './api.js';
 import { markOf } from './differences.js';
-import { button, fill, h, icon, moment, redraw, reportSheet, saveAs, sentence } from './dom.js';
+import { button, fill, h, icon, moment, redraw, reportSheet, sentence } from './dom.js';
 import { pastForm } from './history.js';
+import { offerIssued } from './host.js';
 import { captionOf, fieldAt, labelOf, rowLabel, titleOf, wordsOf } from './layout.js';
 import { parentOf } from './patch.js';
 import { pictureAt } from './photos.js';
@@ -96,7 +97,7 @@ async function issue(editor, { id, signer }) {
     if (hasOthers && !confirm(`${OTHER_KEYS} ${keys.join(', ')}. Issue it with them?`)) return;
     const bytes = await download(`${editor.path('sign-offs', id, 'issue')}?with_other_keys=${hasOthers}`);
     const signed = await call('GET', editor.path('sign-offs', id));
-    saveAs(`${titleOf(editor.name, signed.value)}${whose}.html`, bytes);
+    offerIssued(`${titleOf(editor.name, signed.value)}${whose}.html`, bytes);
   } catch (error) {
     editor.remark(`Nothing was issued: ${error.message}`);
   }

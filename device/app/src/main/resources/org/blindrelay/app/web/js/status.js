@@ -2,6 +2,7 @@
 
 import { call } from './api.js';
 import { button, count, h, icon, redraw, sentence, sheet } from './dom.js';
+import { HOW_TO_START } from './host.js';
 
 const BADGES = {
   saved: ['Saved', 'check'],
@@ -104,7 +105,7 @@ function summarize(status, unsent, mayLack) {
     return {
       tone: 'bad',
       title: 'App not running',
-      detail: 'Start “blindrelay app” again. This page then carries on by itself.',
+      detail: HOW_TO_START,
     };
   }
   const unstored = 'This page has edits that are not yet on the device’s disk.';

@@ -53,7 +53,7 @@ export function deviceTag() {
  * version that the server gives just after proving itself, and starts afresh if that is replaced.
  */
 async function startKeeper() {
-  await call('GET', '/v1/key');
+  await call('GET', '/v1/draft-key');
   const script = policy?.createScriptURL('') ?? KEEPER;
   const registration = await navigator.serviceWorker.register(script, { type: 'module' });
   await registration.update();

@@ -1,7 +1,8 @@
 // The warning about edits that the device has not stored, and the ways to keep them.
 
-import { button, h, icon, redraw, saveAs } from './dom.js';
+import { button, h, icon, redraw } from './dom.js';
 import { contentOf, othersDrafts } from './drafts.js';
+import { saveAs } from './host.js';
 import { captionOf, titleOf } from './layout.js';
 import { blockedPorts } from './ports.js';
 import { isUnreadElsewhere, setUnread } from './remarks.js';

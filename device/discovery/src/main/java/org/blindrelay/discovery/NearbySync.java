@@ -1,38 +1,46 @@
-package org.blindrelay.cli;
+package org.blindrelay.discovery;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.blindrelay.client.Device;
 import org.blindrelay.client.PeerServer;
 import org.blindrelay.client.SyncOptions;
-import org.blindrelay.discovery.Shipmates;
 import org.blindrelay.format.BlindrelayException;
 import org.blindrelay.transport.Daemons;
 
 /** Answers the shipmates on one network, and syncs with each of them after every search. */
-final class NearbySync implements AutoCloseable {
+public final class NearbySync implements AutoCloseable {
+  /** Long enough for every device on a network to answer. */
+  public static final Duration SEARCH_TIME = Duration.ofSeconds(3);
+
   private final Device device;
   private final Shipmates network;
   private final PeerServer server;
+  private final Consumer<String> problems;
 
   /** The shipmates whose last sync failed, so that each failure is reported once. */
   private final Set<String> failing = new HashSet<>();
 
   private volatile boolean closed;
 
-  private NearbySync(Device device, Shipmates network, PeerServer server) {
+  private NearbySync(
+      Device device, Shipmates network, PeerServer server, Consumer<String> problems) {
+    this.problems = problems;
     this.device = device;
     this.network = network;
     this.server = server;
   }
 
-  static NearbySync start(Device device, InetAddress own) {
+  /** Starts on the network where this machine has that address. Each failure is told once. */
+  public static NearbySync start(Device device, InetAddress own, Consumer<String> problems) {
     Shipmates network = Shipmates.on(own, device);
     NearbySync sync =
-        new NearbySync(device, network, device.servePeers(new InetSocketAddress(own, 0)));
+        new NearbySync(device, network, device.servePeers(new InetSocketAddress(own, 0)), problems);
     network.announce(sync.server.port());
     Daemons.start("blindrelay-nearby", sync::run);
     return sync;
@@ -40,7 +48,7 @@ final class NearbySync implements AutoCloseable {
 
   private void run() {
     while (!closed) {
-      List<String> found = network.find(PeerCommand.SEARCH_TIME);
+      List<String> found = network.find(SEARCH_TIME);
       failing.retainAll(found);
       found.forEach(this::syncWith);
     }
@@ -52,7 +60,7 @@ final class NearbySync implements AutoCloseable {
       failing.remove(address);
     } catch (BlindrelayException e) {
       if (failing.add(address) && !closed) {
-        Output.warn(e.getMessage() + "\nIt is tried again while it is announced.");
+        problems.accept(e.getMessage() + "\nIt is tried again while it is announced.");
       }
     }
   }
