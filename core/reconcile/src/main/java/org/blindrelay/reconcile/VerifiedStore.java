@@ -79,6 +79,11 @@ public final class VerifiedStore {
     observers.add(observer);
   }
 
+  /** The same for one that must hear of an item even if another observer's write fails. */
+  public void observeFirst(Consumer<Item> observer) {
+    observers.add(0, observer);
+  }
+
   /** Forgets everything that is cached in memory. */
   public void reload() {
     store.reload();

@@ -147,7 +147,7 @@ final class Tablet {
       survivingDiskFailure(
           core::verifiedStore, () -> {}); // The first use may write to mend the store.
       VerifiedStore verifiedStore = core.verifiedStore();
-      verifiedStore.observe(item -> stored(verifiedStore, item));
+      verifiedStore.observeFirst(item -> stored(verifiedStore, item));
       Hash tlsPin = Hash.fromBytes(world.scheduler.bytes(Hash.BYTES));
       world.network.listen(
           new Network.Service(program, tlsPin, () -> new Meeting(this).listener()));
