@@ -64,10 +64,7 @@ class ErasureStoriesTest {
   void write() {
     quay.world.scrubs = false;
     quay.world.servers.forEach(server -> server.kill(quay.scheduler.now()));
-    while (anna.run().bundleLimit < 4) {
-      anna.crash(quay.scheduler.now());
-      quay.scheduler.sleep(SECOND);
-    }
+    giveAnnaLargeBundles();
     quay.awaitVoting();
     quay.upToDate(admin);
     quay.upToDate(anna);
@@ -76,6 +73,14 @@ class ErasureStoriesTest {
     document(anna, REPORT).put("{\"hull\": \"sound\"}");
     document(anna, MEMO).attach("scan", quay.scheduler.bytes(1_200_000));
     document(anna, REPORT).attach("photo", quay.scheduler.bytes(100_000));
+  }
+
+  /** Each start draws a limit. */
+  private void giveAnnaLargeBundles() {
+    while (anna.run().bundleLimit < 4) {
+      anna.crash(quay.scheduler.now());
+      quay.scheduler.sleep(SECOND);
+    }
   }
 
   private Document document(Tablet tablet, String name) {
@@ -287,6 +292,7 @@ class ErasureStoriesTest {
     saveAndErase();
     anna.restore(copy, quay.scheduler.now());
     quay.scheduler.sleep(SECOND);
+    giveAnnaLargeBundles();
     document(anna, "log").put("{\"wind\": 4}");
   }
 
@@ -321,6 +327,41 @@ class ErasureStoriesTest {
     assertNothingAwaitsAFollowUp(ben);
     quay.meet(ben, anna);
     assertHasOnlyTheReport(anna);
+  }
+
+  @Test
+  void theyGoThoughNobodyHasSyncedSinceTheErasure() {
+    Tablet.Image copy = anna.image().copy();
+    document(anna, MEMO).edit(edit -> edit.set("/more", SECRET));
+    eraseUnsentMemo();
+    anna.restore(copy, quay.scheduler.now());
+    quay.scheduler.sleep(SECOND);
+    read(admin, fileOf(anna, List.of()));
+    read(ben, fileOf(admin, List.of(space)));
+
+    for (Tablet tablet : List.of(admin, ben)) {
+      assertHasOnlyTheReport(tablet);
+      assertNothingAwaitsAFollowUp(tablet);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoredTabletThatReadsOfTheErasureBeforeItSealsStillSyncs(boolean hasTheItems) {
+    eraseAndRestoreAnna();
+    if (hasTheItems) {
+      read(anna, fileOf(admin, List.of(space)));
+    } else {
+      Quay.inOrder(admin, space).stream()
+          .filter(item -> core(admin).verifiedStore().eraser().erasureIn(item) != null)
+          .forEach(item -> admit(anna, item));
+      core(anna).with(parts -> parts.carryOutErasures());
+    }
+    quay.upToDate(anna);
+
+    assertGoneFromServers();
+    assertHasOnlyTheReport(anna);
+    assertNothingAwaitsAFollowUp(anna);
   }
 
   @Test

@@ -43,10 +43,22 @@ public final class Upgrades {
    */
   private static boolean lacksLevel(AuthContext auth, SpaceAccess access) {
     FormatLevel level = auth.level();
+    return (auth.identity.foundingLevel().isBelow(level) || !access.erasures().isEmpty())
+        && isUnrecorded(access, level);
+  }
+
+  private static boolean isUnrecorded(SpaceAccess access, FormatLevel level) {
     return level.allows(FormatFeature.LEVEL_RECORD)
-        && (auth.identity.foundingLevel().isBelow(level) || !access.erasures().isEmpty())
         && access.records().stream()
             .noneMatch(each -> each.action() instanceof Action.Level its && its.level() == level);
+  }
+
+  /** For an erasure, which may travel without the cluster. Only that can judge a raise. */
+  public static void publishFoundingLevel(AuthContext auth, Hash space) {
+    FormatLevel level = auth.identity.foundingLevel();
+    if (isUnrecorded(auth.verifiedStore.access(space), level)) {
+      auth.recorder.record(space, new Action.Level(level), Wrapping.NONE, new Batch());
+    }
   }
 
   /**

@@ -134,6 +134,27 @@ public final class ErasedDocuments {
     SpaceReader.dropCatalogIfCondemned(space, engine);
   }
 
+  /**
+   * Call it before any parts go. A restored device's unsealed files may be listed already, and only
+   * their parts give their headers the listed ids.
+   */
+  public void sealListedFiles(Hash space) {
+    ErasureIndex erasures = shared.verifiedStore().access(space).erasures();
+    if (shared.backlog().roots(space).stream().anyMatch(erasures::isLost)) {
+      shared.backlog().seal(space);
+    }
+  }
+
+  public boolean areAnyIn(Hash space) {
+    return !shared.verifiedStore().access(space).erasures().isEmpty();
+  }
+
+  /** An erased document's name is kept nowhere, and can only be recognized. */
+  public boolean has(Hash space, String name) {
+    Topic topic = shared.keyring().topic(space, name);
+    return shared.verifiedStore().access(space).erasures().isErased(topic);
+  }
+
   private boolean isKnown(Address document) {
     return !stored(document.space()).positions(document.topic(), 0, 1).isEmpty()
         || !shared.backlog().changes(document).isEmpty()

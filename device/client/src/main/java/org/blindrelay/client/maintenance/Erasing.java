@@ -88,6 +88,7 @@ public final class Erasing implements Eraser.Owner {
 
   @Override
   public void erasing(Hash space, Set<Topic> erased) {
+    documents.erased().sealListedFiles(space);
     documents.erased().forget(space, erased);
     documents.erased().dropLargeCaches(space, erased);
   }

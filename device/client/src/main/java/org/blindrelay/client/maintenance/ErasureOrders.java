@@ -22,6 +22,7 @@ import org.blindrelay.access.Role;
 import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.client.ErasurePlan;
 import org.blindrelay.client.auth.AuthContext;
+import org.blindrelay.client.auth.Upgrades;
 import org.blindrelay.client.auth.identity.RecoveryKit;
 import org.blindrelay.client.auth.keys.Wrapping;
 import org.blindrelay.client.documents.Documents;
@@ -119,6 +120,9 @@ public final class ErasureOrders {
       throw new BlindrelayException(
           "That is not the code of what would be destroyed now, so nothing was erased. Look at the"
               + " plan again.");
+    }
+    if (!surveys.isEmpty()) {
+      Upgrades.publishFoundingLevel(auth, space);
     }
     SortedMap<Topic, SortedSet<Hash>> requested = requested();
     for (ErasureSurvey survey : surveys) {
