@@ -39,4 +39,4 @@ A sample with a form was then saved again in 67 ways. None was misread, and each
 | --- | --- | --- |
 | strake-1 | In a file with semicolons, the key `3,4` was read as 3.4, missed the stored text, and added a row. | A cell that equals a stored key is that key. If the number is stored too, the row is refused. |
 | strake-2 | `Average` was stored if any line of two cells followed it. | A summary's word is refused under any other row, and not only under all. |
-| strake-3 | `417` makes a new report beside a deleted or erased `00417`. | Open. The import lists only live names, and an erased name cannot be listed at all. |
+| strake-3 | `417` makes a new report beside a deleted or erased `00417`. | Deleted names are listed too. An erased name is kept nowhere, so in a space with erasures each new key's likely origins are tried: up to 15 digits with leading zeros, up to 4 trailing ones, and ISO dates. Storing each erased name's shortest spelling would cover more, but not what is erased already, and would keep a trace of it. |

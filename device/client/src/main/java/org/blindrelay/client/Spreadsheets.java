@@ -3,6 +3,7 @@ package org.blindrelay.client;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Consumer;
 import org.blindrelay.client.csv.CsvExport;
 import org.blindrelay.client.csv.CsvImport;
 import org.blindrelay.client.csv.Sheet;
@@ -38,7 +39,12 @@ public final class Spreadsheets {
    *     by its document's own.
    */
   public CsvResult importDocuments(@Nullable Form form, InputStream in, CsvOptions options) {
-    return new CsvImport(core, space.id(), in, options).asDocuments(form, space::documents);
+    return new CsvImport(core, space.id(), in, options).asDocuments(form, this::namesInUse);
+  }
+
+  private void namesInUse(Consumer<String> reader) {
+    space.documents(reader);
+    space.deletedDocuments().forEach(reader);
   }
 
   public void exportTable(String document, String pointer, OutputStream out) {

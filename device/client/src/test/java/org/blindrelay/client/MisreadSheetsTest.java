@@ -19,6 +19,7 @@ import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -441,6 +442,34 @@ class MisreadSheetsTest {
     assertThat(documents(null, exact, BY_REF).added()).isEqualTo(3);
     assertThat(documents(null, saved, BY_REF).refused()).isEqualTo(3);
     assertThat(documents(null, exact, BY_REF).unchanged()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReportThatIsGoneDoesNotReturnUnderARespelledKey(boolean isErased) {
+    Random random = new Random(7);
+    Map<String, String> spellings =
+        new LinkedHashMap<>(Map.of("2027-01-05", "1/5/2027", "2027-03-04", "4-Mar-27"));
+    for (int i = 1; i <= 40; i++) {
+      String number = (100 * i + random.nextInt(100)) + (random.nextBoolean() ? "" : ".5");
+      String zeros = "0".repeat(1 + random.nextInt(4));
+      spellings.put(
+          random.nextBoolean()
+              ? zeros + number
+              : number + (number.contains(".") ? "" : ".") + zeros,
+          number);
+    }
+    documents(null, "ref,serial\n" + String.join(",a\n", spellings.keySet()) + ",a", BY_REF);
+    if (isErased) {
+      String code = space.erasures().plan(spellings.keySet()).code();
+      String kit = device.organization().exportRecoveryKey();
+      space.erasures().confirm(spellings.keySet(), code, kit, null);
+    } else {
+      spellings.keySet().forEach(name -> space.document(name).delete());
+    }
+
+    documents(null, "ref,serial\n" + String.join(",a\n", spellings.values()) + ",a\n7,a", BY_REF);
+    assertThat(space.documents()).containsExactly("7", "survey");
   }
 
   @Test

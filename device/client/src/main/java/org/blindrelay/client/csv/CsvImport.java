@@ -16,6 +16,7 @@ import org.blindrelay.client.CsvOptions;
 import org.blindrelay.client.CsvResult;
 import org.blindrelay.client.Form;
 import org.blindrelay.client.documents.DocumentHost;
+import org.blindrelay.client.documents.ErasedDocuments;
 import org.blindrelay.client.documents.Pieces;
 import org.blindrelay.client.documents.StoredForms;
 import org.blindrelay.client.documents.WholeDocument;
@@ -90,13 +91,17 @@ public record CsvImport(DocumentHost host, Hash space, InputStream in, CsvOption
   /**
    * Each good row is written as an edit of its own.
    *
-   * @param names lists the space's documents
+   * @param names lists the space's documents, the deleted ones too
    */
   public CsvResult asDocuments(@Nullable Form form, Consumer<Consumer<String>> names) {
     host.run(() -> WholeDocument.requireAll(host, space));
     RowImport file = new RowImport(in, options.key(), form == null ? List.of() : form.fields());
     if (file.keys.needsStored()) {
       names.accept(file.keys::addStored);
+      ErasedDocuments erased = host.documents().erased();
+      if (host.transact(() -> erased.areAnyIn(space))) {
+        file.keys.addUnlisted(name -> host.transact(() -> erased.has(space, name)));
+      }
     }
     RowForms forms =
         new RowForms(file, form, new StoredForms(host.documents(), host, space).list());

@@ -69,15 +69,22 @@ final class DateSpellings {
 
   /** By each order in which its parts may be meant. Each has a space after it. */
   private static Stream<String> daysAfter(@Nullable String day) {
-    if (day == null) {
-      return Stream.of("");
-    }
-    List<String> parts = List.of(day.split(GAP, -1));
+    return day == null
+        ? Stream.of("")
+        : days(List.of(day.split(GAP, -1))).map(each -> each.plusDays(1) + " ");
+  }
+
+  /** The days that a cell may name, as 2027-01-05. */
+  static Stream<String> isoDays(String cell) {
+    Matcher date = matcher(cell);
+    return date.matches() ? days(partsOf(date)).map(LocalDate::toString) : Stream.empty();
+  }
+
+  private static Stream<LocalDate> days(List<String> parts) {
     return parts.size() < 3
         ? Stream.empty()
         : Stream.of(List.of(0, 1, 2), List.of(2, 1, 0), List.of(2, 0, 1))
-            .flatMap(at -> days(parts.get(at.get(0)), parts.get(at.get(1)), parts.get(at.get(2))))
-            .map(each -> each.plusDays(1) + " ");
+            .flatMap(at -> days(parts.get(at.get(0)), parts.get(at.get(1)), parts.get(at.get(2))));
   }
 
   private static Stream<LocalDate> days(String year, String month, String day) {

@@ -9,6 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Decides which stored row or document each of a file's keys means. */
 final class Keys {
@@ -48,6 +50,17 @@ final class Keys {
   /** Whether {@link #addStored} can make a difference. */
   boolean needsStored() {
     return !given.isEmpty() || !givenDates.isEmpty();
+  }
+
+  /** Adds those of the likely origins of the file's keys that are names which no list has. */
+  void addUnlisted(Predicate<String> isName) {
+    Stream<String> dates = givenDates.values().stream().flatMap(Set::stream);
+    Stream.concat(
+            givenValues.stream().flatMap(Respellings::padded),
+            dates.flatMap(DateSpellings::isoDays))
+        .filter(isName)
+        .distinct()
+        .forEach(this::addStored);
   }
 
   /** Call it once all of the file's keys have been added. */
