@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.blindrelay.access.Chunks;
+import org.blindrelay.access.SpaceAccess;
 import org.blindrelay.format.AttachmentHeader;
 import org.blindrelay.format.Bundle;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
 import org.blindrelay.format.PublicKey;
+import org.blindrelay.format.Topic;
 import org.blindrelay.reconcile.Loop;
 import org.blindrelay.reconcile.ReplyBody;
 import org.blindrelay.reconcile.Responder;
@@ -182,6 +184,9 @@ final class Watchers {
     Set<PublicKey> authors = new HashSet<>();
     items.forEach(item -> authors.add(authorOf(item)));
     List<Watcher> all = new ArrayList<>(bySpace.getOrDefault(space, Set.of()));
+    if (items.stream().anyMatch(item -> item.topics().contains(Topic.ACCESS))) {
+      all.forEach(watcher -> tellIfRemoved(verifiedStore.access(space), items, watcher));
+    }
     if (all.size() > crowd) {
       nameInTurn(verifiedStore, items.get(items.size() - 1), all);
       return;
@@ -199,6 +204,15 @@ final class Watchers {
         }
       }
     }
+  }
+
+  /** It may read no more of the space than that, so no other push would tell it. */
+  private static void tellIfRemoved(SpaceAccess access, List<Item> items, Watcher watcher) {
+    List<Hash> evidence = access.removalEvidence(watcher.device);
+    items.stream()
+        .filter(item -> evidence.contains(item.id()))
+        .findFirst()
+        .ifPresent(record -> watcher.reply.push(bodyOf(pushOf(record).clearItem())));
   }
 
   /** A device that lacks the item reads the space, and so gets all that came before its turn. */

@@ -407,6 +407,10 @@ final class Writes {
     if (put.getWithContext()) {
       receipt.setContext(replica.shard.contexts.of(replica, space.id()));
     }
+    List<Hash> removal = verifiedStore.access(space.id()).removalEvidence(uploader);
+    if (!removal.isEmpty()) {
+      receipt.setRemoval(Wire.bytes(removal.get(removal.size() - 1)));
+    }
     Hash digest = ReceiptDigests.receiptDigest(config.map().cluster(), receipt);
     receipt.setSignature(Wire.bytes(config.signer().sign(digest)));
     reply.accept(Frame.newBuilder().setReceipt(withStored ? receipt.setStored(stored) : receipt));

@@ -392,9 +392,24 @@ final class SpaceUpload {
         onStored.accept(stored);
       }
     }
-    if (!finished && Wire.hashes(receipt.getIds()).stream().anyMatch(unacked::containsKey)) {
-      receipt(node, receipt.toBuilder().clearStored().build());
+    if (finished || Wire.hashes(receipt.getIds()).stream().noneMatch(unacked::containsKey)) {
+      return;
+    } else if (namesUnknownRemoval(receipt)) {
+      refusals.add("node " + node + " says that this device was removed");
+      failed(node);
+    } else {
+      receipt(node, receipt.toBuilder().clearStored().clearRemoval().build());
     }
+  }
+
+  /**
+   * Its edits have arrived held, and would pass for saved. So they count only after the next round
+   * has read of that. Any quorum has a replica that knows of a saved removal.
+   */
+  private boolean namesUnknownRemoval(Receipt receipt) {
+    return !receipt.getRemoval().isEmpty()
+        && round.host.following().isMember(space)
+        && !verifiedStore.store().space(space).knows(Wire.hash(receipt.getRemoval()));
   }
 
   /** The one replica that was asked cannot say. A crew moves on to the same next one. */
