@@ -57,4 +57,14 @@ differs, so the device counts as restored in that space. The row that records th
 ## What is left
 
 Tries under different keys or grants are different changes. So are those of an undo or a choice, which name no version, if other edits arrived between them (garboard-4). A restored folder waits for a sync, and after a rollback with no trace the merge still counts increments once, and shows doubled rows as a conflict.
+
+A later attempt at garboard-2 and garboard-4 found only cures that are worse than a conflict after a rollback. None was built.
+
+| Option | Why not |
+| --- | --- |
+| Below level 0.6, let such a change inherit its predecessor's time | Every such write would get a wrong time, to spare a rare one a conflict. Raising the level ends it. |
+| Make an undo or a choice in the least version that has all edits of its fields | Each would fork the history and cost a replay, and would miss a later deletion. An edit of the same field between the tries would still double it. |
+| Give the later of two changes with one request's mark no effect | Edits that were made in its row or sentence would vanish, with no conflict. |
+| Let the caller name the version, as an edit does | Sound, and the one to build if this is ever met. It helps only callers that change, and each undo that is resent would need the planner to run on a past version. |
+
 That is why `Twins` and `Tries.passesForAnother` stay, though the study hoped to delete the second.

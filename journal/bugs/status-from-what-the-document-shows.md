@@ -13,7 +13,8 @@ Status: fixed. Each earlier fix had named one case: admissions, files that are l
 `SavedEffectPropertyTest` compares each status with what a fresh device holds that was given only the saved items, and demands equality in both directions. It failed at its first seed before, and 300 seeds pass.
 Its first form never made two removals cross, and passed without the fix. It now begins with such a pair, and fails unless a removal has brought an edit back.
 
-**Left.** The revocation list is taken as it is here. So work that an unsent reinstatement frees is called saved.
+That first took the revocation list as it is here, so work that an unsent reinstatement frees was called saved. The second view now has a list of its own, without those.
+Calling all of that device's work unsaved would have been shorter, but wrong of all that it saved before its revocation. `LateWorkStoriesTest` has both. No random test reinstates.
 
 ## A lost file is named while a present or signed version lists it (plumb-6, fairlead-3)
 

@@ -1,6 +1,6 @@
 # strake-5: a hold mixes a text, unmarked
 
-Status: open. 0.5.0 has it too.
+Status: fixed from format level 0.6, but for the rare cases at the end. 0.5.0 has it too.
 
 **Found** by a tester. Cy corrects "Plate 12 mm." to 92. Bo sees that, and corrects it to 15. Cy is removed, and that edit is held. The text reads "Plate 1152 mm." with no conflict, and only the document's warning of held edits.
 
@@ -8,7 +8,7 @@ Status: open. 0.5.0 has it too.
 
 ## Designs
 
-All were argued from the code. None was built.
+All were argued from the code. Only 6 was built.
 
 | Design | For it | Against it |
 | --- | --- | --- |
@@ -21,15 +21,32 @@ All were argued from the code. None was built.
 | 7. A warning on the field, which is no conflict | It changes no meaning, at any level. | Queries, CSV, JSON Lines, the API and the page each need a new kind of mark. Nobody can settle it, and signing stays possible. |
 | 8. As 1, but only in a document that has a change which switches the rule on | The changes alone decide. It covers stored histories, and earlier versions keep their meaning. | Someone must write that change. A reader without write access sees the mix until then. |
 
-## Recommended
+## Chosen
 
-Design 8. From level 0.6, a writer's device that finds such a mix adds an empty change with the mark. Below that level the issue stays.
+Design 8 was recommended at first. But its write has no author who asked for it: it would move heads under open pages, turn saved reports unsaved, and need rules for restored folders and for every writer making it at once. A reader would wait for it.
 
-- **Find** it as `CoveredWork` does. `PastHolds.asSeenBy` gives the text as Bo left it. Compare that, the version before the held edit, and what shows, by `SentenceRule`.
-- **Offer** what shows as merged, Bo's text, and the text without both edits. Bo's text may have Cy's words, so only a person's choice may bring it back.
-- **Settle** it by an overwrite that was made during the hold, or by a sign-off for which the edit was already held. An admission ends it.
-- **Test** it with `OwnWordsStory.withHolds`, plus a check that each sentence without a conflict is one that somebody left. Cross that with going back, undo and 0.5.0.
+Design 6 was built. The objections were weaker than they looked. What is held already follows from access records that devices get at different times, and the level is one more of those. It rides on each decrypted `Change`, as `held` does, so every reader of a history has it.
+A raise changes the space's access version if it has removals, so its published snapshots are made anew once. An export's verifier always marks such a mix, since no earlier release reads beside it.
 
-It needs a new kind of mark, a write that no user asked for, and a rule for sign-offs. That was too much for a late fix, and the only small design, 1, breaks the agreement with 0.5.0.
+`HeldMixes` takes each text that an edit spliced while work in it, now held, was in effect.
+
+- **Find.** Replay the last such edits' own versions under today's holds. A sentence is nobody's unless that author had it, or someone left it just before a held change.
+- **Offer** what shows, the present text with the held work put back, and the present text without those edits. So a choice keeps later sentences.
+- **Settle** by an overwrite, by a sign-off for which the work was held already, or by typing until no such sentence is left.
+
+## What the random test found
+
+`HeldMixesTest` demands that a text with no conflict has only sentences that someone left.
+
+| Step | Stories that fail | What they showed |
+| --- | --- | --- |
+| Before | 136 of 3,000 | |
+| The rule above | 8 of 3,000 | An admitted removal of the field leaves only what a later correction typed, such as "104". `CoveredWork` had passed that over. |
+| That is disputed too | 2 of 3,000 | I guessed that an edit made apart had changed the sentence, and kept the dispute until someone types. Both still failed. That rule stays, as the safer one. |
+| What was typed into a held overwrite counts by itself | 18 of 30,000, from 27 | The value that came back had hidden it in the author's own version. |
+| The author's own text is offered if nothing else differs | 10 of 30,000 | The two remaining outcomes had been equal, so no conflict was listed. |
+
+**Left.** With `-Dheldmixes.stories=30000`, seeds 3422, 4448, 8538, 11109, 14138, 20024, 25588, 27963 and 28961 show a sentence that nobody wrote, and 5644 is strake-4's rest. In those that I read, a hold or an admission crosses edits that were made apart, or a choice between them.
+No author's own version shows such a mix. Finding it takes judging each merge again under today's holds. The test's 3,000 stories end before the first of them.
 
 [strake-4](strake-4-an-author-was-named-by-todays-holds.md) is the same mix inside a conflict. It is now called merged there, but Bo's own 15 is still in no outcome, since a further outcome would change the conflict's id.

@@ -111,6 +111,16 @@ public final class RevocationList {
     return new RevocationList(organization, all, lateHere);
   }
 
+  /** This list as it was before these entries came. */
+  public RevocationList without(Collection<RevocationEntry> entries) {
+    if (entries.isEmpty()) {
+      return this;
+    }
+    Map<Hash, RevocationEntry> rest = new HashMap<>(byId);
+    entries.forEach(entry -> rest.remove(entry.id()));
+    return new RevocationList(organization, rest, lateHere);
+  }
+
   /**
    * This list, in which these entries count as late whatever their marks say. Its hash is the same,
    * and so is what it passes on.

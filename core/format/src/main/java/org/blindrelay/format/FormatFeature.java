@@ -3,15 +3,16 @@ package org.blindrelay.format;
 import static org.blindrelay.format.FormatLevel.V0_6;
 
 /**
- * All that a device may write only from some {@link FormatLevel} on, because an earlier release
- * would refuse or misread it. Each is one line here, and one call of {@link FormatLevel#require}
- * where it is written.
+ * All that a device may write or show only from some {@link FormatLevel} on, because an earlier
+ * release would refuse or misread it. Each is one line here, and one call of {@link
+ * FormatLevel#require} where it is written.
  */
 public enum FormatFeature {
   SEAL_WITH_OTHER_GRANTS(V0_6, "A sign-off that rests on several grants"),
   LEVEL_RECORD(V0_6, "The record that asks earlier releases to upgrade"),
   UNKNOWN_TIME(V0_6, "A change whose time is unknown"),
   CITING_BUNDLE(V0_6, "A bundle that has lost changes which an erasure lists in another"),
+  DISPUTED_MIX(V0_6, "A conflict over a sentence that a hold has mixed"),
   ;
 
   final FormatLevel level;

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * What an organization's devices may write, named after the earliest release that reads all of it.
  * {@link FormatFeature} lists what each level allows. A device reads all that it knows, whatever
- * the level.
+ * the level, but lists no conflict that an earlier release beside it would not.
  */
 public enum FormatLevel {
   V0_5(5),

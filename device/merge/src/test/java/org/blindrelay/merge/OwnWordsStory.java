@@ -12,6 +12,7 @@ import org.blindrelay.format.Hash;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.merge.edit.Document;
 import org.blindrelay.merge.edit.Resolution;
+import org.blindrelay.merge.text.SentenceRule;
 
 /**
  * Three people correct, erase, add and overwrite sentences, choose, undo and go back. One of them
@@ -46,6 +47,15 @@ final class OwnWordsStory implements Stories.Story {
   static OwnWordsStory withHolds(int seed, StringBuilder account) {
     OwnWordsStory story = new OwnWordsStory(seed, account);
     story.hasHolds = true;
+    return story;
+  }
+
+  /**
+   * The same at format level 0.6, where a text with no conflict has only sentences of someone's.
+   */
+  static OwnWordsStory withMixesDisputed(int seed, StringBuilder account) {
+    OwnWordsStory story = withHolds(seed, account);
+    story.crew.forEach(device -> device.disputesMixes = true);
     return story;
   }
 
@@ -156,7 +166,27 @@ final class OwnWordsStory implements Stories.Story {
         .forEach(text -> left.get(device.key).add(text.getAsString()));
   }
 
+  private void checkUndisputed(Device device, String field) {
+    List<String> known =
+        left.values().stream()
+            .flatMap(List::stream)
+            .flatMap(t -> SentenceRule.count(t).keySet().stream())
+            .toList();
+    String text = device.document.get(field).map(JsonElement::getAsString).orElse("");
+    require(
+        device.conflicts().stream().anyMatch(each -> field.startsWith(each.pointer()))
+            || SentenceRule.count(text).keySet().stream().allMatch(known::contains),
+        "nobody wrote " + text);
+  }
+
   private void check(Device device) {
+    if (device.disputesMixes) {
+      FIELDS.forEach(field -> checkUndisputed(device, field));
+      Document afresh = Device.replay(device.log.values());
+      require(
+          device.conflicts().equals(afresh.conflicts(device.log.values()::forEach)),
+          "what was kept differs");
+    }
     for (Conflict conflict : device.conflicts()) {
       for (Conflict.Value each : conflict.values()) {
         if (Json.isString(each.value()) && !each.merged()) {

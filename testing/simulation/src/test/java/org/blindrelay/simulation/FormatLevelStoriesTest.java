@@ -13,12 +13,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Raises;
 import org.blindrelay.access.RevocationEntry;
 import org.blindrelay.access.RevocationEntry.Erase;
+import org.blindrelay.client.Document;
 import org.blindrelay.client.LevelPlan;
+import org.blindrelay.client.Query;
 import org.blindrelay.client.auth.LevelRaiser;
 import org.blindrelay.client.runtime.Core;
 import org.blindrelay.format.FormatLevel;
@@ -73,6 +76,39 @@ class FormatLevelStoriesTest {
 
     assertThat(quay.world.tablets.subList(0, 3))
         .allMatch(each -> core(each).levelIn(space) == V0_6);
+  }
+
+  // strake-5
+  @Test
+  void aSentenceThatAHoldHasMixedIsInDisputeFromThenOn() {
+    found(1);
+    Edits.Place survey = new Edits.Place(space, "survey");
+    Reader.open(quay.admin.run(), survey).put("{\"notes\": \"Plate 12 mm.\"}");
+    settle(quay.world.tablets);
+    Reader.open(quay.anna.run(), survey).edit(edit -> edit.splice("/notes", 6, 2, "92"));
+    List.of(quay.anna, quay.ben).forEach(quay::upToDate);
+    Document bens = Reader.open(quay.ben.run(), survey);
+    bens.edit(edit -> edit.splice("/notes", 6, 2, "15"));
+    core(quay.admin).remove(space, quay.anna.name);
+    settle(List.of(quay.admin, quay.ben));
+    Supplier<Long> disputed =
+        () ->
+            quay.ben.run().queries().query(space, Query.all()).rows().stream()
+                .filter(row -> row.hasConflicts())
+                .count();
+    assertThat(bens.json()).contains("1152");
+    assertThat(bens.conflicts()).isEmpty();
+    assertThat(disputed.get()).isZero();
+
+    raise(quay.admin);
+    settle(List.of(quay.admin, quay.ben));
+    assertThat(disputed.get()).isOne();
+    assertThat(Reader.open(quay.admin.run(), survey).conflicts()).isEqualTo(bens.conflicts());
+
+    Hash choice = bens.resolve(bens.conflicts().get(0).id(), 1);
+    assertThat(bens.json()).contains("Plate 15 mm.");
+    assertThat(disputed.get()).isZero();
+    assertThatThrownBy(() -> bens.undo(List.of(choice))).hasMessageContaining("was a conflict");
   }
 
   @Test

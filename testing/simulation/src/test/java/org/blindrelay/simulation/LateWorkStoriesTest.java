@@ -17,6 +17,7 @@ import org.blindrelay.access.RevocationEntry.Erase;
 import org.blindrelay.access.RevocationEntry.Reinstate;
 import org.blindrelay.access.RevocationEntry.Revoke;
 import org.blindrelay.access.Role;
+import org.blindrelay.client.DocumentStatus;
 import org.blindrelay.client.HeldEdits;
 import org.blindrelay.client.Member;
 import org.blindrelay.client.SyncOptions;
@@ -190,6 +191,25 @@ class LateWorkStoriesTest {
     quay.upToDate(other);
     assertThat(held(other)).containsExactly(thief.name);
     assertThat(Reader.open(other.run(), report).warnings()).noneMatch(w -> w.contains("demotion"));
+  }
+
+  @Test
+  void workThatAReinstatementFreesIsSavedOnlyWithThat() {
+    Reader.open(thief.run(), new Edits.Place(space, "early")).put("{}");
+    quay.upToDate(thief);
+    revokeWithoutRemoving(thief);
+    Reader.open(thief.run(), new Edits.Place(space, "late")).put("{}");
+    quay.meet(thief, mate);
+    quay.upToDate(mate);
+    assertThat(held(mate)).containsExactly(thief.name);
+
+    quay.reinstate(thief);
+    quay.meet(admin, mate);
+    assertThat(Quay.statusOf(mate, space, "early")).isEqualTo(DocumentStatus.SAVED);
+    assertThat(Quay.statusOf(mate, space, "late")).isEqualTo(DocumentStatus.ON_DEVICE);
+
+    quay.upToDate(mate);
+    assertThat(Quay.statusOf(mate, space, "late")).isEqualTo(DocumentStatus.SAVED);
   }
 
   @Test

@@ -65,8 +65,9 @@ public class AuthContext {
         new VerifiedStore(Store.ofDevice(engine), organization, new Verifier(knownKeys));
     outbox = new Outbox(verifiedStore, identity.id());
     revocations = new RevocationStore(verifiedStore);
-    trust = new Trust(verifiedStore, revocations, identity.id());
-    holds = new Quarantine(verifiedStore, outbox, trust, cluster);
+    trust = new Trust(verifiedStore, revocations::list, identity.id());
+    Trust elsewhere = new Trust(verifiedStore, revocations::withSavedReinstatements, identity.id());
+    holds = new Quarantine(verifiedStore, outbox, trust, elsewhere, cluster, this::levelIn);
     revokedMembers = new RevokedMembers(this);
     keys = new EpochKeys(verifiedStore, identity.secrets());
     recorder =

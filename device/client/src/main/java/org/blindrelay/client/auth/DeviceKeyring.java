@@ -221,6 +221,11 @@ public final class DeviceKeyring implements Keyring {
   }
 
   @Override
+  public boolean disputesMixes(Hash space) {
+    return quarantine.disputesMixes(space);
+  }
+
+  @Override
   public byte[] accessVersion(Hash space) {
     return quarantine.version(space);
   }

@@ -62,6 +62,9 @@ public interface Keyring {
    */
   List<Hash> heldWithout(Hash space, BitSet positions);
 
+  /** Whether a sentence that a hold has mixed is a conflict. */
+  boolean disputesMixes(Hash space);
+
   /**
    * Changes whenever {@link #isHeld} may have changed for a stored bundle. It is empty in a space
    * without removals or late bundles, and equal on devices that hold the same items and datings.

@@ -194,7 +194,10 @@ public final class SpaceReader {
   private Hash standing() {
     Hash approvals = shared.keyring().approvals().version(space);
     Set<Topic> waiting = new WaitingFiles(documents).documents(space);
-    return waiting.isEmpty() ? approvals : new Encoder().id(approvals).ids(waiting).hash();
+    boolean mixes = shared.keyring().disputesMixes(space);
+    return waiting.isEmpty() && !mixes
+        ? approvals
+        : new Encoder().id(approvals).ids(waiting).raw(new byte[mixes ? 1 : 0]).hash();
   }
 
   public BitSet held() {

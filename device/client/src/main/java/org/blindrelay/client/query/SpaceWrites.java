@@ -24,7 +24,8 @@ final class SpaceWrites {
   private static final int MAX_TAG_BYTES = 2;
 
   /** All that bears on every space. */
-  private record Grounds(long reloads, Hash revocations, @Nullable Object cluster) {}
+  private record Grounds(
+      long reloads, Hash revocations, Hash savedRevocations, @Nullable Object cluster) {}
 
   private final DocumentHost host;
   private final Map<Hash, Long> lastWrites = new HashMap<>();
@@ -42,7 +43,10 @@ final class SpaceWrites {
   long now() {
     Grounds present =
         new Grounds(
-            host.documents().reloads(), host.revocations().list().hash(), host.mapForProofs());
+            host.documents().reloads(),
+            host.revocations().list().hash(),
+            host.revocations().withSavedReinstatements().hash(),
+            host.mapForProofs());
     if (!present.equals(grounds)) {
       grounds = present;
       lastChangeOfGrounds = ++clock;

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -101,6 +102,7 @@ public final class ConflictFinder {
   private final BlindEdits blind;
   private final Outcomes outcomes;
   private final Predicate<Path> within;
+  private final BooleanSupplier disputesMixes;
   private @Nullable KeptFindings kept;
   private @Nullable SignedTexts signed;
   private Authorship authorship;
@@ -108,13 +110,21 @@ public final class ConflictFinder {
   /** The steps at each place whose history is read. */
   private final Map<Path, List<PathHistory.Step>> stepsAt = new HashMap<>();
 
-  private ConflictFinder(State state, History history, Predicate<Path> within) {
+  private ConflictFinder(
+      State state, History history, @Nullable Past past, Predicate<Path> within) {
+    this.disputesMixes = () -> past != null && disputesMixes(past);
     this.history = history;
     this.unseen = new UnseenEdits(state, history);
     this.blind = state.blind;
     this.outcomes = new Outcomes(history);
     this.within = within;
     this.authorship = new Authorship(state, history, null);
+  }
+
+  private static boolean disputesMixes(Past past) {
+    boolean[] any = {false};
+    past.forEach(change -> any[0] |= change.disputesMixes());
+    return any[0];
   }
 
   /** Without a past, it leaves out the conflicts and values that only the history can tell. */
@@ -125,7 +135,7 @@ public final class ConflictFinder {
   /** The same, but it neither examines the places that fail a test nor recalls their history. */
   public static List<Finding> find(
       State state, History history, @Nullable Past past, Predicate<Path> within) {
-    ConflictFinder finder = new ConflictFinder(state, history, within);
+    ConflictFinder finder = new ConflictFinder(state, history, past, within);
     if (past == null) {
       finder.examineContent(state, null);
       return ConflictIds.nest(finder.found.all());
@@ -144,7 +154,7 @@ public final class ConflictFinder {
     if (past == null || state.isDeleted() || !KeptFindings.suit(state)) {
       return find(state, history, past);
     }
-    ConflictFinder finder = new ConflictFinder(state, history, path -> true);
+    ConflictFinder finder = new ConflictFinder(state, history, past, path -> true);
     finder.kept = new KeptFindings(state);
     finder.examineContent(state, Steps.of(past, history, state.twins));
     return ConflictIds.nest(finder.found.all());
@@ -152,7 +162,7 @@ public final class ConflictFinder {
 
   /** Those that a deleted document would have once it is restored. */
   private static List<Finding> beneathDeletion(State state, History history, Past past) {
-    ConflictFinder finder = new ConflictFinder(state, history, path -> true);
+    ConflictFinder finder = new ConflictFinder(state, history, past, path -> true);
     finder.examineContent(state, Steps.of(past, history, state.twins));
     return finder.found.all();
   }
@@ -226,9 +236,13 @@ public final class ConflictFinder {
     if (past != null && state.hasHeld && state.unrestored == null) {
       HeldChanges held = new HeldChanges(history, past);
       RestoredHeldWork restored = new RestoredHeldWork(held, history, past);
+      state.mixes = disputesMixes.getAsBoolean() ? new HeldMixes(state, held, history, past) : null;
       state.unrestored = restored.disputes.isEmpty() && restored.files.isEmpty() ? held : null;
       restored.disputes.forEach(dispute -> examine(dispute, state));
       examineRestored(restored.files, state, files);
+    }
+    if (past != null && state.mixes instanceof HeldMixes mixes) {
+      mixes.disputes(state, past, signed).forEach(this::examine);
     }
     Attachments.contested(state).forEach(this::examine);
     if (past != null) {
@@ -384,15 +398,28 @@ public final class ConflictFinder {
 
   private void examine(Cover cover, Site site, PathHistory recall) {
     CoveredWork work = CoveredWork.find(cover, site, blind, recall, history);
-    if (work != null) {
-      List<Conflict.Value> values = new ArrayList<>();
-      if (work.meant() != null) {
-        values.add(outcomes.value(work.meant(), cover.node()));
-      }
+    if (work == null || !(work.slot().isVisible() || disputesRemnant(cover))) {
+      return;
+    }
+    List<Conflict.Value> values = new ArrayList<>();
+    if (work.meant() != null) {
+      values.add(outcomes.value(work.meant(), cover.node()));
+    }
+    if (work.slot().isVisible()) {
       values.add(outcomes.value(work.slot().toJson(), work.editor()));
       unseen.offered(site.path(), work.slot());
-      offer(site, cover.node(), values);
+    } else {
+      values.add(outcomes.removal(work.editor()));
     }
+    offer(site, cover.node(), values);
+  }
+
+  /** It is a mix too, which an admission has made. */
+  private boolean disputesRemnant(Cover cover) {
+    return disputesMixes.getAsBoolean()
+        && (signed == null
+            || signed.readersOf(cover.place()).stream()
+                .noneMatch(reader -> history.saw(reader, cover.node())));
   }
 
   private void examine(RestoredHeldWork.Dispute dispute, State state) {
@@ -406,6 +433,27 @@ public final class ConflictFinder {
           undo,
           List.of(rightful == null ? outcomes.removal(undo) : outcomes.value(rightful, undo)));
     }
+  }
+
+  private void examine(HeldMixes.Dispute dispute) {
+    HeldMixes.Mix mix = dispute.mix();
+    if (!within.test(mix.place())) {
+      return;
+    }
+    List<PathHistory.Step> rest = mix.without(dispute.steps());
+    JsonElement meant =
+        mix.meant(requireNonNull(dispute.site().slot()).toJson(), dispute.steps(), history);
+    JsonElement earlier = Removed.valueAfter(mix.place(), rest, history);
+    IntStream others = rest.stream().filter(step -> !step.held()).mapToInt(PathHistory.Step::node);
+    List<Conflict.Value> values = new ArrayList<>();
+    if (meant != null) {
+      values.add(outcomes.value(meant, mix.editor()));
+    }
+    if (earlier != null) {
+      values.add(outcomes.value(earlier, Frontier.of(others, history).latest()));
+    }
+    stepsAt.put(mix.place(), dispute.steps());
+    offer(dispute.site(), mix.editor(), values);
   }
 
   private void examine(UnseenEdits.Version version) {

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admitted work that an edit removed, overwrote or reworded while it was held.
  *
- * @param slot what stood there with the admitted work, and without the edit
+ * @param slot what stood there with the admitted work, and without the edit. If that is nothing,
+ *     the work was a removal, which has left only what the edit typed
  * @param meant of a text, what the edit's author made of it
  * @param editor the latest of the admitted changes
  */
@@ -109,8 +110,9 @@ record CoveredWork(Slot slot, @Nullable JsonElement meant, int editor) {
           Removed.replay(place, Step.holding(past, step -> isBlind.test(step.node())), history);
       return site.slot != null
               && site.path.equals(place)
-              && admitted.isVisible()
-              && clash(base, meant, admitted.toJson(), Removed.valueAfter(place, after, history))
+              && (admitted.isVisible()
+                  ? clash(base, meant, admitted.toJson(), Removed.valueAfter(place, after, history))
+                  : !equal(site.slot.toJson(), meant))
           ? new CoveredWork(admitted, meant, editor)
           : null;
     }

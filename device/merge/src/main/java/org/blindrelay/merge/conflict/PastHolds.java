@@ -70,7 +70,14 @@ final class PastHolds {
                 history.saw(edit, change) && showed(edit, change) != inEffect.contains(change));
   }
 
-  private boolean showed(int edit, int change) {
+  /** Whether a change that is or was held wrote at or around a place. */
+  boolean wereAnyAt(Path place) {
+    return IntStream.rangeClosed(1, place.length)
+        .anyMatch(length -> everHeld.containsKey(place.prefix(length)));
+  }
+
+  /** Whether a change was in effect for an edit's author. */
+  boolean showed(int edit, int change) {
     IntPredicate held = byEdit.get(edit);
     return history.saw(edit, change) && (change == edit || held == null || !held.test(change));
   }

@@ -55,7 +55,13 @@ public final class SeenMark {
             .raw(new Draft(List.of(mark), new History()).plaintext())
             .raw(Arrays.copyOfRange(plaintext, hint, plaintext.length))
             .toBytes();
-    return new Change(change.id(), change.author(), change.dependencies(), marked, change.held());
+    return new Change(
+        change.id(),
+        change.author(),
+        change.dependencies(),
+        marked,
+        change.held(),
+        change.disputesMixes());
   }
 
   /**

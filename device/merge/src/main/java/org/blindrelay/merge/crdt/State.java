@@ -54,6 +54,9 @@ public final class State {
   /** Set while it is known that no undo has brought these back. */
   public @Nullable HeldChanges unrestored;
 
+  /** What was found of their mixes with later edits. It is void while that is null. */
+  public @Nullable Memo mixes;
+
   /** What a walk found under a top-level key, until an operation goes there. */
   public final Map<String, SoftReference<Memo>> suspectsByKey = new HashMap<>();
 

@@ -38,11 +38,14 @@ public final class RevocationStore implements RevocationSync.Holder {
   private static final byte[] LATE_HERE = PrivateRow.REVOCATION_LATE.key();
   private static final byte[] TIMELY_HERE = PrivateRow.REVOCATION_TIMELY.key();
 
+  private record Lesser(RevocationList whole, int lacked, RevocationList rest) {}
+
   private final VerifiedStore verifiedStore;
   private final Engine engine;
   private final Set<Hash> unacked = new HashSet<>();
   private final Set<Hash> recent = new HashSet<>();
   private @Nullable RevocationList list;
+  private @Nullable Lesser lesser;
 
   public RevocationStore(VerifiedStore verifiedStore) {
     this.verifiedStore = verifiedStore;
@@ -94,6 +97,19 @@ public final class RevocationStore implements RevocationSync.Holder {
     List<RevocationEntry> waiting = new ArrayList<>(unacked.isEmpty() ? List.of() : all);
     waiting.removeIf(entry -> !unacked.contains(entry.id()));
     return waiting;
+  }
+
+  /**
+   * The list without the reinstatements that the cluster has yet to ack. It is the very same object
+   * if there are none, and otherwise for as long as neither changes.
+   */
+  public RevocationList withSavedReinstatements() {
+    List<RevocationEntry> unsaved = unacked();
+    unsaved.removeIf(entry -> !(entry.content() instanceof RevocationEntry.Reinstate));
+    if (lesser == null || !lesser.whole.equals(list()) || lesser.lacked != unsaved.size()) {
+      lesser = new Lesser(list(), unsaved.size(), list().without(unsaved));
+    }
+    return lesser.rest;
   }
 
   /** Stores and queues entries that this device has made or checked. */

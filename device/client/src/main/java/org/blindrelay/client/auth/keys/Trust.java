@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.blindrelay.access.AccessRecord;
 import org.blindrelay.access.Action;
 import org.blindrelay.access.Credential;
@@ -17,7 +18,6 @@ import org.blindrelay.format.LruMap;
 import org.blindrelay.format.PublicKey;
 import org.blindrelay.format.Statement;
 import org.blindrelay.reconcile.VerifiedStore;
-import org.blindrelay.sync.revocation.RevocationStore;
 import org.jspecify.annotations.Nullable;
 
 /** Which spaces and devices the revocation list leaves this device to trust. */
@@ -28,17 +28,17 @@ public final class Trust {
 
   private final Map<Hash, Found> strangers = new LruMap<>(MAX_CACHED_SPACES);
   private final VerifiedStore verifiedStore;
-  private final RevocationStore revocations;
+  private final Supplier<RevocationList> list;
   private final PublicKey self;
 
-  public Trust(VerifiedStore verifiedStore, RevocationStore revocations, PublicKey self) {
+  public Trust(VerifiedStore verifiedStore, Supplier<RevocationList> list, PublicKey self) {
     this.verifiedStore = verifiedStore;
-    this.revocations = revocations;
+    this.list = list;
     this.self = self;
   }
 
   public RevocationList list() {
-    return revocations.list();
+    return list.get();
   }
 
   public boolean withholdsKeysFrom(PublicKey device) {

@@ -32,6 +32,8 @@ import org.blindrelay.format.ClusterMap;
 import org.blindrelay.format.Decoder;
 import org.blindrelay.format.Domain;
 import org.blindrelay.format.Encoder;
+import org.blindrelay.format.FormatFeature;
+import org.blindrelay.format.FormatLevel;
 import org.blindrelay.format.FormatVersion;
 import org.blindrelay.format.Hash;
 import org.blindrelay.format.Item;
@@ -87,7 +89,12 @@ public final class Quarantine {
   private final Trust trust;
   private final VerifiedStore verifiedStore;
   private final Engine engine;
+  private final Function<Hash, FormatLevel> levels;
   private final Map<Hash, View<Attestation>> views = new LruMap<>(MAX_CACHED_SPACES);
+
+  // The same as others see it, who lack the records and reinstatements that are not saved.
+  private final Trust savedTrust;
+  private final Attestations savedAttestations;
   private final SavedRecords savedRecords = new SavedRecords();
   private final Map<Hash, View<Attestation>> savedViews = new LruMap<>(MAX_CACHED_SPACES);
 
@@ -95,13 +102,18 @@ public final class Quarantine {
       VerifiedStore verifiedStore,
       Outbox outbox,
       Trust trust,
-      Supplier<@Nullable ClusterMap> cluster) {
+      Trust savedTrust,
+      Supplier<@Nullable ClusterMap> cluster,
+      Function<Hash, FormatLevel> levels) {
+    this.levels = levels;
     this.trust = trust;
     this.late = new LateBundles(verifiedStore, outbox, trust);
     this.verifiedStore = verifiedStore;
     this.engine = verifiedStore.store().engine();
     this.kept = new KeptMarks(engine);
     this.attestations = new Attestations(verifiedStore, trust, kept, cluster);
+    this.savedTrust = savedTrust;
+    this.savedAttestations = new Attestations(verifiedStore, savedTrust, kept, cluster);
     verifiedStore.observe(this::arrived);
   }
 
@@ -228,6 +240,7 @@ public final class Quarantine {
         access,
         compute(
             access,
+            trust.list(),
             new OpenCases<>(
                 access,
                 trust,
@@ -331,6 +344,10 @@ public final class Quarantine {
     return !mayBeKept && !kept.keeps(access.space(), removal, bundle);
   }
 
+  public boolean disputesMixes(Hash space) {
+    return levels.apply(space).allows(FormatFeature.DISPUTED_MIX);
+  }
+
   public byte[] version(Hash space) {
     SpaceAccess access = verifiedStore.access(space);
     return holdsNone(access) ? EMPTY : view(access).version.clone();
@@ -357,19 +374,23 @@ public final class Quarantine {
   }
 
   /**
-   * What would be held without the records at these positions of the log. It is empty if they make
-   * no difference.
+   * What would be held without the records at these positions of the log, and without the
+   * reinstatements that are not saved. It is empty if they make no difference.
    */
   public List<Hash> heldWithout(Hash space, BitSet positions) {
     SpaceAccess access = verifiedStore.access(space);
-    if (positions.isEmpty() || holdsNone(access)) {
+    boolean isListSaved = savedTrust.list().equals(trust.list());
+    if (isListSaved && (positions.isEmpty() || holdsNone(access))) {
       return List.of();
     }
-    SpaceAccess rest = savedRecords.of(access, verifiedStore.store().space(space), positions);
-    if (rest.equals(access) || isPlain(rest) || !rest.has(space)) {
+    SpaceAccess rest =
+        positions.isEmpty()
+            ? access
+            : savedRecords.of(access, verifiedStore.store().space(space), positions);
+    if ((isListSaved && rest.equals(access)) || isPlain(rest) || !rest.has(space)) {
       return List.of();
     }
-    View<?> view = view(rest);
+    View<?> view = savedView(rest);
     return Arrays.equals(view.version, view(access).version)
         ? List.of()
         : search(
@@ -412,6 +433,7 @@ public final class Quarantine {
 
   public void reload() {
     attestations.forget();
+    savedAttestations.forget();
     forgetViews();
   }
 
@@ -421,17 +443,25 @@ public final class Quarantine {
   }
 
   private View<Attestation> view(SpaceAccess access) {
-    Map<Hash, View<Attestation>> cache =
-        access.equals(verifiedStore.access(access.space())) ? views : savedViews;
-    if (attestations.forgetIfStale()) {
+    return access.equals(verifiedStore.access(access.space()))
+        ? view(access, views, trust, attestations)
+        : savedView(access);
+  }
+
+  private View<Attestation> savedView(SpaceAccess access) {
+    return view(access, savedViews, savedTrust, savedAttestations);
+  }
+
+  private View<Attestation> view(
+      SpaceAccess access, Map<Hash, View<Attestation>> cache, Trust by, Attestations words) {
+    if (words.forgetIfStale()) {
       forgetViews();
     }
     View<Attestation> view = cache.get(access.space());
-    if (view == null || !view.stamp.equals(access.stamp()) || !view.list.equals(trust.list())) {
+    if (view == null || !view.stamp.equals(access.stamp()) || !view.list.equals(by.list())) {
       OpenCases<Attestation> cases =
-          new OpenCases<>(
-              access, trust, open -> attestations.of(access, open), Attestation::doubtsGrant);
-      view = compute(access, cases, Attestation::ids, Attestation::missing);
+          new OpenCases<>(access, by, open -> words.of(access, open), Attestation::doubtsGrant);
+      view = compute(access, by.list(), cases, Attestation::ids, Attestation::missing);
       cache.put(access.space(), view);
     }
     return view;
@@ -440,6 +470,7 @@ public final class Quarantine {
   /** The functions say which records a verdict rests on, and which items it awaits. */
   private <V extends Verdict> View<V> compute(
       SpaceAccess access,
+      RevocationList list,
       OpenCases<V> cases,
       Function<V, Set<Hash>> sources,
       Function<V, Set<Hash>> missing) {
@@ -474,6 +505,9 @@ public final class Quarantine {
           .filter(grant -> !rights.stands(grant.id()) && !rights.standIns(device, grant).isEmpty())
           .forEach(grant -> inEffect.add(new Encoder().id(device).id(grant.id()).hash()));
     }
+    if (disputesMixes(access.space())) {
+      inEffect.add(Hash.ZERO); // So that what is cached of a document is worked out again.
+    }
     if (verifiedStore.isAccessDamaged(access.space())) {
       access.records().forEach(record -> inEffect.add(record.id()));
     }
@@ -492,7 +526,7 @@ public final class Quarantine {
     }
     return new View<>(
         access.stamp(),
-        trust.list(),
+        list,
         !awaited.isEmpty(),
         digest(inEffect, awaited),
         digest(inEffect, Set.of()),

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.blindrelay.format.ChangeContext;
@@ -21,17 +22,20 @@ public final class DocumentKeys {
   private final ChangeCipher cipher;
   private final Function<Hash, @Nullable DocumentKey> lookUp;
   private final Function<ChangeContext, List<String>> missed;
+  private final BooleanSupplier disputesMixes;
   private final Map<Hash, DocumentKey> known = new HashMap<>();
 
   public DocumentKeys(ChangeCipher cipher, Function<Hash, @Nullable DocumentKey> lookUp) {
-    this(cipher, lookUp, context -> List.of());
+    this(cipher, lookUp, context -> List.of(), () -> true);
   }
 
-  /** The last gives the runs that an edit from before marks may have missed. */
+  /** {@code missed} gives the runs that an edit from before marks may have missed. */
   DocumentKeys(
       ChangeCipher cipher,
       Function<Hash, @Nullable DocumentKey> lookUp,
-      Function<ChangeContext, List<String>> missed) {
+      Function<ChangeContext, List<String>> missed,
+      BooleanSupplier disputesMixes) {
+    this.disputesMixes = disputesMixes;
     this.missed = missed;
     this.cipher = cipher;
     this.lookUp = lookUp;
@@ -50,6 +54,9 @@ public final class DocumentKeys {
       if (key != null) {
         decrypted.add(decrypt(key, change, held));
       }
+    }
+    if (!decrypted.isEmpty() && disputesMixes.getAsBoolean()) {
+      decrypted.replaceAll(Change::disputingMixes);
     }
     return decrypted;
   }

@@ -69,7 +69,8 @@ public final class DocumentSource {
               ContentKey key = shared.keyring().key(address.space(), epoch);
               return key == null ? null : DocumentKey.of(key, address.topic());
             },
-            shared.unmarked().apply(this));
+            shared.unmarked().apply(this),
+            () -> accessVersion().length > 0 && shared.keyring().disputesMixes(address.space()));
   }
 
   public SpaceStore store() {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param lackedKeys the epochs whose keys have not arrived
  * @param lastUnsealed the newest unsealed change
  * @param previews a digest of each preview
- * @param standing a digest of whose sign-offs count, and of which documents a salvage keeps files
+ * @param standing a digest of whose sign-offs count, of which documents a salvage keeps files, and
+ *     of the rules for conflicts
  */
 public record LogView(
     int end,
