@@ -105,3 +105,9 @@ The surge did not, at 19 s. So the next question is what the same servers and se
 **The second run misses the goal too, and we cannot say how much of that is ours.** Three servers lost a third to a half of their time. One of the four device machines that we sampled lost 60%, and it alone had 2% of the devices, which is enough to set the p99.
 Devices were also sent on twelve times as often as at 029859f4. The rule for lagging gateways is meant to do that beside slow servers, but no run without it shows whether it helped.
 The next run should be that control, on machines whose stolen time has been checked first. We stopped `port-busy.json` in its set-up, to leave the machines' time for the second surge.
+
+## Whose tail is it?
+
+A run of 0.5.0 that the project was given, not our own, took 207 / 2,681 / 7,608 ms. It could not say whether the tail was the servers' or the device machines'.
+The report now divides each machine's time by the second, and each device's wait. One machine cannot hold this storm, so we ask 12 servers and 40 machines of devices:
+where does the time go, and why are the slowest 1% slow? [where-the-time-goes.md](where-the-time-goes.md) has the answer.

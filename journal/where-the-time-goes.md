@@ -1,0 +1,77 @@
+# Where the time goes
+
+## The surge at full size
+
+One run of `port-surge.json` as written, with seed 731107, at cf0562be: the data path of 0.5.0, before the notaries and the crew's sync. It had no violation.
+It ran on 12 servers of 4 cores and 40 device machines of 8. They are virtual, their processors differ by up to twofold, and their traffic goes through tunnels on their own cores.
+We replaced two servers beforehand, since the hypervisor had taken 60 and 33% of them while they built the history. [The report](results/port-surge-cf0562be.json) has each machine's seconds.
+
+| | Half | 90% | 99% | The last |
+| --- | --: | --: | --: | --: |
+| **A device's wait until it is up to date, ms** | **490** | **1,723** | **4,487** | **10,352** |
+| The limit, ms | 48 | | 244 | 1,361 |
+| Times the limit | 10 | | 18 | 8 |
+| Phase 1: its store is open, ms | 4 | 18 | 169 | 2,550 |
+| Phase 2: its work is saved | 326 | 1,310 | 3,251 | 9,099 |
+| Phase 3: the news is stored | 487 | 1,661 | 4,319 | 9,604 |
+| Phase 4, the leased read, ends with the first row | | | | |
+| Its second sync | 191 | 1,208 | 2,733 | 5,680 |
+| A live edit is saved | 64 | 266 | 856 | 3,738 |
+| The second by which the fleet had arrived | 29.7 | 47.3 | | 60.0 |
+| And was up to date | 30.4 | 48.2 | | 60.2 |
+
+| Until 90% were up to date, percent of the cores | Programs | Kernel, which sends | Disk | Stolen | Idle |
+| --- | --: | --: | --: | --: | --: |
+| The mean server | 28 | 25 | 1 | 12 | 34 |
+| The mean device machine | 22 | 10 | 2 | 9 | 59 |
+
+| A device's wait, mean ms | Computing | Waiting for a core | Waiting for servers, the network or its disk | MB received |
+| --- | --: | --: | --: | --: |
+| All | 78 | 36 | 677 | 1.8 |
+| The slowest 1% | 123 | 234 | 5,145 | 2.5 |
+
+| What requests waited for in the servers | For each device | Mean ms | ms for each device |
+| --- | --: | --: | --: |
+| A place in a gateway's line | 2.0 | 70 | 142 |
+| A receipt | 11.9 | 74 | 883, many at once |
+| Of that, readers' leases | 1.2 | 143 | 172 |
+| An answer to a read | 15.2 | 6 | 92 |
+| An fsync, which many share | 3.4 | 3 | 10 |
+
+**The limit** is [the floor program](../docs/benchmarks/scale.md#the-minute), which only moves and fsyncs the same bytes on the same schedule. It ran earlier, on other machines of this kind.
+A real device also verifies and stores, which took 78 ms here. With that the limit is about 125 ms at the median and 370 at p99, and we are at 4 and 12 times it.
+The fleet as a whole cannot finish before its last arrival, and ended 0.2 s after it. So the long tail is in single waits, and not at the end of the job.
+
+## Why the last were last
+
+- **A fault, at the peak.** Seconds 30 to 45 have the kill, and p99s of 3 to 7 s. No second before 24 or after 48 passes 1.7 s.
+- **Slower servers.** In those seconds the hypervisor took 46% of one server and 22% of another. The other nine that lived were 64 to 78% busy and 14 to 35% idle. The eleven finished 468 first syncs a second while 485 arrived, so a line grew.
+- **A slower device machine.** One of the 40 lost 28% of its time, and had 59 of the slowest 201. In each of the two runs below, one such machine had over 70 of them.
+- **Not more work.** The slowest received 1.4 times the mean bytes, and waited 7 times as long.
+- **The tail is not only the device machines'.** The 16 that lost under 3% still had a median p99 of 3.8 s.
+
+So the servers were near full at the peak, and half of their busy time was the kernel's, with the tunnels. But they also made each other wait: a receipt took 74 ms beside an fsync of 3.
+We had guessed that stolen time on the device machines explained the miss. It explains under a third of the slowest 1%.
+
+## The control for lagging gateways
+
+[An earlier miss](surge-at-full-size.md#the-releases-code) could not clear the rule that sends syncs on from a lagging gateway. These are `rehearsals/short-history.json` with seed 731108 on the same machines, one run each, with no violation.
+
+| | [Without the rule](results/short-history-cf0562be-no-lag-rule.json) | [With it](results/short-history-cf0562be.json) |
+| --- | --: | --: |
+| Up to date: p50 / p90 / p99 / maximum, ms | 320 / 1,023 / 3,137 / 7,264 | 225 / 651 / 2,063 / 4,839 |
+| Live acks, p99 | 773 | 389 |
+| Times that a device was sent on | 0.08 | 0.08 |
+| Stolen from the mean server; the mean device machine, percent | 12; 14 | 6; 9 |
+| A receipt; a stall behind a lease, mean ms | 45; 111 | 30; 81 |
+
+The rule does no harm that this can see, so it stays. It is not shown to help either: devices were sent on as often, and the hypervisor took twice as much in the run without it.
+Even the best of the three runs misses the goal of 1 s, with no line to speak of (6 ms a sync) and servers 19 to 38% idle at the peak.
+
+## What to do about it
+
+1. **Give the servers less to do.** A device costs them 90 to 100 frames and 13 to 15 signed answers. Sending is as dear as all the rest.
+2. **Keep a stalled reader from holding up writers.** A lease on a shared space is held by the slowest of its readers, so one slow device machine reaches every ship that writes there.
+3. **Leave slack.** With one server dead and two slowed, twelve are too few for this peak on such machines.
+
+None of this is what an inspector waits for. The surge has no ship's link, and with one the wait is that link's.
