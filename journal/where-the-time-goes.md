@@ -51,7 +51,7 @@ The fleet as a whole cannot finish before its last arrival, and ended 0.2 s afte
 - **The tail is not only the device machines'.** The 16 that lost under 3% still had a median p99 of 3.8 s.
 
 So the servers were near full at the peak, and half of their busy time was the kernel's, with the tunnels. But they also made each other wait: a receipt took 74 ms beside an fsync of 3.
-We had guessed that stolen time on the device machines explained the miss. It explains under a third of the slowest 1%.
+We had guessed that stolen time on the device machines explained the miss. It explains about a third of the slowest 1%.
 
 ## The control for lagging gateways
 
