@@ -62,6 +62,7 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 
 ## Overload and scale
 
+- [Where the time goes](where-the-time-goes.md)
 - [Keeping one device, or too many, from hurting the rest](limits-and-admission.md)
 - [Ten times the arrivals](overload.md)
 - [Keeping the gateways' lines even](even-lines.md)
@@ -189,3 +190,17 @@ Some entries cite `MEASUREMENTS.md` or a study. Those are measurements that the 
 - [Checking 0.4.0 against earlier bugs and earlier data](release-check-0.4.0.md)
 - [Checks that were weaker than their promises](stricter-checks.md)
 - [Checks that 0.4.0 had loosened](loosened-checks.md)
+
+## Measurements
+
+These are the full records behind [the benchmarks](../docs/benchmarks.md), as they stood at 0.5.0. [results/](results/) has the reports.
+
+- [A space with 40,000 members](measurements/large-spaces.md)
+- [Slow links and photos](measurements/links-and-photos.md)
+- [Long documents](measurements/long-documents.md)
+- [The port sync](measurements/port-sync.md)
+- [The speed of queries and of the local API](measurements/queries-and-api.md)
+- [The relay benchmark](measurements/relay-benchmark.md)
+- [Restarts and rebuilds](measurements/restart-and-rebuild.md)
+- [At full size](measurements/scale.md)
+- [Timings](measurements/timings.md)

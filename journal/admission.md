@@ -55,13 +55,13 @@ run takes 30 core-hours. [side-by-side.md](side-by-side.md) has three of the who
 
 ## With a failing server
 
-[port-sync.md](../docs/benchmarks/port-sync.md#when-a-server-fails) has one run of each fault, on servers that were already full at the peak. Only the frozen node met its goal. With four servers, one that is slow takes away an eighth of the capacity or more,
+[port-sync.md](measurements/port-sync.md#when-a-server-fails) has one run of each fault, on servers that were already full at the peak. Only the frozen node met its goal. With four servers, one that is slow takes away an eighth of the capacity or more,
 and the line that follows is no detector's fault. Throughput fell to a third around the cut-off node's return, and to a half during the wiped one's rebuild. So the suspect is what a node that catches up costs its peers. That has not been profiled.
 
 ## Many spaces
 
 `port-busy.json` then ran as written on the same machines, seed 41879, with row 6's build, a lease of 500 ms and 768 KiB. It had no violation, and is far from its goal.
-Its p50 / p99 were 16 / 50 s, live acks' p99 6.9 s, and the servers' CPU 173 ms a device. [scale.md](../docs/benchmarks/scale.md#the-minute) has a later run, on other machines. The servers finish about 170 devices a second, and the peak brings 290. For each of them:
+Its p50 / p99 were 16 / 50 s, live acks' p99 6.9 s, and the servers' CPU 173 ms a device. [scale.md](measurements/scale.md#the-minute) has a later run, on other machines. The servers finish about 170 devices a second, and the peak brings 290. For each of them:
 
 | | Count | Why |
 | --- | --: | --- |

@@ -57,7 +57,7 @@ Read the table with three cautions.
 
 - After five devices the server JVMs are still warming up. That hides part of the gap: after 300
   devices the default's upload costs the servers under a third as much
-  (see [the current figures](../docs/benchmarks/relay-benchmark.md)). The limit of one was not run that long.
+  (see [the current figures](measurements/relay-benchmark.md)). The limit of one was not run that long.
 - It is noisy. The worst run at a limit of one took 1,877 ms of CPU. Servers check no bundle's
   signature in a download, so the difference between 259 and 178 ms is not theirs.
 - A full bundle is sealed when the next edit is committed. At a limit of one the signing therefore

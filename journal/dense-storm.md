@@ -84,7 +84,7 @@ Cold JVMs are 3.5. The other 12 are spread over hundreds of methods. The goal ne
 
 ## The relay benchmark
 
-Its downloads were thought to miss the goal of half the best peer's time and CPU, but this release had figures only from busy machines. On a quiet one [they meet it](../docs/benchmarks/relay-benchmark.md#figures) once warm.
+Its downloads were thought to miss the goal of half the best peer's time and CPU, but this release had figures only from busy machines. On a quiet one [they meet it](measurements/relay-benchmark.md#figures) once warm.
 **That is mostly the machine, and no gain that I can show.** Our download costs about what it did, while Jazz's differs widely. The code before my changes was not run there.
 
 | After 300 devices, ms | Our time | Jazz's | Our server CPU | Jazz's |

@@ -14,7 +14,7 @@ cost more as they grow. Options considered, of which only the last was built:
 Founding 7,000 spaces on one device, with fsync, took 7.3, 5.9, 5.3 and 4.5 s for each quarter in
 turn. Opening and closing it with a keystore key took a median of 0.48 ms at 1,750 spaces and 0.40 ms
 at 7,000. (A throw-away loop over the public API, on a busy 32-core AMD EPYC VM.) Enrolment's figures
-are in [access.md](../docs/benchmarks/large-spaces.md).
+are in [access.md](measurements/large-spaces.md).
 
 ## The recovery key is a device
 

@@ -75,7 +75,7 @@ Four faults are planted. The first seed catches three, and `erased-item-is-taken
 since its next round succeeds; `ErasureApiTest` catches that.
 
 `chaos --extras` erases under its faults, and then searches the devices' stores, the nodes' files and the buckets. By hand, devices of 0.3.0 stopped at an erasure, asked for an upgrade,
-and carried it out after one, with their unsent edits saved. [The manual](../docs/benchmarks/timings.md#erasure) has the timings.
+and carried it out after one, with their unsent edits saved. [The manual](measurements/timings.md#erasure) has the timings.
 
 ## What is left
 

@@ -20,7 +20,7 @@ it had 32 places, and its syncs spent them waiting for those same slow partners.
 
 ## Attempts
 
-Each row is one run with the kill, on the machines of [docs/benchmarks/scale.md](../docs/benchmarks/scale.md). Rows of one workload ran on
+Each row is one run with the kill, on the machines of [journal/measurements/scale.md](measurements/scale.md). Rows of one workload ran on
 the same machines. `rehearsals/short-history.json` has the surge's devices, arrivals and servers, with 53 device machines of 4 cores.
 `rehearsals/quarter.json` has a quarter of the fleet on 12 servers of one core. The new builds were made just before 993c5b4
 was merged under their commits.

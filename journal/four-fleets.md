@@ -12,7 +12,7 @@ It logs the nodes' collections and the kernels' unwritten pages, to explain [the
 
 On one machine, a two-hundredth of the fleet on all 48 servers had no violation. Its servers spent 245 ms a device, which showed only that idle JVMs are dear.
 
-The quarter's figures are in [scale.md](../docs/benchmarks/scale.md#four-fleets). Its worst seconds were 22 to 24, and the slowest syncs all began in the 0.7 s after the frozen server resumed. That led to [treating a thaw as a restart](thaws-and-live-edits.md).
+The quarter's figures are in [scale.md](measurements/scale.md#four-fleets). Its worst seconds were 22 to 24, and the slowest syncs all began in the 0.7 s after the frozen server resumed. That led to [treating a thaw as a restart](thaws-and-live-edits.md).
 
 It does not explain the surge's stall, which had no frozen server. Most nodes' first full collection came between seconds 16 and 27, and took about 100 ms. The heap then grew from 127 MB to 1.2 GB or more, and the next young collections took 70 to 170 ms.
 That fits the time, but is too short for a second's wait. The kernels' unwritten pages stayed level, so write-back was a wrong guess. The index's flush is still unchecked.

@@ -23,7 +23,7 @@ member's path. Each fetch depends on the one before.
 
 No single level fits, so we took the fewest fetches that do. Up to 64 wraps stay inside the record: a
 crew can then relay a new key at sea, where a shipmate holds no sheet but its own. The end-to-end
-figures are in [access.md](../docs/benchmarks/large-spaces.md).
+figures are in [access.md](measurements/large-spaces.md).
 
 Grants are not split that way. Every member must check every author, so a newcomer to that space
 downloads all 40,000. Proofs carried in each bundle would avoid it, at a cost to every bundle.

@@ -9,7 +9,7 @@ One run with real clients needs 32 cores, so trying an idea took a quarter of an
 | --- | --- |
 | A tape of real devices' frames | Used for the last page. Logs fill in another order, so it needs nodes that are patched to compare cursors by position. |
 | The real sync on a store in memory | Argued only: verifying and parsing would still cost several times what the servers do. |
-| **Small devices that speak the protocol from real outboxes and cursors** | [`fleet replay`](../docs/benchmarks/fleet.md#replaying-a-storm). A device costs 30 to 35 ms, against 600. |
+| **Small devices that speak the protocol from real outboxes and cursors** | [`fleet replay`](../docs/internals/fleet-simulator.md#replaying-a-storm). A device costs 30 to 35 ms, against 600. |
 | The same over the simulator's own sockets, which would have been less code | 69 ms, in a run that overloaded its four cores. So frames wait for the line on the replay's one thread. |
 
 For each device it causes 520 frames, 54 answers and 61 receipts. Real clients at full size caused 418 to 480 frames and 49 to 56 answers.

@@ -26,7 +26,7 @@ Default members need no mechanism of their own: they are a role in the space `*`
 ## What it costs
 
 The goal was 500 movers in under a minute, among 40,000 people and 7,000 spaces. The first version
-met it, so nothing was tuned; [timings.md](../docs/benchmarks/timings.md#head-office) has the figures. A plan reads every
+met it, so nothing was tuned; [timings.md](measurements/timings.md#head-office) has the figures. A plan reads every
 space's members, and does not trust the last roster, so it also finds grants that were made by hand. In that firm a person
 has one ship, and a ship has 17 to 27 devices. A removal wraps a new key to each, so larger crews cost more in proportion.
 

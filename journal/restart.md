@@ -71,7 +71,7 @@ lost in the noise: 1.2, 1.7, 2.0 and 2.6 s before, and 1.6, 1.6, 1.6 and 2.1 s a
 
 ## The servers of 0.1
 
-These runs kept bodies in RocksDB's blob files. Times are in seconds, and [the benchmark's page](../docs/benchmarks/restart-and-rebuild.md) defines the columns.
+These runs kept bodies in RocksDB's blob files. Times are in seconds, and [the benchmark's page](measurements/restart-and-rebuild.md) defines the columns.
 
 | Changes | Bundles | First answer | Resident then, MB | Voting | Changes missed | First sync | First read | Peak, MB | Bytes a change |
 | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |

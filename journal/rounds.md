@@ -118,7 +118,7 @@ Reaching 0.65 of the release would take about 5 ms from the present 28, and I se
 
 ## The relay benchmark in rounds
 
-It syncs one device at a time, so no round waits. [Its figures](../docs/benchmarks/relay-benchmark.md#figures) are no higher than at 50c212d, where the four warm medians were 25, 30, 23 and 13 ms, on 12 cores of a busier or slower machine.
+It syncs one device at a time, so no round waits. [Its figures](measurements/relay-benchmark.md#figures) are no higher than at 50c212d, where the four warm medians were 25, 30, 23 and 13 ms, on 12 cores of a busier or slower machine.
 But Jazz then took 122, 68, 114 and 27 ms, and has gained more, so the download's two ratios went from 0.44 and 0.48 to about 0.6 and 0.7. On a quiet VM it took 83, 46, 81 and 19 ms; our run beside that one was lost to a trace of mine.
 I did not run the two commits side by side, or try to shorten a download.
 

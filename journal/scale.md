@@ -1,6 +1,6 @@
 # What broke at full size
 
-Figures are single runs on the machines of [docs/benchmarks/scale.md](../docs/benchmarks/scale.md). None came from
+Figures are single runs on the machines of [journal/measurements/scale.md](measurements/scale.md). None came from
 MEASUREMENTS.md.
 
 ## Rehearsals
@@ -113,7 +113,7 @@ devices, and no power cut, it had no violation but a p99 of 22.4 s and a maximum
 feared that on 1,000 the network's delay for cold routes would be worse, as most of a gateway's links are first ones. The p99 was 1.4 s.
 
 We also expected CPU for each device to stay level with the number of servers, since the requests do. It tripled from 12
-servers, and [the counters](../docs/benchmarks/scale.md#many-servers) show handshakes and lost batching. How much is cold JVMs was not separated.
+servers, and [the counters](measurements/scale.md#many-servers) show handshakes and lost batching. How much is cold JVMs was not separated.
 
 ## The hour
 

@@ -94,5 +94,5 @@ These products assume that the commits between the sets changed nothing.
 
 ## 25196ad2 against a32073fe
 
-[The manual](../docs/benchmarks/port-sync.md#figures) has this set. Its 0.49 for the servers' CPU in `busy-small.json` shows that the product above, 0.60, was too high. So the devices' 0.74 may be too: runs on two different VMs gave 0.58.
+[The manual](measurements/port-sync.md#figures) has this set. Its 0.49 for the servers' CPU in `busy-small.json` shows that the product above, 0.60, was too high. So the devices' 0.74 may be too: runs on two different VMs gave 0.58.
 My summary script cut its lines short, which lost this set's live acks and devices' CPU. 25196ad2 still had [the throttle](slow-nodes-and-overload.md#where-a-live-edit-waits-in-an-overload), which acts only while a line stands.

@@ -118,7 +118,7 @@ A file named here is one run, whose figures are in [fleet.md](heavy-knobs.md#eve
 
 | Test | Goal | Result |
 | --- | --- | --- |
-| [`bench relay`](../docs/benchmarks/relay-benchmark.md) | Half the best peer's time and server CPU, up and down | Met by uploads. **Missed** by a download's server CPU, and by its time from freshly started servers. |
+| [`bench relay`](measurements/relay-benchmark.md) | Half the best peer's time and server CPU, up and down | Met by uploads. **Missed** by a download's server CPU, and by its time from freshly started servers. |
 | | A fifth of its CPU | **Missed** |
 | | At most 60 bytes a change | Met |
 | No fault | p99 within 300 ms | Met on an idle VM, and above even with the kill. **Missed** in one of two runs with the devices on 8 cores of a busy one. |
@@ -221,4 +221,4 @@ Frames, answers, memory and the wait of those that the pause caught are lower. A
 | | p99 of both syncs within 1 s | Met in two runs of three. **Missed** in the other, at 3.5 and 3.0 s. |
 | `busy-small.json` | Server CPU at most 0.35 of 96df573's, and ideally 0.2 | **Missed** by a wide margin, at 0.93. The best pair gave 0.78. |
 | | Live acks' p99 within 500 ms | **Missed** in two runs of three, at 826 and 1,039 ms |
-| `bench relay` | At most half the best peer's time and server CPU | See [relay-benchmark.md](../docs/benchmarks/relay-benchmark.md#figures) |
+| `bench relay` | At most half the best peer's time and server CPU | See [relay-benchmark.md](measurements/relay-benchmark.md#figures) |

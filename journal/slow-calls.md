@@ -247,5 +247,5 @@ Held tips and unreadable bundles are not in the graph, so such a history is stil
 | First list | 4.9, 4.9, 5.3 | 3.9, 4.0, 4.2 |
 | Export | 3.4, 2.9, 3.4 | 3.6, 4.0, 4.1 |
 
-[The manual](../docs/benchmarks/timings.md#import-first-list-and-export) has a comparison under equal loads.
+[The manual](measurements/timings.md#import-first-list-and-export) has a comparison under equal loads.
 In it, the command took 0.73, 0.87 and 0.92 of 0.2.0's time. Three alternating runs on the busy machine had given the library 0.90, 0.87 and 0.69.

@@ -54,7 +54,7 @@ much the same code as the first row took 63 ms.
 - **The larger heap lost, and was removed in 3e74e91.** Full collections were 18% of the peak, so it looked safe. But the first touch of each page
   is dear in these VMs, and a node's peak memory went from 0.6 to 1.5 GB.
 - **One plain line made live edits wait.** When a gateway died, its subscribers queued behind thousands of returning devices at the next. 6c3cf3b lets a device whose
-  link just broke go first, as 96df573 did. [scale.md](../docs/benchmarks/scale.md) has the run with it.
+  link just broke go first, as 96df573 did. [scale.md](measurements/scale.md) has the run with it.
 
 ## At full size
 

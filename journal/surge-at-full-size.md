@@ -49,7 +49,7 @@ A warm node's profile is flat. Of its samples, TLS in BoringSSL has 13%, SHA-256
 
 ## As written
 
-One run of `port-surge.json` at 029859f4 met the goal, with a p99 of 875 ms; [scale.md](../docs/benchmarks/scale.md#the-minute) has it.
+One run of `port-surge.json` at 029859f4 met the goal, with a p99 of 875 ms; [scale.md](measurements/scale.md#the-minute) has it.
 Its worst second was again the 24th, with a p99 of 1.4 s, and nothing was being profiled. So that stall is the nodes' own, or their kernels'. It comes about 30 s after they start.
 Our guesses are the first full collection, the index's first flush, and the kernel's first write-back. [A later run](four-fleets.md#the-quarter) checked two of them.
 

@@ -4,7 +4,7 @@
 600, and the p99 was 50 s ([scale.md](scale.md)). The node's own profile was flat, so this time we
 measured the whole machine: its cores by thread, packets, context switches and frames by kind.
 
-Each row is one run on the machines of [docs/benchmarks/scale.md](../docs/benchmarks/scale.md), with the kill. None had a
+Each row is one run on the machines of [journal/measurements/scale.md](measurements/scale.md), with the kill. None had a
 violation. Only rows of one group ran on the same machines. No figure came from MEASUREMENTS.md.
 
 | Group | Version | Up to date, p50 / p99, s | Second sync, p99, s | Live edit, p50 / p99, ms | Node's CPU a device, ms |

@@ -30,7 +30,7 @@ A header without parts is no copy of anything. It is never uploaded, so the old 
 
 ## Results
 
-[The manual](../docs/benchmarks/links-and-photos.md#photos-on-a-ports-link) has the table. The allowance for text was 1.2 times its time alone plus 1 s, or at least 1.42 s; the worst run took 1.04 s.
+[The manual](measurements/links-and-photos.md#photos-on-a-ports-link) has the table. The allowance for text was 1.2 times its time alone plus 1 s, or at least 1.42 s; the worst run took 1.04 s.
 Beside 2,000 photos the text is larger too, by the 2,000 changes that attach them. I did not measure the choices above one by one, nor a follower behind a whole crew's headers.
 
 | Workload | Photos | Sent | Drops | Text saved | Up to date |

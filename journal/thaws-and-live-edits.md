@@ -44,7 +44,7 @@ The code is in 3b1189e5, which the next commit reverts. Not tried: a second link
 
 ## Still missed, with nothing tried
 
-A node with half its CPU still misses [its goal](../docs/benchmarks/port-sync.md#when-a-server-fails), and gateways do not cache the parts of a board's file.
+A node with half its CPU still misses [its goal](measurements/port-sync.md#when-a-server-fails), and gateways do not cache the parts of a board's file.
 
 ## 15,000 followers
 

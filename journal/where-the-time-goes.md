@@ -38,7 +38,7 @@ We replaced two servers beforehand, since the hypervisor had taken 60 and 33% of
 | An answer to a read | 15.2 | 6 | 92 |
 | An fsync, which many share | 3.4 | 3 | 10 |
 
-**The limit** is [the floor program](../docs/benchmarks/scale.md#the-minute), which only moves and fsyncs the same bytes on the same schedule. It ran earlier, on other machines of this kind.
+**The limit** is [the floor program](measurements/scale.md#the-minute), which only moves and fsyncs the same bytes on the same schedule. It ran earlier, on other machines of this kind.
 A real device also verifies and stores, which took 78 ms here. With that the limit is about 125 ms at the median and 370 at p99, and we are at 4 and 12 times it.
 The fleet as a whole cannot finish before its last arrival, and ended 0.2 s after it. So the long tail is in single waits, and not at the end of the job.
 

@@ -13,7 +13,7 @@ If the shipmate lacks some of what the snapshot covers, its edit forks before th
 
 - To merge the edit, the device must know whether the snapshot already covers it, and which of the snapshot's changes it saw. Only the snapshot's pages of change ids tell that. Two snapshots with the same
   root value can differ in just that, and need different answers.
-- The pages are 3.3 MB for 100,000 changes, where the fetch is 51 KB and the whole history 5.0 MB ([snapshots](../../docs/benchmarks/long-documents.md)). Fetching them in case is two thirds of a full sync, which gives the right value
+- The pages are 3.3 MB for 100,000 changes, where the fetch is 51 KB and the whole history 5.0 MB ([snapshots](../measurements/long-documents.md)). Fetching them in case is two thirds of a full sync, which gives the right value
   anyway. At sea nobody has them.
 - Showing the stored history instead hides the office's edits, which the tablet has already shown. Laying one value over the other would guess.
 

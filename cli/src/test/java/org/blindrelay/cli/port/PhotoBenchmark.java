@@ -23,7 +23,7 @@ import org.blindrelay.server.Disk;
 import org.junit.jupiter.api.Test;
 
 /**
- * Prints the times in docs/benchmarks/links-and-photos.md. It runs only by name, one method at a
+ * Prints the times in journal/measurements/links-and-photos.md. It runs only by name, one method at a
  * time.
  */
 class PhotoBenchmark extends WithPort {

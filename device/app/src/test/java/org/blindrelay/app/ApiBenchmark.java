@@ -20,7 +20,7 @@ import org.blindrelay.client.tooling.Internals;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Prints the times in docs/benchmarks/queries-and-api.md. It runs only when named. */
+/** Prints the times in journal/measurements/queries-and-api.md. It runs only when named. */
 class ApiBenchmark {
   private static final int REPORTS = Integer.getInteger("reports", 100);
   private static final int CHANGES_EACH = 10;

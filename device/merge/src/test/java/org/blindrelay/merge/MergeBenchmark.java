@@ -16,7 +16,7 @@ import org.blindrelay.merge.snapshot.Snapshot;
 
 /**
  * Times this module alone, with no cryptography but the sections' digests. See
- * docs/benchmarks/long-documents.md.
+ * journal/measurements/long-documents.md.
  */
 final class MergeBenchmark {
   private static final int LATE_CHANGES = 2000;

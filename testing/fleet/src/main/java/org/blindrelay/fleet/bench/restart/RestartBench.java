@@ -39,7 +39,7 @@ public final class RestartBench {
   public record Settings(Kind store, long changes, int bundleLimit, Duration outage) {}
 
   /**
-   * What happened after the kill. docs/benchmarks/restart-and-rebuild.md defines each figure.
+   * What happened after the kill. journal/measurements/restart-and-rebuild.md defines each figure.
    *
    * @param votingMs null for a device
    */

@@ -2,8 +2,8 @@
 
 The customer's whole fleet has 40,000 devices, 5 million documents and 300 million changes on 12 servers
 of 4 cores. This page has 20,000 of them return, then four such fleets on 48 servers, and one fleet on 1,200 servers. Unless it says otherwise, each
-workload ran as written, apart from its seed, with the commands in [fleet.md](fleet.md#on-many-machines), which also
-defines the figures. [results/](results/) has each report, and [the journal](../../journal/scale.md) what broke.
+workload ran as written, apart from its seed, with the commands in [fleet.md](../../docs/internals/fleet-simulator.md#on-many-machines), which also
+defines the figures. [results/](../results/) has each report, and [the journal](../scale.md) what broke.
 
 The surge, the busy storm and the four fleets have been run with the present data path. The peak hour and the 1,200 servers are runs of version 0.1.
 
@@ -84,7 +84,7 @@ Each run had 12 servers of 4 cores, and the devices had 56 machines of 8. The si
 
 The surge peaks at about 600 arrivals a second, with one server dead. The other servers were then 15 to 43% idle, and lost up to 30% of their time to the hypervisor.
 A later surge, of 053dc45a with seed 91827 and 44 device machines, took 509 / 5,648 / 13,475 ms, with no violation. The hypervisor then took up to half of three servers, and 60% of a device machine. That run had no control, so a change in the gateway may share the blame.
-The journal has the other runs of [the surge](../../journal/surge-at-full-size.md) and [the busy storm](../../journal/busy-at-full-size.md), some of which missed their goals, and what a machine spends its time on.
+The journal has the other runs of [the surge](../surge-at-full-size.md) and [the busy storm](../busy-at-full-size.md), some of which missed their goals, and what a machine spends its time on.
 
 The floor is a program that only moves and fsyncs the same bytes, with no protocol, TLS or signatures. On eleven other such servers, one run of it took
 48 / 244 / 1,361 ms. It cost 11.7 ms of its own CPU a device, and 41 ms of the machines', most of it the tunnels. A node's CPU in the surge is 3.2 times that program's.
@@ -116,7 +116,7 @@ Each column is one run with seed 88101. The nodes' data path is the same in both
 ### Sizing
 
 Allow one server of four cores for every 50 arrivals a second at the peak. That leaves room for one to fail. Only the first and the fourth row are measured. The others are estimates from them and from the busy storm.
-[The sizing for photos](../operations/sizing.md) is separate.
+[The sizing for photos](../../docs/operations/sizing.md) is separate.
 
 | Devices that return, with 2,000 changes each | Within | Servers of 4 cores |
 | --: | --- | --: |
@@ -230,12 +230,12 @@ The devices had 32 machines of two cores. One server was killed for 10 s in the 
 | The largest node's memory, MB | 1,105 | 299 |
 | Growth of the nodes that stayed up, from the first minute to the last, MB | 70 to 107 | 52 to 77 |
 
-Three nodes were full, so some devices had to try another. [The journal](../../journal/tablets-that-stay-online.md) has three earlier runs, which missed the goal.
+Three nodes were full, so some devices had to try another. [The journal](../tablets-that-stay-online.md) has three earlier runs, which missed the goal.
 
 ## A notice board
 
 `blindrelay bench board` has 2,400 tablets read one space that 50 of them write, on 12 servers. The tablets do not fsync. These are three runs on one 32-core AMD EPYC VM, which overlapped with each other and with
-[three runs](../../journal/notice-board.md) that had no [cache of parts](../internals/flow-control.md#popular-parts) and no [pacing of pushes](../internals/flow-control.md#staying-online).
+[three runs](../notice-board.md) that had no [cache of parts](../../docs/internals/flow-control.md#popular-parts) and no [pacing of pushes](../../docs/internals/flow-control.md#staying-online).
 
 | The busiest node against the mean | CPU | Bytes written | Links |
 | --- | --- | --- | --- |
@@ -252,12 +252,12 @@ Three nodes were full, so some devices had to try another. [The journal](../../j
 | 10 readers on 600 ms links keep running whole syncs | 403 to 513 |
 | 100 such readers | **669 to 701** |
 
-In the last two rows the post waits for the readers' [leases](../internals/protocol.md#leases). The last of 1,200 readers who stay online has a post after 1.5 s.
+In the last two rows the post waits for the readers' [leases](../../docs/internals/protocol.md#leases). The last of 1,200 readers who stay online has a post after 1.5 s.
 
 ## Many spaces
 
-These are single runs on four cores of a busy machine, with servers and devices together. [The journal](../../journal/many-spaces.md) has
-each trial, and [protocol.md](../internals/protocol.md#many-spaces) the design.
+These are single runs on four cores of a busy machine, with servers and devices together. [The journal](../many-spaces.md) has
+each trial, and [protocol.md](../../docs/internals/protocol.md#many-spaces) the design.
 
 | Case | Result |
 | --- | --- |
@@ -272,10 +272,10 @@ In `live-whole.json`, 600 editors each follow 61 spaces and run a whole sync aft
 
 ## Long outages and uneven ships
 
-These trials had 12 nodes on a busy machine. The journal has those of [outages](../../journal/fencing.md#results) and of [placement](../../journal/placement.md#bytes-and-capacity).
+These trials had 12 nodes on a busy machine. The journal has those of [outages](../fencing.md#results) and of [placement](../placement.md#bytes-and-capacity).
 
 | Case | Result |
 | --- | --- |
-| A zone has been dead long enough to be [fenced](../internals/restarts.md#fencing), and another node reboots | All 120 tablets get up to date, with no operator. The node serves 4.5 to 5.3 s after it listens. |
+| A zone has been dead long enough to be [fenced](../../docs/internals/restarts.md#fencing), and another node reboots | All 120 tablets get up to date, with no operator. The node serves 4.5 to 5.3 s after it listens. |
 | After a power cut, 11 nodes return | About 40 of 120 get up to date. All do after `cluster vouch`, which takes 8 to 9 s and gives up no node. |
 | One of 48 ships has 28% of the data, and each node has room for 1 GB | A minute after the upload, the nodes' shares are 312 to 450 MB. The largest is that ship alone. |

@@ -1,6 +1,6 @@
 # Long documents
 
-These figures show how quickly a document with a long history opens and merges, with the help of [snapshots](../internals/snapshots.md).
+These figures show how quickly a document with a long history opens and merges, with the help of [snapshots](../../docs/internals/snapshots.md).
 
 ## Opening a long document
 

@@ -8,7 +8,7 @@ stretching the passphrase. An everyday library call takes a few milliseconds.
 | The first list, query or feed after a download; a space's first index | The documents that are new, or all | 8 s, once, with its progress shown |
 | Each further index | The documents | 4 s |
 | `export`; a first sync; `device salvage` | The store | 3 to 8 s |
-| `device passphrase`, `changeUnlock` | The store | Not run there; [4.6 s for 511 MB](../../journal/changing-the-passphrase.md) |
+| `device passphrase`, `changeUnlock` | The store | Not run there; [4.6 s for 511 MB](../changing-the-passphrase.md) |
 | A whole history, past versions, signed exports, and undoing an edit from before the latest snapshot | That document's changes | 0.3 to 1.2 s in a warm process, 2 to 3.5 s as a command |
 | `space remove`, `org revoke` | The space | Under 3 s |
 | A status, and the first query after a write | The unacked bundles | About 5 ms for each 1,000 |
@@ -34,7 +34,7 @@ A command's CPU exceeds its wall time because the JVM compiles on other cores. C
 
 In seconds, from the launcher's start to its exit. A command that can be repeated shows the middle run of
 three. Servers' CPU is not counted. `cluster up (again)` and `cluster wait` include the 4 s for which a
-restarted node does not vote unless it can [resume](../internals/restarts.md#resuming).
+restarted node does not vote unless it can [resume](../../docs/internals/restarts.md#resuming).
 
 | On one document | Small, a report | Large, a report | Large, the long one |
 | --- | --: | --: | --: |
@@ -111,13 +111,13 @@ restarted node does not vote unless it can [resume](../internals/restarts.md#res
 | `cluster down` | 0.45 (0.64) | 0.56 (0.79) |
 | `cluster up` (again) | 5.9 (2.02) | 6.5 (2.29) |
 
-Not timed here: commands that run until stopped, those that [move partitions](../operations/membership.md), the demo and
+Not timed here: commands that run until stopped, those that [move partitions](../../docs/operations/membership.md), the demo and
 the benchmarks, `roster`, `space admit`, `space erase`, `index drop`, `backup restore`, `cluster init`,
 `peer find` and `sync --peer`.
 
 `sync` leaves out the JVM's optimizing compiler and uses native ciphers, which the table above predates. A port sync of 2,000 changes up and
 15,000 down then takes 1.4 s of CPU, or 0.53 of version 0.3's. The library's first `sync()` in a JVM takes 1.3 s from `blindrelay.jar` (0.84), and 1.7 s from its own artifacts (0.99).
-[The journal](../../journal/cold-sync.md#lambdas-gson-and-records) has the method.
+[The journal](../cold-sync.md#lambdas-gson-and-records) has the method.
 
 ## The library
 
@@ -250,7 +250,7 @@ The goal is to be at least as quick as version 0.2.0. These are the library's se
 | Export | 3.2, 2.4, 2.7 | 4.0, 4.4, 4.5 | 0.61 |
 | A newcomer's first list | 3.7, 4.1, 4.4 | 4.1, 4.7, 4.3 | 0.95 |
 
-**That is not confirmed on a quiet machine.** The one comparison there gave 1.2 for all but the export, but [its loads were unequal](../../journal/slow-calls.md#bulk-work-against-020).
+**That is not confirmed on a quiet machine.** The one comparison there gave 1.2 for all but the export, but [its loads were unequal](../slow-calls.md#bulk-work-against-020).
 
 ### Forms, spreadsheets and sign-offs
 
@@ -319,7 +319,7 @@ Each report has 50 edits, and every tenth a photo of 200 KB.
 | Confirm a tenth | 180; 840 | 160; 1,100 | 1,400; 3,300 |
 
 Even one report costs more in a larger space. In the large one, the member's sync that brings the erasure takes 290 ms for one report, and 920 for a tenth.
-A newcomer's first sync takes about 2.3 s both before and after. [The journal](../../journal/erasure.md#a-space-of-50000-reports) has one run of a larger space.
+A newcomer's first sync takes about 2.3 s both before and after. [The journal](../erasure.md#a-space-of-50000-reports) has one run of a larger space.
 
 ### Head office
 
@@ -332,7 +332,7 @@ The large firm and the large fleet are single runs, on four cores of a busy mach
 
 | Call | Library | Local API | Command |
 | --- | --: | --: | --: |
-| Plan a [roster](../guides/people.md) with the movers; the command also syncs | 17; 2,600 | 470; 6,200 | 1,600; 9,100 |
+| Plan a [roster](../../docs/guides/people.md) with the movers; the command also syncs | 17; 2,600 | 470; 6,200 | 1,600; 9,100 |
 | Apply it; the command also syncs | 110; 5,000 | 200; 6,700 | 1,600; 13,000 |
 | List the people | 270; 2,700 | 26; 1,600 | 910; 4,100 |
 | List the teams | 13; 160 | 11; 180 | 740; 2,300 |
@@ -341,7 +341,7 @@ The large firm and the large fleet are single runs, on four cores of a busy mach
 
 The large firm's very first roster takes 24 s to enrol, 58 s to apply and 83 s to sync. The sync after the movers takes 3.1 s.
 
-For [all spaces](../guides/all-spaces.md), the library had a heap of 256 MB, of which 49 MB stayed in use. A page has 50 reports of about 150 bytes and an exact total.
+For [all spaces](../../docs/guides/all-spaces.md), the library had a heap of 256 MB, of which 49 MB stayed in use. A page has 50 reports of about 150 bytes and an exact total.
 Queries are medians of 21, or of 11 through the local API. Only a search and the feed were timed through every interface.
 
 | Call | Library | Local API | Command |

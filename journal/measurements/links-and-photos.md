@@ -1,6 +1,6 @@
 # Slow links and photos
 
-These figures show how close a sync comes to what [a ship's link](../guides/ship-links.md) allows, and how much [photos](../guides/attachments.md) delay text. Bold figures miss their goal.
+These figures show how close a sync comes to what [a ship's link](../../docs/guides/ship-links.md) allows, and how much [photos](../../docs/guides/attachments.md) delay text. Bold figures miss their goal.
 
 ## Over real TCP
 
@@ -20,7 +20,7 @@ and takes 2 to 14 minutes. Each figure is one run, or two, on a busy 32-core AMD
 ## In the fleet
 
 These are runs of `./blindrelay fleet run FILE --out r.json`, on the same VM, over links without slow start. The goal is 1.25 times `returning_link_alone`, which
-[the fleet simulator](fleet.md) defines. The files in `workloads/six-ships/` have a fifth of the devices of those in `workloads/knobs/`, and less history,
+[the fleet simulator](../../docs/internals/fleet-simulator.md) defines. The files in `workloads/six-ships/` have a fifth of the devices of those in `workloads/knobs/`, and less history,
 so that the simulator needs few cores. Times are p99, in seconds. None of these runs had a violation.
 
 | Workload | Up to date | The link alone | Ratio | Waiting for a core |
@@ -35,8 +35,8 @@ so that the simulator needs few cores. Times are p99, in seconds. None of these 
 In `knobs/large-crew`, 23 tablets that synced 60 times at sea share 5 Mbit/s, and a 24th is lost. The ship uploads 1.32 times its
 distinct bytes, against a goal of 1.5, and all are up to date in 26 s.
 
-The journal has the decisions: [thin links](../../journal/thin-links.md), [crews](../../journal/reservations.md),
-[the second link](../../journal/standby-link.md) and [the link alone](../../journal/slow-links.md).
+The journal has the decisions: [thin links](../thin-links.md), [crews](../reservations.md),
+[the second link](../standby-link.md) and [the link alone](../slow-links.md).
 
 ## Photos on a port's link
 
@@ -64,4 +64,4 @@ Meanwhile 320 tablets with only text sync. Three alternating runs on one 32-core
 | Median | 0.60 to 0.62 s | 0.69 to 0.76 s |
 | p99 | 0.93 to 1.01 s | 1.25 to 1.37 s |
 
-[Sizing](../operations/sizing.md) projects a whole fleet's photos.
+[Sizing](../../docs/operations/sizing.md) projects a whole fleet's photos.

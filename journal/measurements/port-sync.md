@@ -15,7 +15,7 @@ The **goal** is 1.3 times the floor, plus six round trips and 2 s.
 ## Storms
 
 Two workloads test the servers on one machine. In both, each server has one core.
-[fleet.md](fleet.md) defines each figure, and [scale.md](scale.md) has the runs at full size.
+[fleet.md](../../docs/internals/fleet-simulator.md) defines each figure, and [scale.md](scale.md) has the runs at full size.
 
 - In `port-dense.json`, 1,664 tablets return within 30 s, each with 2,000 changes of its own and more
   from its shipmates. The busiest of four servers is killed for 8 s at the peak.
@@ -30,7 +30,7 @@ Two workloads test the servers on one machine. In both, each server has one core
 ## Figures
 
 These are three alternating runs of commit 25196ad2 and of release 0.3.0 (a32073fe), on a VM that ran nothing else (32 AMD EPYC cores, Linux, Java 17). No run had a violation.
-The host disturbed the first run of a32073fe. [The journal](../../journal/side-by-side-storms.md) has the earlier sets.
+The host disturbed the first run of a32073fe. [The journal](../side-by-side-storms.md) has the earlier sets.
 
 | `port-dense.json` | 25196ad2 | a32073fe | Ratio |
 | --- | --- | --- | --: |
@@ -48,7 +48,7 @@ The host disturbed the first run of a32073fe. [The journal](../../journal/side-b
 
 ## Against the baseline
 
-[The baseline](../../journal/baseline.md), 4a82698, is the first commit that did the whole job. In `port-small.json`, 240 tablets return within 24 s to four servers with two cores each, and the busiest is killed for 6 s.
+[The baseline](../baseline.md), 4a82698, is the first commit that did the whole job. In `port-small.json`, 240 tablets return within 24 s to four servers with two cores each, and the busiest is killed for 6 s.
 These are three alternating runs of each commit on one such VM, with the same seed as above. No run had a violation.
 
 | `port-small.json` | 11f7e95f | 4a82698 | Ratio |
@@ -63,8 +63,8 @@ These are three alternating runs of each commit on one such VM, with the same se
 ## Goals
 
 [relay-benchmark.md](relay-benchmark.md#figures) has the goals beside other relays.
-Live acks and the devices' CPU were not kept from the runs above. The devices' figure is the product of the ratios of [earlier sets](../../journal/side-by-side-storms.md#fbc95dbe-against-a1e1cdab).
-Of their gain, 23 ms is the simulator's own links, and an estimated 35 ms is a native library that Android lacks. [The journal](../../journal/tablet-cpu-at-full-size.md) has both.
+Live acks and the devices' CPU were not kept from the runs above. The devices' figure is the product of the ratios of [earlier sets](../side-by-side-storms.md#fbc95dbe-against-a1e1cdab).
+Of their gain, 23 ms is the simulator's own links, and an estimated 35 ms is a native library that Android lacks. [The journal](../tablet-cpu-at-full-size.md) has both.
 
 | Test | Goal | Result |
 | --- | --- | --- |
@@ -72,7 +72,7 @@ Of their gain, 23 ms is the simulator's own links, and an estimated 35 ms is a n
 | `busy-small.json` | Server CPU at most 0.45 of a32073fe's | **Missed**: 0.49 |
 | | The devices' at most 0.6 | **Missed**: an estimated 0.74 |
 | | The p99 of both syncs within 3 s | Met: 1.9 s and 0.9 s |
-| | That of live acks within 500 ms | Met in [one run](../../journal/slow-nodes-and-overload.md#the-kept-rule-with-real-devices): 462 ms |
+| | That of live acks within 500 ms | Met in [one run](../slow-nodes-and-overload.md#the-kept-rule-with-real-devices): 462 ms |
 
 ## When a server fails
 
@@ -87,7 +87,7 @@ The goals are relative to a storm with no fault, but the VM's host disturbed tha
 | Frozen | e39c99f0 | 597 | 706 | 164 | Met |
 | 50 disk operations a second | a1e1cdab | 438 | 474 | 153 | Met |
 | Cut off from its peers | a1e1cdab | 485 | 637 | 84 | Met |
-| Half its CPU | 829c147a | 291 | 406 | 140 | Met, with seed 81427 and [a saved set-up](../../journal/slow-nodes-and-overload.md#the-kept-rule-with-real-devices). The earlier gateway then took 680 for those caught. |
+| Half its CPU | 829c147a | 291 | 406 | 140 | Met, with seed 81427 and [a saved set-up](../slow-nodes-and-overload.md#the-kept-rule-with-real-devices). The earlier gateway then took 680 for those caught. |
 | Wiped at second 5 | e39c99f0 | 320 | 1,173 | 85 | Met. It voted 61 s after it listened. |
 
 ## Overload
@@ -96,5 +96,5 @@ In `overloaded.json`, 600 devices that follow 17 spaces each arrive in 12 s at t
 The servers finished about 40 a second while 50 arrived, so it is far less than the threefold overload that it was meant to be.
 Two goals are **missed**: live acks' p99 was 2.1 s, against 1 s, and one device went on waiting for 3 s after a later one was up to date.
 
-`overload/90-a-second.json` brings three times what three servers can take when they share one core. In five [replays](../../journal/slow-nodes-and-overload.md#where-a-live-edit-waits-in-an-overload) on a busy machine, live acks' p99 was 4.9, 5.2, 2.1, 4.8 and 8.5 s, which **misses** the goal of 1 s.
-[The journal](../../journal/overload.md#version-01-on-one-core) has version 0.1 under heavier overloads.
+`overload/90-a-second.json` brings three times what three servers can take when they share one core. In five [replays](../slow-nodes-and-overload.md#where-a-live-edit-waits-in-an-overload) on a busy machine, live acks' p99 was 4.9, 5.2, 2.1, 4.8 and 8.5 s, which **misses** the goal of 1 s.
+[The journal](../overload.md#version-01-on-one-core) has version 0.1 under heavier overloads.

@@ -1,6 +1,6 @@
 # Restarts and rebuilds
 
-These figures show how soon a [store](../internals/storage.md) answers after a crash, and how long an empty node takes to copy its share.
+These figures show how soon a [store](../../docs/internals/storage.md) answers after a crash, and how long an empty node takes to copy its share.
 
 ## Restarting after a kill
 
@@ -20,7 +20,7 @@ program's own files were in the page cache. Times are in seconds.
 ### A server
 
 One of three nodes is killed with its log nearly full, and stays down for 15 s. Each run had 12 cores of its own.
-That of 300 million had [higher compiler thresholds](../../journal/heap-in-a-storm.md#hot-methods-that-stayed-in-the-interpreter) than the default, and those shorten a start. The goal is a first answer within 3 s and 512 MB, and 130 bytes a change,
+That of 300 million had [higher compiler thresholds](../heap-in-a-storm.md#hot-methods-that-stayed-in-the-interpreter) than the default, and those shorten a start. The goal is a first answer within 3 s and 512 MB, and 130 bytes a change,
 also at 300 million changes. That is met, and the further aim of 1 s is **missed**.
 
 | Changes | Bundles | First answer | Resident then, MB | Voting | Changes missed | First sync | First read | Peak, MB | Bytes a change |
@@ -59,7 +59,7 @@ An archive that follows every space is killed in the middle of a download.
   100,000 changes more.
 - It is loaded one space after another, which packs a store better than years of mixed arrivals.
 - The size on disk includes the log.
-- A server whose bundles have one change each was [last measured in 0.1](../../journal/restart.md#the-servers-of-01).
+- A server whose bundles have one change each was [last measured in 0.1](../restart.md#the-servers-of-01).
 - In a device's run, the servers hold only the index of what the archive already has.
 
 ## Rebuilding an empty node
@@ -78,7 +78,7 @@ kept 20 or more cores busy, so the times are rough.
 In `workloads/knobs/rebuild.json` a server with 2 cores rebuilds about 600 MB all through a storm. On an
 idle machine it voted after 59 s, and used 79 s of CPU. The storm's p50 was 1.6 times, and its p99
 **2.5 times**, that of `tenfold-history.json`, which is the same storm without the fault. That **misses**
-the goal of at most doubling the p99. Each is one run; [the journal](../../journal/heavy-knobs.md#every-knob) has their
+the goal of at most doubling the p99. Each is one run; [the journal](../heavy-knobs.md#every-knob) has their
 times and the method.
 
 A newcomer that also serves other partitions has not been measured.

@@ -1,6 +1,6 @@
 # A space with 40,000 members
 
-These figures show what it costs to fill a space that the whole fleet reads, and to [remove](../guides/access.md#removing-a-device) one member.
+These figures show what it costs to fill a space that the whole fleet reads, and to [remove](../../docs/guides/access.md#removing-a-device) one member.
 
 `blindrelay bench members` ran three server processes with fsync, at 21608461, on eight cores of an AMD EPYC VM with Java 17. Other benchmarks shared its disk, but not those cores.
 Bytes count both directions, TLS included.
@@ -20,7 +20,7 @@ Bytes count both directions, TLS included.
 
 ## Revocations
 
-This is one run of [another trial](../../journal/key-delivery.md#revocations) with as many members, on a machine so busy that a new key took 11 s.
+This is one run of [another trial](../key-delivery.md#revocations) with as many members, on a machine so busy that a new key took 11 s.
 
 | Step | Time | Bytes |
 | --- | --: | --: |

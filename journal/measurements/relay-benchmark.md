@@ -38,6 +38,6 @@ one server without TLS and a warm-up of five, and Jazz acks without an fsync.
 The goal is half the best peer's time and CPU, and at most 60 bytes a change. After 300 devices, every figure meets it. **After an equal warm-up of five, a download's time misses it.**
 
 The download's ratios depend on the machine. On four cores of a busy one they have been as high as 0.67 in time and 0.73 in CPU, after 300 devices.
-The journal has [the profile](../../journal/dense-storm.md#the-relay-benchmark), and [earlier attempts and runs](../../journal/server-cpu.md#the-relay-benchmark).
+The journal has [the profile](../dense-storm.md#the-relay-benchmark), and [earlier attempts and runs](../server-cpu.md#the-relay-benchmark).
 
 The worst single runs after 300 devices, in the order of the first four columns, were 16, 23, 15 and 10.3 ms.
